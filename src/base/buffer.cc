@@ -1,0 +1,50 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <new>
+
+#include "base/check.h"
+#include "base/types.h"
+
+namespace gyrefs {
+
+Buffer Buffer::allocate(size_t size) {
+  if (size == 0) return {};
+  const std::align_val_t alignment{size % kSectorSize == 0 ? kSectorSize : alignof(std::max_align_t)};
+  return {std::shared_ptr<uint8_t>(static_cast<uint8_t*>(::operator new(size, alignment)),
+                                   [alignment](uint8_t* data) { ::operator delete(data, alignment); }),
+          size};
+}
+
+Buffer Buffer::allocate_zeroed(size_t size) {
+  Buffer buffer = allocate(size);
+  std::fill_n(buffer.data(), size, 0);
+  return buffer;
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<char*>(buffer.data()));
+  return buffer;
+}
+
+Buffer Buffer::get_slice(size_t offset, size_t length) const {
+  GYREFS_CHECK(offset <= size_ && length <= size_ - offset);
+  return {std::shared_ptr<uint8_t>(data_, data() + offset), length};
+}
+
+size_t get_total_size(const BufferList& buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  if (buffers.size() == 1) return buffers.front();
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  uint8_t* output = result.data();
+  for (const Buffer& buffer : buffers) output = std::copy_n(buffer.data(), buffer.size(), output);
+  return result;
+}
+
+}  // namespace gyrefs

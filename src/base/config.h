@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace gyrefs {
+
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+
+  std::string to_string() const { return host + ":" + std::to_string(port); }
+  auto operator<=>(const Address&) const = default;
+};
+
+struct BlockServerConfig {
+  std::string name;
+  Address address;
+  std::string failure_group;
+  std::string disk_path;
+  uint64_t disk_size = 0;
+};
+
+struct ManagerConfig {
+  std::string name;
+  Address address;
+};
+
+// The settings that every process of one cluster shares.
+struct Config {
+  std::string cluster_name;
+  std::vector<BlockServerConfig> block_servers;
+  std::vector<ManagerConfig> managers;
+
+  // Number of failure groups that may fail together.
+  uint32_t fault_tolerance = 0;
+  // Upper bound of the data shards in a stripe. 1 selects replication.
+  uint32_t max_data_shards = 4;
+
+  Duration lease_duration = 10s;
+  // A file system call fails with EIO after this time.
+  Duration operation_timeout = 55s;
+  // Maximum age of a dirty write before its flush starts.
+  Duration flush_interval = 100ms;
+
+  // A write of at most this size is one atomic request.
+  uint64_t atomic_write_size = 16 * kMiB;
+  // A write of at most this size goes into the recovery log, and not into an extent of its own.
+  uint64_t logged_payload_limit = 16 * kKiB;
+  // Soft limit of each recovery log ring.
+  uint64_t log_size = 8 * kMiB;
+  // Soft limit of the serialized size of a B+tree page.
+  uint64_t page_size = 16 * kKiB;
+
+  uint64_t data_cache_size = 256 * kMiB;
+  uint64_t page_cache_size = 64 * kMiB;
+  uint64_t block_server_cache_size = 1 * kGiB;
+  // Number of unused inodes for which a node keeps tokens.
+  uint64_t inode_cache_count = 16384;
+  bool use_direct_io = true;
+
+  // Name of a protocol guard to disable, to show that the tests detect its absence. Set by tests only.
+  std::string injected_bug;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "rpc/rpc_client.h"
+
+namespace gyrefs {
+
+// Returns the number of sectors in the data area of a disk of `disk_size` bytes.
+uint64_t get_data_sector_count(uint64_t disk_size);
+
+// Reads and writes the data areas of the block servers. Each call is one attempt with a bounded duration.
+// Sector numbers are relative to the data area.
+class BlockClient {
+ public:
+  static constexpr uint64_t kMaxRequestSectors = 1024;
+
+  BlockClient(const Environment& environment, RpcClient& rpc);
+  ~BlockClient();
+
+  // Succeeds once `data` is durable. After a failure, the write may be in flight until drain_writes returns.
+  Task<Status> write_sectors(DiskId disk, uint64_t first_sector, Buffer data);
+  // `use_cache` allows an answer from the block server's read cache.
+  Task<Result<Buffer>> read_sectors(DiskId disk, uint64_t first_sector, uint64_t sector_count,
+                                    bool use_cache = true);
+  // Returns once no earlier write of this client can reach `disk`. Waits for as long as the disk is down.
+  Task<> drain_writes(DiskId disk);
+};
+
+}  // namespace gyrefs

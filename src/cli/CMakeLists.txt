@@ -1,0 +1,1 @@
+add_gyrefs_library(cli gyrefs_fuse gyrefs_manager)

@@ -1,0 +1,1 @@
+add_gyrefs_library(cluster gyrefs_block proto_cluster)

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "rpc/rpc_server.h"
+#include "runtime/disk.h"
+
+namespace gyrefs {
+
+// Runs a block server process: the BlockServer, its lease and fence table from the cluster manager, and its
+// vote for the cluster manager's own lease. Returns only if the disk cannot be opened or fails.
+Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& disk, DiskId disk_id);
+
+}  // namespace gyrefs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/membership.h"
+
+namespace gyrefs {
+
+// Runs in every manager process, for the life of the process. It campaigns for the cluster manager role, and
+// while it has the role it admits members, grants leases, expels and fences (up to MemberState::kFenced),
+// assigns token shards, and tracks the disks.
+//
+// The process separately calls join_cluster with MemberRole::kManager and the manager's name, again after
+// each expulsion. ClusterView::leader is that member. An incarnation that stops being leader is expelled.
+class ClusterManager {
+ public:
+  ClusterManager(const Environment& environment, RpcServer& server, std::string name);
+  ~ClusterManager();
+
+  // The following return after the commit. They never return if `leader` is not, or stops being, the leader.
+
+  // Returns an epoch that is higher than all earlier ones and is returned only once.
+  Task<Epoch> allocate_epoch(Incarnation leader);
+  // Advances fenced members to a later state.
+  Task<> advance_members(Incarnation leader, std::vector<Incarnation> members, MemberState state);
+  // Removes members in state kRecovered.
+  Task<> remove_members(Incarnation leader, std::vector<Incarnation> members);
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+
+namespace gyrefs {
+
+enum class MemberRole : uint8_t { kNode, kManager };
+
+// The states of an incarnation, in order. After the last one it is removed from the view.
+enum class MemberState : uint8_t {
+  kActive,
+  // Its lease has ended, or it has left, and it can never renew. Fencing is in progress.
+  kExpelled,
+  // Every block server and every active member refuses its requests, or has no lease.
+  kFenced,
+  // Its metadata log is replayed. Its metanode tokens are released.
+  kMetadataReplayed,
+  // Its dirty writes are replayed and its regions are released. Its other tokens and its locks are released.
+  // Only the deletion of its log remains.
+  kRecovered,
+};
+
+struct Member {
+  std::string name;
+  MemberRole role = MemberRole::kNode;
+  Address address;
+  MemberState state = MemberState::kActive;
+};
+
+struct TokenShard {
+  // An active manager. Changes only when the previous server is expelled.
+  Incarnation server = kNoIncarnation;
+  // The epoch of the assignment.
+  Epoch epoch = 0;
+};
+
+struct DiskState {
+  // The block server holds a lease and has renewed it recently.
+  bool is_up = false;
+  // BlockServer::get_boot_id at the last renewal.
+  uint64_t boot_id = 0;
+};
+
+// A committed state of the cluster record.
+struct ClusterView {
+  Epoch epoch = 0;
+  // The cluster manager's own member. A successor expels its predecessor in the commit that names it.
+  Incarnation leader = kNoIncarnation;
+  Incarnation next_incarnation = 1;
+  std::map<Incarnation, Member> members;
+  // The count is fixed.
+  std::vector<TokenShard> token_shards;
+  // Indexed by DiskId.
+  std::vector<DiskState> disks;
+
+  // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.
+  MemberState get_state(Incarnation incarnation) const {
+    const auto member = members.find(incarnation);
+    if (member != members.end()) return member->second.state;
+    return incarnation < next_incarnation ? MemberState::kRecovered : MemberState::kActive;
+  }
+};
+
+}  // namespace gyrefs

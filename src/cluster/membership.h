@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace gyrefs {
+
+// One incarnation's lease and view of the cluster. Views arrive promptly and in epoch order, but some may be
+// skipped.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  virtual Incarnation get_incarnation() const = 0;
+  // The client whose requests carry this incarnation.
+  virtual RpcClient& get_rpc_client() = 0;
+
+  // The reference stays valid, but the contents change at any suspension point.
+  virtual const ClusterView& get_view() const = 0;
+  // Notified after each change of the view.
+  virtual Condition& get_view_condition() = 0;
+
+  virtual bool has_lease() = 0;
+  // Returns at once while the lease is valid, and never if the incarnation is expelled. An answer that was
+  // computed from cached state before this call may be given after it (I7).
+  virtual Task<> wait_for_lease() = 0;
+  // Returns once the incarnation has learned that it is expelled.
+  virtual Task<> wait_until_expelled() = 0;
+
+  // Reports that calls to the active member `peer` keep failing although the caller needs it. Cheap; callers
+  // repeat it after each failed attempt. If the reports persist while both renew their leases, the cluster
+  // manager expels one of the two: the one that fewer other members can reach.
+  virtual void report_unreachable(Incarnation peer) = 0;
+  // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
+  // timeout.
+  virtual Task<> leave() = 0;
+
+  // Calls the member `target` once. Fails with ECONNRESET if it is not active, or stops being active during
+  // the call. Waits briefly for a newer view if `target` is newer than the view. After a connection failure,
+  // reports the peer as unreachable and delays the return, so that the caller may retry in a plain loop.
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> call_member(Incarnation target, const Request& request, CallOptions options = {});
+};
+
+// Joins as a new incarnation, retrying until a cluster manager admits it. Sets the incarnation of `server`,
+// whose address is published, so that it refuses the requests of expelled members.
+Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
+                                               MemberRole role);
+
+}  // namespace gyrefs

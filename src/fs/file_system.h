@@ -1,0 +1,80 @@
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "fs/types.h"
+#include "space/extent_store.h"
+#include "token/lock_client.h"
+
+namespace gyrefs {
+
+// Is told when pages that the kernel may have cached become outdated.
+class PageCacheListener {
+ public:
+  virtual ~PageCacheListener() = default;
+
+  // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
+  // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
+  virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
+  // The incarnation has ended, with all its tokens.
+  virtual void invalidate_all_pages() = 0;
+};
+
+// The file system operations of one incarnation, reached through Node::run. Failures carry errno values.
+// Permission checks are the caller's. An inode that has been deleted gives ESTALE.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Task<Result<Attributes>> lookup(InodeId directory, std::string name) = 0;
+  // The size is exact.
+  virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
+  virtual Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes) = 0;
+  // Creates an inode of any type. Fails with EEXIST if the name exists.
+  virtual Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties) = 0;
+  virtual Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name) = 0;
+  virtual Task<Status> unlink(InodeId directory, std::string name) = 0;
+  virtual Task<Status> remove_directory(InodeId directory, std::string name) = 0;
+  virtual Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
+                              std::string target_name, RenameMode mode) = 0;
+  // Returns up to `max_count` entries after `cookie` (0 for the start), "." and ".." included; none at the
+  // end.
+  virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
+                                                                   size_t max_count) = 0;
+  virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
+
+  virtual Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) = 0;
+  // A `value` of nullopt removes the attribute.
+  virtual Task<Status> set_extended_attribute(InodeId inode, std::string name,
+                                              std::optional<std::string> value,
+                                              ExtendedAttributeMode mode) = 0;
+
+  // Keeps a regular file alive, even if it is unlinked, until close.
+  virtual Task<Result<FileHandle>> open(InodeId inode) = 0;
+  virtual Task<Status> close(FileHandle file) = 0;
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;
+  // Like read, and sees every write that has returned, but never waits for a data token. It is not atomic
+  // with respect to concurrent writes, and no invalidate_pages call follows when the bytes change.
+  virtual Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) = 0;
+  // Atomic, and durable on return.
+  virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data) = 0;
+  // Atomic, and durable on return. Returns the offset of the data.
+  virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
+  // For fsync and close: makes the times of the file exact on every node. Cheap if nothing is dirty.
+  virtual Task<Status> flush(FileHandle file) = 0;
+  // fallocate: turns `range` into a hole if `punch_hole`, and extends the file over it unless `keep_size`.
+  virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) = 0;
+  virtual Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) = 0;
+
+  // As in LockClient. The inode of `lock` is that of `file`.
+  virtual Task<Status> set_lock(FileHandle file, FileLock lock, Event* cancellation) = 0;
+  virtual Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) = 0;
+
+  virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace gyrefs {
+
+constexpr size_t kMaxNameLength = 255;
+constexpr uint64_t kMaxFileSize = (uint64_t{1} << 63) - 1;
+
+struct Attributes {
+  InodeId inode = 0;
+  // File type and permission bits, as in st_mode.
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint32_t link_count = 0;
+  uint32_t device = 0;
+  uint64_t size = 0;
+  // Bytes that are not holes.
+  uint64_t allocated_bytes = 0;
+  WallTime access_time = 0;
+  WallTime modification_time = 0;
+  WallTime change_time = 0;
+};
+
+struct AttributeChanges {
+  // A time with this value is set to the current time.
+  static constexpr WallTime kCurrentTime = INT64_MIN;
+
+  // Permission bits only.
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> user_id;
+  std::optional<uint32_t> group_id;
+  std::optional<uint64_t> size;
+  std::optional<WallTime> access_time;
+  std::optional<WallTime> modification_time;
+  // Clears the setuid bit, and the setgid bit if the group may execute.
+  bool clear_privileges = false;
+};
+
+// The properties of an inode to create.
+struct NewInode {
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint32_t device = 0;
+  std::string symlink_target;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode = 0;
+  // The file type bits of st_mode.
+  uint32_t type = 0;
+  // Resumes a listing after this entry.
+  uint64_t cookie = 0;
+};
+
+// An open file. It is valid in one incarnation; a later one fails its calls with EIO.
+struct FileHandle {
+  InodeId inode = 0;
+  Incarnation incarnation = kNoIncarnation;
+  uint64_t id = 0;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
+enum class SeekTarget : uint8_t { kData, kHole };
+
+}  // namespace gyrefs

@@ -1,0 +1,1 @@
+add_gyrefs_library(fuse gyrefs_fs)

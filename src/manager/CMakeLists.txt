@@ -1,0 +1,1 @@
+add_gyrefs_library(manager gyrefs_fs)

@@ -1,0 +1,1 @@
+add_gyrefs_library(rpc gyrefs_runtime proto_rpc)

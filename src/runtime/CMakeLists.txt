@@ -1,0 +1,1 @@
+add_gyrefs_library(runtime gyrefs_base Threads::Threads)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace gyrefs {
+
+// A disk file or raw device. Offsets, sizes and buffer addresses are multiples of kSectorSize.
+// An operation whose Task is cancelled may still complete. After a power loss, each sector that was
+// written since the last sync holds its old contents, its new contents, or a mixture.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
+  virtual Task<Status> write(uint64_t offset, Buffer data) = 0;
+  // Makes durable every write that completed before the call.
+  virtual Task<Status> sync() = 0;
+};
+
+}  // namespace gyrefs

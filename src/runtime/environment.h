@@ -1,0 +1,26 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include "base/config.h"
+#include "base/metrics.h"
+#include "runtime/task_group.h"
+
+namespace gyrefs {
+
+// What every protocol class needs from its process. Copied freely; the referents outlive the copies.
+struct Environment {
+  Runtime& runtime;
+  // The parent of each component's own TaskGroup.
+  TaskGroup* tasks;
+  const Config& config;
+  Metrics& metrics;
+  spdlog::logger& logger;
+
+  Environment with_tasks(TaskGroup& group) const { return {runtime, &group, config, metrics, logger}; }
+  // Counts an event. Rare recovery paths are counted too, so that the simulator can report their coverage.
+  void count_event(std::string_view counter_name) const { ++metrics.get_counter(counter_name); }
+  bool has_injected_bug(std::string_view name) const { return config.injected_bug == name; }
+};
+
+}  // namespace gyrefs

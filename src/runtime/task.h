@@ -1,0 +1,88 @@
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <optional>
+#include <utility>
+
+namespace gyrefs {
+
+class Runtime;
+
+namespace internal {
+
+struct PromiseBase {
+  struct ResumeCaller : std::suspend_always {
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) noexcept {
+      return handle.promise().caller;
+    }
+  };
+
+  std::suspend_always initial_suspend() noexcept { return {}; }
+  ResumeCaller final_suspend() noexcept { return {}; }
+  void unhandled_exception() noexcept { std::terminate(); }
+
+  Runtime* runtime = nullptr;
+  std::coroutine_handle<> caller;
+};
+
+template <typename T>
+struct ResultPromise : PromiseBase {
+  template <typename Value = T>
+  void return_value(Value&& value) {
+    result.emplace(std::forward<Value>(value));
+  }
+  T take_result() { return std::move(result).value(); }
+
+  std::optional<T> result;
+};
+
+template <>
+struct ResultPromise<void> : PromiseBase {
+  void return_void() {}
+  void take_result() {}
+};
+
+}  // namespace internal
+
+// A coroutine that starts when it is awaited.
+//
+// Cancellation is destruction: destroying a Task destroys its frame and the frames that it awaits. Every
+// awaitable tolerates that, so state that a coroutine must restore belongs in a destructor.
+//
+// A reference parameter is valid only if the caller awaits the Task while the referent lives. A Task that
+// is spawned takes its parameters by value. A lambda coroutine must not outlive its closure.
+template <typename T = void>
+class [[nodiscard]] Task {
+ public:
+  using Value = T;
+  struct promise_type : internal::ResultPromise<T> {
+    Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
+  };
+
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
+  Task& operator=(Task other) noexcept {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Task() {
+    if (handle_) handle_.destroy();
+  }
+
+  bool await_ready() const noexcept { return false; }
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) noexcept {
+    handle_.promise().caller = caller;
+    handle_.promise().runtime = caller.promise().runtime;
+    return handle_;
+  }
+  T await_resume() { return handle_.promise().take_result(); }
+
+ private:
+  explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
+
+  std::coroutine_handle<promise_type> handle_;
+};
+
+}  // namespace gyrefs

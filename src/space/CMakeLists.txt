@@ -1,0 +1,1 @@
+add_gyrefs_library(space gyrefs_storage gyrefs_cluster proto_space)

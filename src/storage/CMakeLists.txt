@@ -1,0 +1,1 @@
+add_gyrefs_library(storage gyrefs_block proto_storage)

@@ -1,0 +1,1 @@
+add_gyrefs_library(token gyrefs_cluster proto_token)

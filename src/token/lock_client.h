@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "base/range.h"
+#include "cluster/membership.h"
+#include "token/token.h"
+
+namespace gyrefs {
+
+// fcntl locks (POSIX and OFD) and flock locks do not conflict with each other.
+enum class LockFamily : uint8_t { kFcntl, kFlock };
+
+struct FileLock {
+  InodeId inode = 0;
+  LockFamily family{};
+  // The kernel's lock owner. Unique within a node.
+  uint64_t owner = 0;
+  uint32_t process_id = 0;
+  // kNone unlocks.
+  TokenMode mode = TokenMode::kNone;
+  Range range = kWholeRange;
+};
+
+// Cluster-wide advisory locks, kept by the token servers. They survive a token server failover, and are
+// released when their node reaches MemberState::kRecovered. Calls wait during recovery and do not fail for
+// it.
+class LockClient {
+ public:
+  LockClient(const Environment& environment, Membership& membership, RpcServer& server);
+  ~LockClient();
+
+  // Sets, converts, splits or removes the owner's lock on the range. Without `cancellation`, a conflict
+  // fails with EAGAIN. With it, the call waits, and fails with EINTR if the event is set before the grant.
+  Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr);
+  // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
+  Task<std::optional<FileLock>> find_conflict(FileLock lock);
+  // True if the owner holds any lock on the inode. Lets close skip the message.
+  bool has_locks(InodeId inode, LockFamily family, uint64_t owner) const;
+};
+
+}  // namespace gyrefs

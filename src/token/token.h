@@ -1,0 +1,29 @@
+#pragma once
+
+#include <compare>
+
+#include "base/types.h"
+
+namespace gyrefs {
+
+// Tokens are acquired in the order of their kinds, and within a kind in object order.
+enum class TokenKind : uint8_t {
+  kOpen,        // Read: the file is open. Write: the right to delete an unlinked inode.
+  kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
+  kRename,      // One token, on kRootInode, for moving a directory to another parent.
+  kAttributes,  // Attributes that writes do not change, extended attributes and directory entries.
+  kMetanode,    // Write only: the metanode role.
+};
+
+// Read tokens are shared, and a write token is exclusive and includes the right to read.
+enum class TokenMode : uint8_t { kNone, kRead, kWrite };
+
+// The tokens of one inode are in one shard.
+struct TokenKey {
+  InodeId inode = 0;
+  TokenKind kind{};
+
+  auto operator<=>(const TokenKey&) const = default;
+};
+
+}  // namespace gyrefs

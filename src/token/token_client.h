@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+
+#include "base/range.h"
+#include "cluster/membership.h"
+#include "token/token.h"
+
+namespace gyrefs {
+
+// Keeps a range of a token from being revoked, until destruction or reset(). Move-only.
+// Within a node, a write pin excludes every overlapping pin, except for kMetanode, whose pins are shared.
+// Pins are granted in arrival order, so a coroutine must not wait for a second overlapping pin of one key.
+class TokenPin {
+ public:
+  TokenPin() = default;
+  TokenPin(TokenPin&& other) noexcept;
+  TokenPin& operator=(TokenPin&& other) noexcept;
+  ~TokenPin();
+
+  void reset();
+};
+
+class RevokeHandler {
+ public:
+  virtual ~RevokeHandler() = default;
+
+  // Prepares for holding at most `retained_mode` on `range`: flushes, and drops cached state. Conflicting
+  // pins have drained, and new ones wait, from before the call until the token is given up. Calls for
+  // disjoint ranges of one key may be concurrent. A kData call may wait for a kMetanode token; it waits for
+  // no other token.
+  virtual Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) = 0;
+};
+
+struct TokenWriter {
+  Incarnation holder = kNoIncarnation;
+  // The end of the holder's last write range.
+  uint64_t end = 0;
+};
+
+// A node's token cache. Tokens stay cached until they are revoked or released. No call fails: each waits
+// through token server failover and through the recovery of dead holders.
+class TokenClient {
+ public:
+  TokenClient(const Environment& environment, Membership& membership, RpcServer& server,
+              RevokeHandler& handler);
+  ~TokenClient();
+
+  // Acquires at least `required`, revoking conflicting tokens. The server widens the grant of a kData token
+  // by its policy. A grant is pinned for its requester before any revoke can take it.
+  Task<TokenPin> acquire(TokenKey key, TokenMode mode, Range required = kWholeRange);
+  // Acquires only if no other node holds or awaits a conflicting token and, for kData, the file has had no
+  // recent conflict. Never revokes.
+  Task<std::optional<TokenPin>> acquire_if_uncontended(TokenKey key, TokenMode mode,
+                                                       Range required = kWholeRange);
+  // Revokes conflicting tokens that are not pinned, and gives up if one is pinned, on any node, or is held by
+  // a dead node. A holder that keeps its token is not disturbed.
+  Task<std::optional<TokenPin>> acquire_if_unpinned(TokenKey key, TokenMode mode);
+  // Pins a cached token if that needs no waiting.
+  std::optional<TokenPin> try_pin(TokenKey key, TokenMode mode, Range required = kWholeRange);
+  // Returns the maximal range around `offset` that is held in at least `mode`, or an empty range.
+  Range get_held_range(TokenKey key, TokenMode mode, uint64_t offset) const;
+
+  // Returns the holder of the inode's kMetanode token, after acquiring it for this node if it has none.
+  // Never revokes. Waits while the holder is not active, or the token is changing hands. The result may be
+  // outdated on arrival, but if it is this node, try_pin succeeds unless a revoke has begun.
+  Task<Incarnation> locate_metanode(InodeId inode);
+  // Returns the holders, dead ones included, of kData write tokens that end above `offset`, as of some moment
+  // during the call, in descending order of their ends.
+  Task<std::vector<TokenWriter>> list_writers(InodeId inode, uint64_t offset);
+
+  // Gives up `range` as a revoke would: waits for its pins and calls prepare_revoke. The server is informed
+  // in the background, in batches. Returns at once if nothing in `range` is held.
+  Task<> release(TokenKey key, Range range = kWholeRange);
+  // Returns the number of disjoint ranges held for `key`.
+  size_t get_range_count(TokenKey key) const;
+};
+
+}  // namespace gyrefs

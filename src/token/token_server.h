@@ -1,0 +1,16 @@
+#pragma once
+
+#include "cluster/membership.h"
+
+namespace gyrefs {
+
+// Serves the tokens and locks of the shards that ClusterView::token_shards assigns to this incarnation, from
+// memory. A new shard is rebuilt from the members (I13). The tokens of a dead node are released as its
+// MemberState advances (I12).
+class TokenServer {
+ public:
+  TokenServer(const Environment& environment, Membership& membership, RpcServer& server);
+  ~TokenServer();
+};
+
+}  // namespace gyrefs
