@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "fs/node.h"
+
+namespace gyrefs {
+
+// Serves a Node to the kernel at one path. Event loop only; environment.runtime must be the Linux runtime.
+//
+// Usage: create, wait for wait_until_unmounted or for a termination signal, unmount, then Node::shut_down.
+// The process must not access its own mount.
+class Mount {
+ public:
+  // Mounts `node`, which must be ready, at the directory `mount_point`. A mount that a dead daemon left there
+  // is first unmounted lazily. The message of a failure names its cause: /dev/fuse is missing or
+  // inaccessible, `mount_point` is no directory or is already mounted, or the kernel cannot deliver a write
+  // of Config::atomic_write_size in one request.
+  static Result<std::unique_ptr<Mount>> create(const Environment& environment, Node& node,
+                                               const std::string& mount_point);
+  virtual ~Mount() = default;
+
+  // Waits until the kernel has ended the connection, as after umount(8).
+  virtual Task<> wait_until_unmounted() = 0;
+  // Detaches the mount, even a busy one, answers the calls in progress and closes all files. Descriptors that
+  // are still open then fail with ENOTCONN. Must be awaited before destruction, also after
+  // wait_until_unmounted.
+  virtual Task<> unmount() = 0;
+};
+
+}  // namespace gyrefs
