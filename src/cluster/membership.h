@@ -32,6 +32,11 @@ class Membership {
   // repeat it after each failed attempt. If the reports persist while both renew their leases, the cluster
   // manager expels one of the two: the one that fewer other members can reach.
   virtual void report_unreachable(Incarnation peer) = 0;
+  // Reports that the active member `peer` has blocked others for a long time, and names no cause other than
+  // itself. Cheap; the caller repeats it every few seconds while that lasts. The cluster manager expels `peer`
+  // unless the whole cluster is, or recently was, impaired: more than f failure groups down, a recovery in
+  // progress, or a change of the cluster manager.
+  virtual void report_stalled(Incarnation peer) = 0;
   // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
   // timeout.
   virtual Task<> leave() = 0;

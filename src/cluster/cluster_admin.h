@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "rpc/rpc_client.h"
+
+// Requests to the cluster manager that need no membership. `rpc` may carry kNoIncarnation.
+// Each fails with ETIMEDOUT if it has no answer after `timeout`.
+namespace gyrefs {
+
+// Returns the current view.
+Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout = 5s);
+
+// Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
+// Fails with ENOENT if `member` has never joined.
+Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout = 30s);
+
+}  // namespace gyrefs
