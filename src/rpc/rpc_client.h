@@ -1,9 +1,14 @@
 #pragma once
 
+#include <map>
+
+#include "rpc/wire_format.h"
 #include "runtime/environment.h"
 #include "runtime/network.h"
 
 namespace gyrefs {
+
+class ClientChannel;
 
 struct Peer {
   Address address;
@@ -35,14 +40,49 @@ class RpcClient {
   RpcClient(const Environment& environment, Incarnation incarnation);
   ~RpcClient();
 
-  Incarnation get_incarnation() const;
+  Incarnation get_incarnation() const { return incarnation_; }
 
+  // Serializes `request` at once, and sends it when the Task is awaited. Fails with EMSGSIZE if a message or
+  // payload exceeds Frame::kMaxPartSize, and with EBADMSG if a message does not parse.
   template <typename Reply, typename Request>
-  Task<Result<Reply>> call(Peer peer, const Request& request, CallOptions options = {});
+  Task<Result<Reply>> call(Peer peer, const Request& request, CallOptions options = {}) {
+    return parse_reply<Reply>(exchange_frames(std::move(peer.address),
+                                              encode_message({.type = FrameType::kRequest,
+                                                              .method_id = get_method_id<Request>(),
+                                                              .incarnation = peer.incarnation},
+                                                             request),
+                                              std::move(options)));
+  }
 
   // Succeeds once no request that this client sent earlier to `address` on `lane`, on any connection, is
   // running or can still start.
   Task<Status> drain(Address address, Lane lane);
+
+ private:
+  friend class ClientChannel;
+  using ChannelKey = std::pair<Address, Lane>;
+
+  template <typename Reply>
+  static Task<Result<Reply>> parse_reply(Task<Result<std::string>> exchange) {
+    CO_ASSIGN_OR_RETURN(const std::string header, co_await exchange);
+    Reply reply;
+    if (!parse_message(header, reply)) co_return make_error(EBADMSG, "malformed " + reply.GetTypeName());
+    co_return std::move(reply);
+  }
+
+  // Sends a frame with `header`, and returns the header of the reply.
+  Task<Result<std::string>> exchange_frames(Address address, std::string header, CallOptions options);
+  // Opens the channel if necessary.
+  ClientChannel& get_channel(ChannelKey key);
+
+  Environment environment_;
+  Incarnation incarnation_;
+  uint64_t client_id_;
+  uint64_t connection_count_ = 0;
+  std::string last_logged_refusal_;
+  // The channels that have not failed. Each is owned by its coroutine.
+  std::map<ChannelKey, ClientChannel*> channels_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

@@ -1,11 +1,17 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <tuple>
 
+#include "rpc/wire_format.h"
 #include "runtime/environment.h"
 #include "runtime/network.h"
 
 namespace gyrefs {
+
+class RpcService;
+struct ServerSession;
 
 struct CallContext {
   Incarnation caller = kNoIncarnation;
@@ -21,11 +27,41 @@ class RpcServer {
   ~RpcServer();
 
   // Includes the selected port.
-  const Address& get_address() const;
+  const Address& get_address() const { return address_; }
 
   // Sets the incarnation that Peer::incarnation is compared with, and the predicate for its callers: a
   // request that names the incarnation fails with ECONNRESET if is_fenced(caller) when it arrives.
   void set_incarnation(Incarnation incarnation, std::function<bool(Incarnation)> is_fenced);
+
+ private:
+  friend class RpcService;
+  // Takes the header of the request frame, and returns that of the reply frame.
+  using Handler = std::function<Task<Result<std::string>>(std::string, CallContext&)>;
+  struct Method {
+    RpcService* service;
+    Handler handler;
+  };
+  // The client id, the lane, and the address that the client connected to.
+  using SessionKey = std::tuple<uint64_t, uint32_t, std::string>;
+
+  RpcServer(const Environment& environment, Address address);
+
+  Task<> accept_connections(std::unique_ptr<Listener> listener);
+  Task<> serve_connection(std::unique_ptr<Connection> connection);
+  // Returns the session that `connection` now belongs to.
+  Result<std::shared_ptr<ServerSession>> accept_hello(const Frame& frame, Connection& connection);
+  // Returns false after a protocol violation.
+  bool dispatch_frame(const std::shared_ptr<ServerSession>& session, Frame frame);
+  Result<const Method*> find_method(const ServerSession& session, const FramePrefix& prefix) const;
+
+  Environment environment_;
+  Address address_;
+  Incarnation incarnation_ = kNoIncarnation;
+  std::function<bool(Incarnation)> is_fenced_;
+  std::map<uint64_t, Method> methods_;
+  // A session exists while it has a connection or a running call.
+  std::map<SessionKey, std::weak_ptr<ServerSession>> sessions_;
+  TaskGroup tasks_;
 };
 
 // A set of methods. Destruction, or cancellation of environment.tasks, withdraws them and cancels the running
@@ -38,7 +74,32 @@ class RpcService {
   // Serves requests of type Request with (object->*handler)(request, context). Both arguments stay valid
   // until the handler finishes.
   template <typename Object, typename Request, typename Reply>
-  void add_method(Object* object, Task<Result<Reply>> (Object::*handler)(const Request&, CallContext&));
+  void add_method(Object* object, Task<Result<Reply>> (Object::*handler)(const Request&, CallContext&)) {
+    add_handler(get_method_id<Request>(), [object, handler](std::string header, CallContext& context) {
+      return invoke_handler(object, handler, std::move(header), context);
+    });
+  }
+
+ private:
+  friend class RpcServer;
+
+  template <typename Object, typename Request, typename Reply>
+  static Task<Result<std::string>> invoke_handler(Object* object,
+                                                  Task<Result<Reply>> (Object::*handler)(const Request&,
+                                                                                         CallContext&),
+                                                  std::string header, CallContext& context) {
+    Request request;
+    if (!parse_message(std::exchange(header, {}), request)) {
+      co_return make_error(EBADMSG, "malformed " + request.GetTypeName());
+    }
+    CO_ASSIGN_OR_RETURN(const Reply reply, co_await (object->*handler)(request, context));
+    co_return encode_message({.type = FrameType::kReply}, reply);
+  }
+
+  void add_handler(uint64_t method_id, RpcServer::Handler handler);
+
+  RpcServer& server_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

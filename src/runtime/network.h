@@ -18,6 +18,9 @@ enum class Lane : uint8_t {
 };
 
 struct Frame {
+  // The limit for the header, and for the payload. A larger frame breaks the connection.
+  static constexpr size_t kMaxPartSize = 64 * kMiB;
+
   std::string header;
   // A received frame has at most one buffer, from Buffer::allocate.
   BufferList payload;

@@ -1,0 +1,150 @@
+#include "rpc/rpc_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
+#include "proto/rpc.pb.h"
+#include "rpc/server_session.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 60s;
+constexpr size_t kMaxSessionCalls = 65536;
+
+}  // namespace
+
+Result<std::unique_ptr<RpcServer>> RpcServer::create(const Environment& environment, const Address& address) {
+  ASSIGN_OR_RETURN(auto listener, environment.runtime.get_network().listen(address));
+  std::unique_ptr<RpcServer> server(new RpcServer(environment, {address.host, listener->get_port()}));
+  server->tasks_.spawn(server->accept_connections(std::move(listener)));
+  return server;
+}
+
+RpcServer::RpcServer(const Environment& environment, Address address)
+    : environment_(environment), address_(std::move(address)), tasks_(environment.tasks) {}
+
+RpcServer::~RpcServer() = default;
+
+void RpcServer::set_incarnation(Incarnation incarnation, std::function<bool(Incarnation)> is_fenced) {
+  incarnation_ = incarnation;
+  is_fenced_ = std::move(is_fenced);
+}
+
+Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
+  while (true) tasks_.spawn(serve_connection(co_await listener->accept()));
+}
+
+Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
+  Runtime& runtime = environment_.runtime;
+  const auto hello = co_await run_with_timeout(runtime, kHandshakeTimeout, connection->receive());
+  if (!hello || !*hello) co_return;
+  const auto accepted = accept_hello(**hello, *connection);
+  proto::RpcHelloReply reply;
+  reply.set_refusal_reason(std::string(accepted.status().message()));
+  connection->send({encode_message({.type = FrameType::kHelloReply}, reply)});
+  if (!accepted.ok()) {
+    // The client closes the connection when it has read the refusal.
+    co_await run_with_timeout(runtime, kHandshakeTimeout, connection->receive());
+    co_return;
+  }
+
+  ServerSession& session = **accepted;
+  const absl::Cleanup detach_connection = [&] {
+    if (session.connection == connection.get()) session.connection = nullptr;
+  };
+  while (std::optional<Frame> frame = co_await connection->receive()) {
+    if (session.connection != connection.get() && !environment_.has_injected_bug("rpc_no_supersede")) {
+      environment_.count_event("probe_rpc_superseded_frame");
+      break;
+    }
+    if (!dispatch_frame(*accepted, *std::move(frame))) break;
+  }
+}
+
+Result<std::shared_ptr<ServerSession>> RpcServer::accept_hello(const Frame& frame, Connection& connection) {
+  proto::RpcHello hello;
+  if (!parse_frame(frame, FrameType::kHello, hello)) return make_error(EPROTO, "malformed hello");
+  if (hello.protocol_version() != kProtocolVersion) {
+    return make_error(EPROTO, fmt::format("the client has protocol version {}, but the server has version {}",
+                                          hello.protocol_version(), kProtocolVersion));
+  }
+  if (hello.cluster_name() != environment_.config.cluster_name) {
+    return make_error(EPROTO,
+                      fmt::format("the client belongs to cluster '{}', but the server to cluster '{}'",
+                                  hello.cluster_name(), environment_.config.cluster_name));
+  }
+
+  const auto entry = sessions_.try_emplace({hello.client_id(), hello.lane(), hello.server_address()}).first;
+  std::shared_ptr<ServerSession> session = entry->second.lock();
+  if (session == nullptr) {
+    session.reset(new ServerSession{.caller = hello.incarnation()}, [this, entry](ServerSession* ended) {
+      delete ended;
+      sessions_.erase(entry);
+    });
+    entry->second = session;
+  } else if (hello.connection_number() <= session->connection_number) {
+    environment_.count_event("probe_rpc_superseded_hello");
+    return make_error(EPROTO, "a newer connection has superseded this one");
+  }
+  session->connection = &connection;
+  session->connection_number = hello.connection_number();
+  return session;
+}
+
+bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Frame frame) {
+  const auto prefix = decode_prefix(frame.header);
+  if (!prefix || session->connection == nullptr) return false;
+  if (prefix->type == FrameType::kPing) {
+    session->connection->send({encode_header({.type = FrameType::kPong})});
+    return true;
+  }
+  if (prefix->type != FrameType::kRequest && prefix->type != FrameType::kDrain) return false;
+
+  auto call = std::make_unique<ServerCall>(session, prefix->call_id, concatenate_buffers(frame.payload));
+  if (session->call_count > kMaxSessionCalls) {
+    call->send_error(make_error(ECONNRESET, "the client has too many calls in progress"));
+  } else if (prefix->type == FrameType::kDrain) {
+    tasks_.spawn(ServerCall::run_drain(std::move(call)));
+  } else if (const auto method = find_method(*session, *prefix); method.ok()) {
+    auto handler = (*method)->handler(std::move(frame.header), call->get_context());
+    (*method)->service->tasks_.spawn(ServerCall::run_handler(std::move(call), std::move(handler)));
+  } else {
+    call->send_error(method.status());
+  }
+  return true;
+}
+
+Result<const RpcServer::Method*> RpcServer::find_method(const ServerSession& session,
+                                                        const FramePrefix& prefix) const {
+  const auto method = methods_.find(prefix.method_id);
+  // A cancelled incarnation may have destroyed what is_fenced_ refers to.
+  if (method == methods_.end() || method->second.service->tasks_.is_cancelled()) {
+    return make_error(ECONNRESET, "the peer does not serve the method");
+  }
+  if (prefix.incarnation == kNoIncarnation) return &method->second;
+  if (prefix.incarnation != incarnation_) {
+    return make_error(ECONNRESET, fmt::format("the peer does not run incarnation {}", prefix.incarnation));
+  }
+  if (is_fenced_ && is_fenced_(session.caller)) {
+    environment_.count_event("probe_rpc_fenced_caller");
+    return make_error(ECONNRESET, fmt::format("incarnation {} is fenced", session.caller));
+  }
+  return &method->second;
+}
+
+RpcService::RpcService(const Environment& environment, RpcServer& server)
+    : server_(server), tasks_(environment.tasks) {}
+
+RpcService::~RpcService() {
+  std::erase_if(server_.methods_, [this](const auto& entry) { return entry.second.service == this; });
+}
+
+void RpcService::add_handler(uint64_t method_id, RpcServer::Handler handler) {
+  RpcServer::Method& method = server_.methods_[method_id];
+  GYREFS_CHECK(method.service == nullptr || method.service->tasks_.is_cancelled());
+  method = {this, std::move(handler)};
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,201 @@
+#include "simulator/simulated_process.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include <cmath>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kInitialWallTime = 1'700'000'000s;
+constexpr Duration kMaxWorkerDelay = 200us;
+// Steps take no time, except that this many in succession take kBusyDelay, so a busy loop cannot stop time.
+constexpr uint64_t kMaxImmediateSteps = 1000;
+constexpr Duration kBusyDelay = 1ms;
+
+class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit VirtualTimeSink(const EventQueue& events) : events_(events) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::chrono::duration<double> time = events_.get_time().time_since_epoch();
+    fmt::print(stderr, "{:11.6f} {} {}: {}\n", time.count(), message.logger_name,
+               spdlog::level::to_string_view(message.level), message.payload);
+  }
+  void flush_() override {}
+
+  const EventQueue& events_;
+};
+
+// The frame keeps the closure of `main` alive.
+Task<> run_main(SimulatedProcess::MainFunction main, Environment environment) { co_await main(environment); }
+
+Task<> run_and_set_flag(Task<> task, bool& is_finished) {
+  co_await task;
+  is_finished = true;
+}
+
+Duration scale_duration(Duration duration, double factor) {
+  return Duration(std::llround(static_cast<double>(duration.count()) * factor));
+}
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host)
+    : simulator_(simulator),
+      host_(std::move(host)),
+      logger_(host_, std::make_shared<VirtualTimeSink>(simulator)),
+      clock_base_(simulator.get_random_duration(1h, 1000h)),
+      clock_base_time_(simulator.get_time()),
+      clock_offset_(clock_base_ - clock_base_time_),
+      tasks_(std::in_place, *this) {
+  const char* level = std::getenv("GYREFS_SIMULATOR_LOG");
+  logger_.set_level(level == nullptr ? spdlog::level::off : spdlog::level::from_str(level));
+}
+
+SimulatedProcess::~SimulatedProcess() = default;
+
+Environment SimulatedProcess::get_environment() {
+  return {*this, &*tasks_, simulator_.get_config(), metrics_, logger_};
+}
+
+void SimulatedProcess::boot() {
+  if (!is_crashed()) return;
+  logger_.info("process restarted");
+  crash_kind_.reset();
+  tasks_.emplace(*this);
+  simulator_.get_network().handle_boot(*this);
+  on_deadline_changed();
+}
+
+void SimulatedProcess::start(MainFunction main) {
+  boot();
+  main_ = std::move(main);
+  spawn(run_main(main_, get_environment()));
+}
+
+void SimulatedProcess::restart() {
+  GYREFS_CHECK(is_crashed());
+  boot();
+  if (main_) spawn(run_main(main_, get_environment()));
+}
+
+void SimulatedProcess::run_to_completion(Task<> task, Duration time_limit) {
+  bool is_finished = false;
+  TaskGroup group(&*tasks_);
+  group.spawn(run_and_set_flag(std::move(task), is_finished));
+  simulator_.run_until([&] { return group.is_empty(); }, time_limit);
+  if (is_finished) return;
+  throw std::runtime_error(fmt::format("seed {}: the coroutine of process {} {}", simulator_.get_seed(),
+                                       host_,
+                                       group.is_empty() ? "was cancelled" : "exceeded its time_limit"));
+}
+
+void SimulatedProcess::crash(CrashKind kind) {
+  GYREFS_CHECK(!is_in_step_);
+  logger_.info(kind == CrashKind::kKill ? "process killed" : "process lost power");
+  crash_kind_ = kind;
+  ++crash_count_;
+  steps_until_pause_.reset();
+  simulator_.get_network().handle_crash(*this);
+  tasks_->cancel();
+  callbacks_.clear();
+  for (const auto& disk : simulator_.get_disks()) {
+    if (disk->owner_ != this) continue;
+    kind == CrashKind::kKill ? disk->complete_all() : disk->lose_power();
+  }
+}
+
+void SimulatedProcess::pause(uint64_t step_count) {
+  if (is_crashed()) return;
+  logger_.info("process pauses after {} steps", step_count);
+  steps_until_pause_ = step_count;
+}
+
+void SimulatedProcess::resume() {
+  logger_.info("process resumed");
+  steps_until_pause_.reset();
+  on_deadline_changed();
+}
+
+void SimulatedProcess::set_clock_drift(double drift) {
+  clock_base_ = get_time();
+  clock_base_time_ = simulator_.get_time();
+  clock_drift_ = drift;
+  on_deadline_changed();
+}
+
+TimePoint SimulatedProcess::get_time() {
+  const Duration elapsed = simulator_.get_time() - clock_base_time_;
+  return clock_base_ + elapsed + scale_duration(elapsed, clock_drift_);
+}
+
+WallTime SimulatedProcess::get_wall_time() {
+  return (get_time().time_since_epoch() - clock_offset_ + kInitialWallTime + wall_clock_offset_).count();
+}
+
+uint64_t SimulatedProcess::get_random_number() { return simulator_.get_random_number(); }
+
+void SimulatedProcess::post(std::function<void()> callback) {
+  if (is_crashed()) return;
+  callbacks_.push_back(std::move(callback));
+  on_deadline_changed();
+}
+
+void SimulatedProcess::post_to_worker(std::function<void()> work) {
+  if (is_crashed()) return;
+  simulator_.schedule_after(simulator_.get_random_duration(1us, kMaxWorkerDelay),
+                            [this, crash_count = crash_count_, work = std::move(work)] {
+                              if (crash_count == crash_count_) work();
+                            });
+}
+
+Result<std::unique_ptr<Listener>> SimulatedProcess::listen(const Address& address) {
+  return simulator_.get_network().listen(*this, address);
+}
+
+Task<Result<std::unique_ptr<Connection>>> SimulatedProcess::connect(Address address, Lane /*lane*/) {
+  return simulator_.get_network().connect(*this, std::move(address));
+}
+
+void SimulatedProcess::on_deadline_changed() {
+  if (is_in_step_ || is_crashed() || is_paused()) return;
+  const TimePoint deadline = callbacks_.empty() ? get_next_deadline() : TimePoint::min();
+  if (deadline == TimePoint::max()) return;
+  const TimePoint now = get_time();
+  TimePoint step_time = simulator_.get_time();
+  if (deadline > now) {
+    const Duration delay = std::min<Duration>(deadline - now, 1000h);
+    step_time += std::max(1ns, scale_duration(delay, 1 / (1 + clock_drift_)));
+  }
+  if (next_step_) {
+    if (next_step_->first <= step_time) return;
+    simulator_.cancel_event(*next_step_);
+  }
+  next_step_ = simulator_.schedule_at(step_time, [this] { run_step(); });
+}
+
+void SimulatedProcess::run_step() {
+  next_step_.reset();
+  if (is_crashed() || is_paused()) return;
+  if (steps_until_pause_) --*steps_until_pause_;
+  is_in_step_ = true;
+  for (const auto& callback : std::exchange(callbacks_, {})) callback();
+  run_ready_waiters(get_time());
+  is_in_step_ = false;
+  if (callbacks_.empty() && get_next_deadline() > get_time()) {
+    immediate_step_count_ = 0;
+  } else if (++immediate_step_count_ % kMaxImmediateSteps == 0) {
+    next_step_ = simulator_.schedule_after(kBusyDelay, [this] { run_step(); });
+    return;
+  }
+  on_deadline_changed();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,32 @@
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+
+Simulator::Simulator(uint64_t seed, Config config)
+    : EventQueue(seed), config_(std::move(config)), network_(*this) {
+  add_process("driver");
+}
+
+Simulator::~Simulator() {
+  for (const auto& process : processes_) process->crash();
+  discard_events();
+}
+
+SimulatedProcess& Simulator::add_process(std::string host) {
+  return *processes_.emplace_back(std::make_unique<SimulatedProcess>(*this, std::move(host)));
+}
+
+SimulatedDisk& Simulator::add_disk(uint64_t size) {
+  return *disks_.emplace_back(std::make_unique<SimulatedDisk>(*this, size));
+}
+
+uint64_t Simulator::get_counter_total(std::string_view name) const {
+  uint64_t total = 0;
+  for (const auto& process : processes_) {
+    const auto& counters = process->get_metrics().get_counters();
+    if (const auto counter = counters.find(name); counter != counters.end()) total += counter->second;
+  }
+  return total;
+}
+
+}  // namespace gyrefs
