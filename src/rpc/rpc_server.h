@@ -29,6 +29,7 @@ class RpcServer {
   // Includes the selected port.
   const Address& get_address() const { return address_; }
 
+  Incarnation get_incarnation() const { return incarnation_; }
   // Sets the incarnation that Peer::incarnation is compared with, and the predicate for its callers: a
   // request that names the incarnation fails with ECONNRESET if is_fenced(caller) when it arrives.
   void set_incarnation(Incarnation incarnation, std::function<bool(Incarnation)> is_fenced);
