@@ -23,7 +23,7 @@ struct Frame {
 
   std::string header;
   // A received frame has at most one buffer, from Buffer::allocate.
-  BufferList payload;
+  BufferList payload{};
 };
 
 // A reliable, ordered stream of frames. Destruction closes it.
