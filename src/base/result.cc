@@ -14,7 +14,8 @@ absl::string_view to_absl_view(std::string_view text) { return {text.data(), tex
 Status make_error(int error_number, std::string_view message) {
   Status status(absl::ErrnoToStatusCode(error_number),
                 message.empty() ? std::generic_category().message(error_number) : std::string(message));
-  status.SetPayload(to_absl_view(kErrorNumberPayload), absl::Cord(std::to_string(error_number)));
+  status.SetPayload(to_absl_view(kErrorNumberPayload),
+                    absl::Cord(to_absl_view(std::to_string(error_number))));
   return status;
 }
 
