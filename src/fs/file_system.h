@@ -64,6 +64,9 @@ class FileSystem {
   virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data) = 0;
   // Atomic, and durable on return. Returns the offset of the data.
   virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
+  // Like AttributeChanges::clear_privileges. Precedes every write of an unprivileged user, so it decides from
+  // the cached mode, and sends no message unless a bit must be cleared.
+  virtual Task<Status> clear_privileges(FileHandle file) = 0;
   // For fsync and close: makes the times of the file exact on every node. Cheap if nothing is dirty.
   virtual Task<Status> flush(FileHandle file) = 0;
   // fallocate: turns `range` into a hole if `punch_hole`, and extends the file over it unless `keep_size`.
