@@ -8,12 +8,17 @@
 
 namespace gyrefs {
 
+class NodeInstance;
+
 // A file system node for the life of a process. It joins the cluster, and rejoins as a new incarnation after
 // an expulsion.
 class Node {
  public:
-  Node(const Environment& environment, RpcServer& server, std::string name);
-  ~Node();
+  // Runs in each incarnation, and is cancelled when that ends.
+  using Service = std::function<Task<>(NodeInstance&)>;
+
+  Node(const Environment& environment, RpcServer& server, std::string name,
+       MemberRole role = MemberRole::kNode, Service service = nullptr);
 
   void set_page_cache_listener(PageCacheListener* listener);
   // Waits until the node has joined and the root directory exists.
@@ -26,7 +31,42 @@ class Node {
   // after Config::operation_timeout unless `has_timeout` is false; the operation is then in doubt.
   // `operation` may be a lambda coroutine. It may outlive the call, so it captures by value.
   template <typename Operation>
-  std::invoke_result_t<Operation, FileSystem&> run(Operation operation, bool has_timeout = true);
+  std::invoke_result_t<Operation, FileSystem&> run(Operation operation, bool has_timeout = true) {
+    using Value = typename std::invoke_result_t<Operation, FileSystem&>::Value;
+    const TimePoint deadline = has_timeout
+                                   ? environment_.runtime.get_time() + environment_.config.operation_timeout
+                                   : TimePoint::max();
+    if (!co_await wait_for_instance(deadline)) co_return make_error(EIO, "the node is not a cluster member");
+    const auto result = std::make_shared<std::optional<Value>>();
+    const bool is_finished = co_await run_in_instance(execute(std::move(operation), result), deadline);
+    if (!is_finished) co_return make_error(EIO, "the operation timed out, or the node was expelled");
+    co_return std::move(**result);
+  }
+
+ private:
+  template <typename Operation, typename Value>
+  Task<> execute(Operation operation, std::shared_ptr<std::optional<Value>> result) {
+    result->emplace(co_await operation(get_file_system()));
+    co_await confirm_lease();
+  }
+
+  Task<> run_incarnations();
+  Task<bool> wait_for_instance(TimePoint deadline);
+  // Returns true if `task` finishes before the deadline and the end of the incarnation.
+  Task<bool> run_in_instance(Task<> task, TimePoint deadline);
+  FileSystem& get_file_system();
+  Task<> confirm_lease();
+
+  Environment environment_;
+  RpcServer& server_;
+  std::string name_;
+  MemberRole role_;
+  Service service_;
+  PageCacheListener* listener_ = nullptr;
+  NodeInstance* instance_ = nullptr;
+  Condition instance_changed_;
+  bool is_shut_down_ = false;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

@@ -1,0 +1,82 @@
+#include "fs/client/directory_client.h"
+
+#include <sys/stat.h>
+
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+namespace {
+
+Status check_name(const std::string& name) {
+  if (name.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
+  const bool is_reserved = name.empty() || name == "." || name == "..";
+  if (is_reserved || name.find_first_of(std::string_view("/\0", 2)) != std::string::npos)
+    return make_error(EINVAL);
+  return {};
+}
+
+}  // namespace
+
+Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string name, NewInode properties) {
+  proto::DirectoryChangeRequest request;
+  proto::Inode& record = *request.mutable_create()->mutable_properties();
+  record.set_mode(properties.mode);
+  record.set_user_id(properties.user_id);
+  record.set_group_id(properties.group_id);
+  record.set_device(properties.device);
+  record.set_symlink_target(std::move(properties.symlink_target));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, std::move(name), request));
+  inodes_.get(reply.created_inode())->type = properties.mode & S_IFMT;
+  if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
+  Result<Attributes> attributes = co_await metadata_.get_attributes(reply.created_inode());
+  // The creation has succeeded even if the inode is deleted already.
+  if (get_error_number(attributes.status()) == ESTALE)
+    co_return make_attributes(reply.created_inode(), record);
+  co_return attributes;
+}
+
+Task<Result<Attributes>> DirectoryClient::link(InodeId inode, InodeId directory, std::string name) {
+  proto::DirectoryChangeRequest request;
+  request.mutable_link()->set_inode(inode);
+  CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request)));
+  co_return co_await metadata_.get_attributes(inode);
+}
+
+Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool is_directory) {
+  proto::DirectoryChangeRequest request;
+  request.mutable_remove()->set_is_directory(is_directory);
+  co_return (co_await send_change(directory, std::move(name), std::move(request))).status();
+}
+
+Task<Status> DirectoryClient::rename(InodeId source_directory, std::string source_name,
+                                     InodeId target_directory, std::string target_name, RenameMode mode) {
+  CO_RETURN_IF_ERROR(check_name(target_name));
+  proto::DirectoryChangeRequest request;
+  request.mutable_rename()->set_target_directory(target_directory);
+  request.mutable_rename()->set_target_name(std::move(target_name));
+  request.mutable_rename()->set_mode(static_cast<uint32_t>(mode));
+  co_return (co_await send_change(source_directory, std::move(source_name), std::move(request))).status();
+}
+
+Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(
+    InodeId directory, std::string name, proto::DirectoryChangeRequest request) {
+  CO_RETURN_IF_ERROR(check_name(name));
+  const TimePoint deadline = context_.get_deadline();
+  const InodeReference inode = inodes_.get(directory);
+  const Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  request.set_name(std::move(name));
+  request.set_sequence(++last_sequence_);
+  request.set_takes_over(std::exchange(inode->should_take_over, false));
+  if (request.takes_over()) inode->metanode = context_.membership.get_incarnation();
+  const auto prepare_attempt = [&](proto::DirectoryChangeRequest& attempt, bool is_in_doubt) {
+    attempt.set_is_retry(is_in_doubt);
+    attempt.set_timeout_nanoseconds((deadline - context_.runtime.get_time()).count());
+  };
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call_metanode<proto::DirectoryChangeReply>(
+                                      context_, *inode, std::move(request), prepare_attempt));
+  inode->should_take_over = reply.should_take_over();
+  if (reply.error_number() != 0) co_return make_error(reply.error_number());
+  co_return reply;
+}
+
+}  // namespace gyrefs

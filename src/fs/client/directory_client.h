@@ -1,0 +1,30 @@
+#pragma once
+
+#include "fs/client/metadata_reader.h"
+
+namespace gyrefs {
+
+// Sends directory changes to the directory's metanode, so that nodes that share a directory share its group
+// commit and move no token. The arguments are those of FileSystem.
+class DirectoryClient {
+ public:
+  DirectoryClient(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata)
+      : context_(context), inodes_(inodes), metadata_(metadata) {}
+
+  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties);
+  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name);
+  Task<Status> remove(InodeId directory, std::string name, bool is_directory);
+  Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
+                      std::string target_name, RenameMode mode);
+
+ private:
+  Task<Result<proto::DirectoryChangeReply>> send_change(InodeId directory, std::string name,
+                                                        proto::DirectoryChangeRequest request);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  MetadataReader& metadata_;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace gyrefs

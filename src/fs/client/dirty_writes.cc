@@ -1,0 +1,35 @@
+#include "fs/client/dirty_writes.h"
+
+#include <algorithm>
+
+namespace gyrefs {
+
+void DirtyWrites::push_back(proto::WriteRecord record) {
+  writes_.push_back({std::move(record), {}});
+  update_summary(writes_.size() - 1);
+}
+
+void DirtyWrites::pop_front(size_t count) {
+  writes_.erase(writes_.begin(), writes_.begin() + static_cast<ptrdiff_t>(count));
+  for (size_t index = 0; index < writes_.size(); ++index) update_summary(index);
+}
+
+proto::DirtyState DirtyWrites::summarize(LogPosition durable_position) const {
+  const auto last = std::find_if(writes_.rbegin(), writes_.rend(), [&](const Write& write) {
+    return write.record.sequence() <= durable_position;
+  });
+  return last == writes_.rend() ? proto::DirtyState() : last->summary;
+}
+
+void DirtyWrites::update_summary(size_t index) {
+  auto& [record, summary] = writes_[index];
+  summary = index == 0 ? proto::DirtyState() : writes_[index - 1].summary;
+  summary.set_end(std::max(summary.end(), record.minimum_size()));
+  summary.set_time(std::max(summary.time(), record.time()));
+  for (const proto::FileMapping& mapping : record.mappings()) {
+    if (mapping.has_region() || mapping.has_data())
+      summary.set_byte_count(summary.byte_count() + mapping.length());
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,202 @@
+#include "fs/client/file_reader.h"
+
+#include "fs/client/metanode_client.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
+constexpr uint64_t kMaxMappingBytes = 32 * kMiB;
+// A read whose extent was overwritten and freed meanwhile starts again. It fails after this many attempts.
+constexpr int kMaxReadAttempts = 100;
+
+// Adds the mappings of `reply` to `mappings`, and holes for the rest of `window`.
+void fill_from_reply(MappingSet& mappings, const proto::GetMapReply& reply, Range window) {
+  for (const proto::FileMapping& message : reply.mappings()) mappings.fill(Mapping::parse(message));
+  mappings.fill({.range = window.intersect({0, reply.end()})});
+}
+
+}  // namespace
+
+Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context, CachedInode& inode,
+                                                     Range range) {
+  proto::GetMapRequest request;
+  request.set_begin(range.begin);
+  request.set_end(range.end);
+  return call_metanode<proto::GetMapReply>(context, inode, std::move(request));
+}
+
+Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
+                                                            Range range) {
+  MappingSet mappings;
+  while (!range.is_empty()) {
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_committed_map(context, inode, range));
+    fill_from_reply(mappings, reply, range);
+    range.begin = reply.end();
+  }
+  co_return mappings.get_mappings();
+}
+
+Task<Result<BufferList>> FileReader::read(InodeReference inode, Range range,
+                                          std::shared_ptr<ReadAheadState> read_ahead) {
+  if (range.is_empty()) co_return BufferList();
+  context_.count_event("read_count");
+  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+    CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await get_mappings(inode, range));
+    if (attempt == 0) start_read_ahead(*inode, range, *read_ahead);
+    // The second attempt keeps writers out, so that a range that is overwritten continuously can be read.
+    TokenPin pin;
+    if (attempt > 0) {
+      pin = context_.tokens.try_pin(inode->get_key(TokenKind::kData), TokenMode::kRead, range)
+                .value_or(TokenPin());
+    }
+    Result<BufferList> data = co_await read_mappings(std::move(mappings));
+    if (get_error_number(data.status()) != ESTALE) co_return data;
+    context_.count_event("probe_read_of_freed_extent");
+  }
+  co_return make_error(EIO, "the block map refers to a freed extent");
+}
+
+Task<Result<BufferList>> FileReader::read_without_token(InodeReference inode, Range range) {
+  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await flush_writers(inode, range.begin));
+    CO_ASSIGN_OR_RETURN(auto mappings,
+                        co_await fetch_committed_mappings(context_, *inode, range.intersect({0, size})));
+    Result<BufferList> data = co_await read_mappings(std::move(mappings));
+    if (get_error_number(data.status()) != ESTALE) co_return data;
+  }
+  co_return make_error(EIO, "the block map refers to a freed extent");
+}
+
+Task<Result<uint64_t>> FileReader::seek(InodeReference inode, uint64_t offset, SeekTarget target) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await flush_writers(inode, offset));
+  if (offset >= size) co_return make_error(ENXIO);
+  while (offset < size) {
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_committed_map(context_, *inode, {offset, size}));
+    MappingSet mappings;
+    fill_from_reply(mappings, reply, {offset, size});
+    for (const Mapping& mapping : mappings.get_mappings()) {
+      if ((mapping.kind == Mapping::Kind::kHole) == (target == SeekTarget::kHole))
+        co_return mapping.range.begin;
+    }
+    offset = reply.end();
+  }
+  if (target == SeekTarget::kData) co_return make_error(ENXIO);
+  co_return size;
+}
+
+// Returns the mappings of the part of `range` that is below the size of the file.
+Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode, Range range) {
+  const TokenPin pin =
+      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kRead, range);
+  inode->trim_mappings(kMaxMappingBytes, log_.get_durable_position());
+  // The pin keeps the size from falling within `range`, and from rising to a value within it.
+  uint64_t minimum_size = 0;
+  while (true) {
+    if (inode->size) range.end = std::min(range.end, *inode->size);
+    const std::vector<Range> gaps = inode->mappings.get_gaps(range);
+    if (gaps.empty()) co_return inode->mappings.get_mappings(range);
+
+    const uint64_t trim_count = inode->trim_count;
+    const Range gap{gaps.front().begin, range.end};
+    CO_ASSIGN_OR_RETURN(const uint64_t unmapped_begin, co_await load_mappings(inode, gap));
+    if (unmapped_begin >= range.end || inode->size || inode->trim_count != trim_count) continue;
+    // Nothing is mapped from there on. It is a hole if a dirty write, on any node, lies beyond it.
+    if (minimum_size < range.end) {
+      CO_ASSIGN_OR_RETURN(minimum_size, co_await fetch_exact_size(inode));
+      range.end = std::min(range.end, minimum_size);
+    }
+    if (inode->trim_count == trim_count) inode->mappings.fill({.range = {unmapped_begin, range.end}});
+  }
+}
+
+// Caches mappings from the start of the pinned `gap`, as far as one reply and the node's token reach. Returns
+// the offset from which only dirty writes can exist, or kInfinity if the reply ends before that.
+Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap) {
+  const TokenKey key = inode->get_key(TokenKind::kData);
+  Range pinned = context_.tokens.get_held_range(key, TokenMode::kRead, gap.begin);
+  const std::optional<TokenPin> wide_pin =
+      pinned.contains(gap) ? context_.tokens.try_pin(key, TokenMode::kRead, pinned) : std::nullopt;
+  if (!wide_pin) pinned = gap;
+
+  // Taken first, because a flush may complete while the reply travels.
+  const uint64_t dirty_end = flusher_.get_dirty_state(*inode).end();
+  const uint64_t trim_count = inode->trim_count;
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await fetch_committed_map(context_, *inode, {gap.begin, pinned.end}));
+  if (inode->trim_count != trim_count) co_return kInfinity;
+
+  const uint64_t size = std::max(reply.size(), dirty_end);
+  fill_from_reply(inode->mappings, reply, {gap.begin, size});
+  if (pinned.end == kInfinity && pinned.begin <= size) inode->size = size;
+  co_return reply.end() == pinned.end ? std::max(size, gap.begin) : kInfinity;
+}
+
+Task<Result<uint64_t>> FileReader::fetch_exact_size(InodeReference inode) {
+  proto::GetInodeRequest request;
+  request.set_needs_exact_size(true);
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await call_metanode<proto::GetInodeReply>(context_, *inode, request));
+  co_return reply.inode().size();
+}
+
+// Returns the exact size, and makes the metanode's block map current from `offset` up to that size.
+Task<Result<uint64_t>> FileReader::flush_writers(InodeReference inode, uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await fetch_exact_size(inode));
+  std::vector<Task<proto::DirtyState>> flushes;
+  for (const TokenWriter& writer : co_await context_.tokens.list_writers(inode->id, offset)) {
+    flushes.push_back(query_writer(context_, writer.holder, inode->id, true));
+  }
+  co_await collect_all(context_.runtime, std::move(flushes));
+  co_return size;
+}
+
+Task<Result<BufferList>> FileReader::read_mappings(std::vector<Mapping> mappings) {
+  std::vector<Task<Result<BufferList>>> reads;
+  for (const Mapping& mapping : mappings) {
+    if (mapping.kind == Mapping::Kind::kExtent) reads.push_back(context_.extents.read(mapping.get_extent()));
+  }
+  const auto results = co_await collect_all(context_.runtime, std::move(reads));
+  auto result = results.begin();
+  BufferList data;
+  for (const Mapping& mapping : mappings) {
+    if (mapping.kind == Mapping::Kind::kExtent) {
+      if (!result->ok()) co_return result->status();
+      data.insert(data.end(), (*result)->begin(), (*result)->end());
+      ++result;
+    } else {
+      data.push_back(mapping.kind == Mapping::Kind::kInline
+                         ? mapping.data
+                         : Buffer::allocate_zeroed(mapping.range.get_length()));
+    }
+  }
+  co_return data;
+}
+
+void FileReader::start_read_ahead(const CachedInode& inode, Range range, ReadAheadState& state) {
+  if (std::exchange(state.expected_offset, range.end) != range.begin) {
+    state.window_size = state.prefetched_end = 0;
+    return;
+  }
+  state.window_size = std::min({std::max(state.window_size * 2, range.get_length()), kMaxReadAheadBytes,
+                                context_.config.data_cache_size / 4});
+  const Range window{std::max(state.prefetched_end, range.end), range.end + state.window_size};
+  // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
+  if (window.get_length() < state.window_size / 4) return;
+  std::optional<Extent> pending;
+  for (const Mapping& mapping : inode.mappings.get_mappings(window)) {
+    state.prefetched_end = mapping.range.end;
+    if (mapping.kind != Mapping::Kind::kExtent) continue;
+    const Extent extent = mapping.get_extent();
+    if (pending && pending->region == extent.region && pending->offset + pending->length == extent.offset) {
+      pending->length += extent.length;
+      continue;
+    }
+    if (pending) context_.extents.prefetch(*pending);
+    pending = extent;
+  }
+  if (pending) context_.extents.prefetch(*pending);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "fs/client/flusher.h"
+
+namespace gyrefs {
+
+// Returns the start of the metanode's block map of `range`.
+Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context, CachedInode& inode,
+                                                     Range range);
+// Returns the metanode's mappings of all of `range`, holes included.
+Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
+                                                            Range range);
+
+// Detects sequential reads through one handle.
+struct ReadAheadState {
+  uint64_t expected_offset = 0;
+  uint64_t window_size = 0;
+  uint64_t prefetched_end = 0;
+};
+
+// Reads file contents. A token is pinned only while the mappings are looked up: extents are immutable, so the
+// mappings are an atomic snapshot.
+class FileReader {
+ public:
+  FileReader(const NodeContext& context, WriteLog& log, Flusher& flusher)
+      : context_(context), log_(log), flusher_(flusher) {}
+
+  Task<Result<BufferList>> read(InodeReference inode, Range range,
+                                std::shared_ptr<ReadAheadState> read_ahead);
+  Task<Result<BufferList>> read_without_token(InodeReference inode, Range range);
+  Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
+
+ private:
+  Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range);
+  Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap);
+  Task<Result<uint64_t>> fetch_exact_size(InodeReference inode);
+  Task<Result<uint64_t>> flush_writers(InodeReference inode, uint64_t offset);
+  Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
+  void start_read_ahead(const CachedInode& inode, Range range, ReadAheadState& state);
+
+  NodeContext context_;
+  WriteLog& log_;
+  Flusher& flusher_;
+};
+
+}  // namespace gyrefs

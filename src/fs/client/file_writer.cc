@@ -1,0 +1,149 @@
+#include "fs/client/file_writer.h"
+
+#include "fs/client/file_reader.h"
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+
+Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data) {
+  if (data.is_empty()) co_return Status();
+  if (offset > kMaxFileSize || data.size() > kMaxFileSize - offset) co_return make_error(EFBIG);
+  const TimePoint deadline = context_.get_deadline();
+  const Range range{offset, offset + data.size()};
+  const TokenKey key = inode->get_key(TokenKind::kData);
+  co_await log_.wait_for_space();
+  // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
+  if (data.size() > context_.config.logged_payload_limit &&
+      !context_.tokens.get_held_range(key, TokenMode::kWrite, offset).contains(range)) {
+    tasks_.spawn(prefetch_token(inode, range));
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
+  TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
+  if (const Status status = context_.check_deadline(deadline); !status.ok()) {
+    discard_payload(mappings);
+    co_return status;
+  }
+  co_await log_write(inode, range, std::move(mappings), range.end, context_.runtime.get_wall_time());
+  pin.reset();
+  context_.count_event("write_count");
+  co_await inodes_.invalidate_pages(inode->id, range);
+  co_return Status();
+}
+
+Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
+  co_await log_.wait_for_space();
+  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
+  const Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  proto::AppendRequest request;
+  request.set_sequence(++last_append_sequence_);
+  serialize_mappings(mappings, *request.mutable_mappings());
+  std::vector<Extent> extents;
+  collect_extents(request.mappings(), extents);
+
+  const LogPosition position = log_.get_next_position();
+  if (!extents.empty()) {
+    proto::WriteRecord record;
+    record.set_kind(proto::WriteRecord::APPEND);
+    record.set_inode(inode->id);
+    record.set_sequence(request.sequence());
+    *record.mutable_mappings() = request.mappings();
+    co_await log_.append(record);
+  }
+  const auto reply = co_await call_metanode<proto::AppendReply>(context_, *inode, std::move(request));
+  if (!extents.empty()) {
+    // After any other failure, an earlier attempt may have been applied.
+    const int error_number = get_error_number(reply.status());
+    if (error_number == ESTALE || error_number == EFBIG) co_await context_.extents.free(extents);
+    log_.retire(position);
+  }
+  if (!reply.ok()) co_return reply.status();
+  context_.count_event("write_count");
+  co_return reply->offset();
+}
+
+Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
+  const TimePoint deadline = context_.get_deadline();
+  // Each step covers one reply of the metanode, which bounds its transaction.
+  for (Range remainder = range; !remainder.is_empty();) {
+    co_await log_.wait_for_space();
+    const TokenPin pin =
+        co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, remainder);
+    co_await flusher_.flush(inode);
+    CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
+    CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+    const Range step{remainder.begin, map.end()};
+    // Only the mapped part is logged: a cached hole must lie below the size.
+    std::vector<Mapping> holes;
+    if (!map.mappings().empty()) {
+      holes.push_back({.range = step.intersect({0, Mapping::parse(*map.mappings().rbegin()).range.end})});
+    }
+    co_await log_write(inode, step, std::move(holes), 0, context_.runtime.get_wall_time());
+    co_await flusher_.flush(inode);
+    remainder.begin = step.end;
+  }
+  co_await inodes_.invalidate_pages(inode->id, range);
+  co_return Status();
+}
+
+Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
+  const TimePoint deadline = context_.get_deadline();
+  const Range last_byte{size - 1, size};
+  co_await log_.wait_for_space();
+  const TokenPin pin =
+      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, last_byte);
+  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  co_await log_write(inode, last_byte, {}, size, context_.runtime.get_wall_time());
+  co_return Status();
+}
+
+Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
+  co_await log_.wait_for_space();
+  const TokenPin pin =
+      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+  co_await flusher_.flush(inode);
+  CO_ASSIGN_OR_RETURN(const auto mappings, co_await fetch_committed_mappings(context_, *inode, range));
+  for (const Mapping& run : join_inline_runs(mappings)) {
+    if (run.data.size() <= kInlineDataLimit) continue;
+    CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(run.data, false));
+    co_await log_write(inode, run.range, map_extents(run.range.begin, extents), 0, 0);
+    context_.count_event("inline_compaction_count");
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
+  CO_RETURN_IF_ERROR(context_.check_metadata_space());
+  if (data.size() <= context_.config.logged_payload_limit) {
+    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
+    co_return std::vector{Mapping::make_inline(offset, std::move(data))};
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await context_.extents.write(std::move(data)));
+  co_return map_extents(offset, extents);
+}
+
+void FileWriter::discard_payload(const std::vector<Mapping>& mappings) {
+  for (const Mapping& mapping : mappings) {
+    if (mapping.kind == Mapping::Kind::kExtent) context_.extents.discard(std::array{mapping.get_extent()});
+  }
+}
+
+Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapping> mappings,
+                             uint64_t minimum_size, WallTime time) {
+  proto::WriteRecord record;
+  record.set_inode(inode->id);
+  record.set_sequence(log_.get_next_position());
+  record.set_time(time);
+  record.set_minimum_size(minimum_size);
+  serialize_mappings(mappings, *record.mutable_mappings());
+  inode->drop_size(range);
+  inode->dirty.push_back(record);
+  flusher_.schedule_flush(inode);
+  co_await log_.append(record);
+  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
+}
+
+Task<> FileWriter::prefetch_token(InodeReference inode, Range range) {
+  co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+}
+
+}  // namespace gyrefs

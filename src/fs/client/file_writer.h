@@ -1,0 +1,37 @@
+#pragma once
+
+#include "fs/client/flusher.h"
+
+namespace gyrefs {
+
+// Changes file contents. A change is durable in this node's log, and visible everywhere, when it returns.
+class FileWriter {
+ public:
+  FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher)
+      : context_(context), inodes_(inodes), log_(log), flusher_(flusher), tasks_(context.tasks) {}
+
+  Task<Status> write(InodeReference inode, uint64_t offset, Buffer data);
+  Task<Result<uint64_t>> append(InodeReference inode, Buffer data);
+  Task<Status> punch_hole(InodeReference inode, Range range);
+  // Raises the size to at least `size`.
+  Task<Status> extend(InodeReference inode, uint64_t size);
+  // Moves the long inline runs of `range` from the block map to extents. Changes neither contents nor times.
+  Task<Status> move_inline_data(InodeReference inode, Range range);
+
+ private:
+  Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
+  void discard_payload(const std::vector<Mapping>& mappings);
+  // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.
+  Task<> log_write(InodeReference inode, Range range, std::vector<Mapping> mappings, uint64_t minimum_size,
+                   WallTime time);
+  Task<> prefetch_token(InodeReference inode, Range range);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  WriteLog& log_;
+  Flusher& flusher_;
+  uint64_t last_append_sequence_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,143 @@
+#include "fs/client/flusher.h"
+
+#include <algorithm>
+
+#include "fs/client/metanode_client.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+// Flushed tokens are returned once a node holds more ranges of one file.
+constexpr size_t kMaxTokenRangeCount = 1024;
+constexpr uint64_t kMaxMappingBytes = 4 * kMiB;
+
+}  // namespace
+
+Flusher::Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log)
+    : context_(context), inodes_(inodes), log_(log), service_(context, server), tasks_(context.tasks) {
+  service_.add_method(this, &Flusher::report_dirty_state);
+}
+
+Task<> Flusher::flush(InodeReference inode) {
+  if (inode->dirty.is_empty()) co_return;
+  const auto& writes = inode->dirty.get_writes();
+  const LogPosition last_position = writes.back().record.sequence();
+  co_await log_.wait_until_durable(last_position);
+  const Mutex::Permit lock = co_await inode->flush_mutex.acquire();
+  while (!writes.empty() && writes.front().record.sequence() <= last_position) co_await flush_batch(inode);
+}
+
+Task<> Flusher::flush_all() {
+  std::vector<Task<>> flushes;
+  for (const InodeReference& inode : inodes_.get_all()) {
+    if (!inode->dirty.is_empty()) flushes.push_back(flush(inode));
+  }
+  co_await run_all(context_.runtime, std::move(flushes));
+}
+
+void Flusher::schedule_flush(const InodeReference& inode) {
+  if (!std::exchange(inode->is_flush_scheduled, true)) tasks_.spawn(run_scheduled_flush(inode));
+  if (log_.is_under_pressure()) log_pressure_.notify_all();
+}
+
+void Flusher::start_token_release(const InodeReference& inode, Range range) {
+  tasks_.spawn(context_.tokens.release(inode->get_key(TokenKind::kData), range));
+}
+
+Task<> Flusher::run_scheduled_flush(InodeReference inode) {
+  while (!inode->dirty.is_empty()) {
+    if (!log_.is_under_pressure()) {
+      co_await log_pressure_.wait_until(context_.runtime.get_time() + context_.config.flush_interval);
+    }
+    const uint64_t flushed_end = get_dirty_state(*inode).end();
+    co_await flush(inode);
+    if (context_.tokens.get_range_count(inode->get_key(TokenKind::kData)) > kMaxTokenRangeCount) {
+      start_token_release(inode, {0, flushed_end});
+    }
+  }
+  inode->is_flush_scheduled = false;
+}
+
+Task<> Flusher::flush_batch(InodeReference inode) {
+  const auto& writes = inode->dirty.get_writes();
+  const auto durable_end = std::ranges::partition_point(
+      writes, [&](const auto& write) { return write.record.sequence() <= log_.get_durable_position(); });
+  const size_t count =
+      get_batch_length(writes.begin(), durable_end, std::mem_fn(&DirtyWrites::Write::record));
+  std::vector<proto::WriteRecord> records;
+  records.reserve(count);
+  for (size_t index = 0; index < count; ++index) records.push_back(writes[index].record);
+
+  co_await coalesce_payloads(records);
+  co_await send_write_batch(context_, *inode, context_.membership.get_incarnation(), std::move(records));
+  context_.count_event("flush_count");
+
+  for (size_t index = 0; index < count; ++index) log_.retire(writes[index].record.sequence());
+  inode->dirty.pop_front(count);
+  inode->record.reset();
+  inode->trim_mappings(inode->open_count > 0 ? kMaxMappingBytes : 0, log_.get_durable_position());
+}
+
+// Replaces `records` by one record, in which the long runs of logged payloads have moved to a new extent.
+// Without space they stay inline, so that a flush never fails (I11).
+Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
+  proto::WriteRecord coalesced;
+  MappingSet net_effect;
+  for (const proto::WriteRecord& record : records) {
+    coalesced.set_time(std::max(coalesced.time(), record.time()));
+    coalesced.set_minimum_size(std::max(coalesced.minimum_size(), record.minimum_size()));
+    for (const proto::FileMapping& mapping : record.mappings()) {
+      net_effect.overwrite(Mapping::parse(mapping));
+      // Superseded extents stay, for the metanode to free.
+      if (!mapping.has_data()) *coalesced.add_mappings() = mapping;
+    }
+  }
+  std::vector<Range> packed_ranges;
+  BufferList packed_data;
+  for (const Mapping& run : join_inline_runs(net_effect.get_mappings())) {
+    if (run.data.size() <= kInlineDataLimit) {
+      run.serialize(*coalesced.add_mappings());
+    } else {
+      packed_ranges.push_back(run.range);
+      packed_data.push_back(run.data);
+    }
+  }
+  if (packed_data.empty()) co_return;
+  const auto extents = co_await context_.extents.write(concatenate_buffers(packed_data), false);
+  if (!extents.ok()) {
+    context_.count_event("probe_flush_without_space");
+    co_return;
+  }
+
+  MappingSet packed;
+  for (const Mapping& mapping : map_extents(0, *extents)) packed.overwrite(mapping);
+  uint64_t packed_offset = 0;
+  for (const Range& range : packed_ranges) {
+    for (Mapping piece : packed.get_mappings({packed_offset, packed_offset + range.get_length()})) {
+      piece.range = {piece.range.begin - packed_offset + range.begin,
+                     piece.range.end - packed_offset + range.begin};
+      piece.serialize(*coalesced.add_mappings());
+    }
+    packed_offset += range.get_length();
+  }
+  coalesced.set_kind(proto::WriteRecord::COALESCED);
+  coalesced.set_inode(records.back().inode());
+  coalesced.set_sequence(records.back().sequence());
+  const LogPosition position = log_.get_next_position();
+  co_await log_.append(coalesced);
+  // Trimming cannot pass the replaced records before the metanode has acknowledged this one.
+  log_.retire(position);
+  records = {std::move(coalesced)};
+}
+
+Task<Result<proto::DirtyState>> Flusher::report_dirty_state(const proto::DirtyStateRequest& request,
+                                                            CallContext&) {
+  const InodeReference inode = inodes_.find(request.inode());
+  if (inode != nullptr && request.flush_first()) co_await flush(inode);
+  const proto::DirtyState state = inode == nullptr ? proto::DirtyState() : get_dirty_state(*inode);
+  co_await context_.membership.wait_for_lease();
+  co_return state;
+}
+
+}  // namespace gyrefs

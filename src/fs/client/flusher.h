@@ -1,0 +1,40 @@
+#pragma once
+
+#include "fs/client/inode_cache.h"
+#include "fs/client/write_log.h"
+
+namespace gyrefs {
+
+// Sends dirty writes to their metanodes in batches, and tells others what is still dirty.
+class Flusher {
+ public:
+  Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log);
+
+  // Returns once the metanode has durably committed the writes that were logged before the call (I5).
+  Task<> flush(InodeReference inode);
+  Task<> flush_all();
+  // Flushes after Config::flush_interval, or at once if the log is filling.
+  void schedule_flush(const InodeReference& inode);
+  // Returns the node's data tokens on `range` in the background.
+  void start_token_release(const InodeReference& inode, Range range);
+
+  proto::DirtyState get_dirty_state(const CachedInode& inode) const {
+    return inode.dirty.summarize(log_.get_durable_position());
+  }
+
+ private:
+  Task<> run_scheduled_flush(InodeReference inode);
+  Task<> flush_batch(InodeReference inode);
+  Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
+  Task<Result<proto::DirtyState>> report_dirty_state(const proto::DirtyStateRequest& request,
+                                                     CallContext& call);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  WriteLog& log_;
+  Condition log_pressure_;
+  RpcService service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

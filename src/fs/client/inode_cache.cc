@@ -1,0 +1,92 @@
+#include "fs/client/inode_cache.h"
+
+namespace gyrefs {
+
+void CachedInode::drop_attributes() {
+  record.reset();
+  mode.reset();
+  entries.clear();
+  entry_bytes = 0;
+  is_stable = false;
+}
+
+void CachedInode::drop_size(Range range) {
+  record.reset();
+  is_stable = false;
+  if (size && range.end > *size) size.reset();
+}
+
+void CachedInode::trim_mappings(uint64_t max_bytes, LogPosition durable_position) {
+  if (mappings.get_memory_bytes() <= max_bytes) return;
+  mappings = {};
+  ++trim_count;
+  for (const DirtyWrites::Write& write : dirty.get_writes()) {
+    if (write.record.sequence() > durable_position) break;
+    for (const proto::FileMapping& mapping : write.record.mappings())
+      mappings.overwrite(Mapping::parse(mapping));
+  }
+}
+
+InodeReference InodeCache::get(InodeId id) {
+  InodeReference& inode = inodes_[id];
+  const bool is_new = inode == nullptr;
+  if (is_new) inode = std::make_shared<CachedInode>(id);
+  // Two candidates for each insertion, because one that is in use is not evicted.
+  for (int count = 0; is_new && count < 2 && !recency_order_.empty() &&
+                      inodes_.size() > context_.config.inode_cache_count + pending_eviction_count_;
+       ++count) {
+    start_eviction(recency_order_.front().id);
+  }
+  inode->unlink();
+  recency_order_.push_back(*inode);
+  return inode;
+}
+
+InodeReference InodeCache::find(InodeId id) const {
+  const auto entry = inodes_.find(id);
+  return entry == inodes_.end() ? nullptr : entry->second;
+}
+
+std::vector<InodeReference> InodeCache::get_all() const {
+  std::vector<InodeReference> inodes;
+  inodes.reserve(inodes_.size());
+  for (const auto& [id, inode] : inodes_) inodes.push_back(inode);
+  return inodes;
+}
+
+void InodeCache::start_eviction(InodeId id) {
+  const InodeReference inode = find(id);
+  if (inode == nullptr || !inode->is_linked()) return;
+  inode->unlink();
+  ++pending_eviction_count_;
+  tasks_.spawn(evict(id));
+}
+
+Task<> InodeCache::evict_all() {
+  for (const auto& [id, inode] : inodes_) start_eviction(id);
+  co_await tasks_.join();
+}
+
+Task<> InodeCache::evict(InodeId id) {
+  const Semaphore::Permit slot = co_await eviction_slots_.acquire();
+  --pending_eviction_count_;
+  const auto entry = inodes_.find(id);
+  if (entry == inodes_.end() || entry->second->is_linked()) co_return;
+  if (entry->second.use_count() > 1 || !entry->second->dirty.is_empty()) {
+    recency_order_.push_back(*entry->second);
+    co_return;
+  }
+  inodes_.erase(entry);
+  // The open token goes first, without a suspension before it: a new pin on it could last for days.
+  for (const TokenKind kind :
+       {TokenKind::kOpen, TokenKind::kData, TokenKind::kAttributes, TokenKind::kMetanode}) {
+    co_await context_.tokens.release({id, kind});
+    if (inodes_.contains(id)) co_return;
+  }
+}
+
+Task<> InodeCache::invalidate_pages(InodeId id, Range range) {
+  if (listener_ != nullptr) co_await listener_->invalidate_pages(id, range);
+}
+
+}  // namespace gyrefs

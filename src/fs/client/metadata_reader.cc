@@ -1,0 +1,151 @@
+#include "fs/client/metadata_reader.h"
+
+#include <sys/stat.h>
+
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kMaxEntryBytes = 4 * kMiB;
+constexpr uint64_t kEntryOverheadBytes = 128;
+constexpr size_t kMaxExtendedAttributeCount = 4096;
+
+}  // namespace
+
+Task<std::optional<TokenPin>> MetadataReader::pin_for_caching(InodeReference inode, TokenKind kind) {
+  const TokenKey key = inode->get_key(kind);
+  if (!inode->is_stable) co_return context_.tokens.try_pin(key, TokenMode::kRead);
+  if (kind == TokenKind::kData)
+    co_return co_await context_.tokens.acquire_if_uncontended(key, TokenMode::kRead);
+  co_return co_await context_.tokens.acquire(key, TokenMode::kRead);
+}
+
+Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exact_size) {
+  const InodeReference inode = inodes_.get(id);
+  if (inode->record) co_return *inode->record;
+
+  const bool may_have_data = inode->type == 0 || inode->type == S_IFREG;
+  std::optional<TokenPin> data_pin;
+  std::optional<TokenPin> attribute_pin;
+  if (may_have_data) data_pin = co_await pin_for_caching(inode, TokenKind::kData);
+  if (data_pin || !may_have_data) attribute_pin = co_await pin_for_caching(inode, TokenKind::kAttributes);
+
+  // With a token on the whole file, only this node can have dirty writes.
+  const proto::DirtyState dirty = flusher_.get_dirty_state(*inode);
+  proto::GetInodeRequest request;
+  request.set_needs_exact_size(needs_exact_size && !data_pin);
+  request.set_caller_is_dirty(dirty.time() != 0);
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call_metanode<proto::GetInodeReply>(context_, *inode, request));
+  proto::Inode& record = *reply.mutable_inode();
+  if (data_pin) {
+    record_modification(record, dirty.time(), dirty.end());
+    record.set_allocated_bytes(record.allocated_bytes() + dirty.byte_count());
+  }
+  inode->type = record.mode() & S_IFMT;
+  inode->is_stable = reply.is_stable();
+  if (attribute_pin) inode->record = record;
+  co_return std::move(record);
+}
+
+Task<Result<Attributes>> MetadataReader::get_attributes(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await get_record(id, true));
+  co_return make_attributes(id, record);
+}
+
+Task<Result<uint32_t>> MetadataReader::get_mode(InodeReference inode) {
+  if (inode->mode) co_return *inode->mode;
+  const TokenPin pin =
+      co_await context_.tokens.acquire(inode->get_key(TokenKind::kAttributes), TokenMode::kRead);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_metanode<proto::GetInodeReply>(
+                                            context_, *inode, proto::GetInodeRequest()));
+  co_return inode->mode.emplace(reply.inode().mode());
+}
+
+Task<Result<std::string>> MetadataReader::read_symlink(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await get_record(id, false));
+  if (!S_ISLNK(record.mode())) co_return make_error(EINVAL);
+  co_return record.symlink_target();
+}
+
+Task<Result<Attributes>> MetadataReader::lookup(InodeId directory, std::string name) {
+  if (name.size() > kMaxNameLength) co_return make_error(ENAMETOOLONG);
+  for (InodeId deleted_inode = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto value, co_await get_entry(directory, make_key(KeyPrefix::kName, name)));
+    if (!value) co_return make_error(ENOENT);
+    CO_ASSIGN_OR_RETURN(const auto entry, parse_stored<proto::DirectoryRecord>(*value));
+    if (entry.inode() == deleted_inode)
+      co_return make_error(EIO, "a directory entry refers to a deleted inode");
+    inodes_.get(entry.inode())->type = entry.type();
+    Result<Attributes> attributes = co_await get_attributes(entry.inode());
+    if (get_error_number(attributes.status()) != ESTALE) co_return attributes;
+    deleted_inode = entry.inode();
+  }
+}
+
+Task<Result<std::vector<DirectoryEntry>>> MetadataReader::read_directory(InodeId directory, uint64_t cookie,
+                                                                         size_t max_count) {
+  std::vector<DirectoryEntry> entries;
+  if (cookie < kParentCookie) {
+    CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await get_record(directory, false));
+    if (!S_ISDIR(record.mode())) co_return make_error(ENOTDIR);
+    if (cookie < kSelfCookie) entries.push_back({".", directory, S_IFDIR, kSelfCookie});
+    entries.push_back({"..", record.parent(), S_IFDIR, kParentCookie});
+  }
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_entries(inodes_.get(directory),
+                                                               make_key(KeyPrefix::kCookie, cookie) + '\0',
+                                                               make_end_key(KeyPrefix::kCookie), max_count));
+  for (const std::string& value : reply.values()) {
+    CO_ASSIGN_OR_RETURN(const auto entry, parse_stored<proto::DirectoryRecord>(value));
+    entries.push_back({entry.name(), entry.inode(), entry.type(), entry.cookie()});
+  }
+  entries.resize(std::min(entries.size(), max_count));
+  co_return entries;
+}
+
+Task<Result<std::string>> MetadataReader::get_extended_attribute(InodeId id, std::string name) {
+  CO_ASSIGN_OR_RETURN(auto value, co_await get_entry(id, make_key(KeyPrefix::kExtendedAttribute, name)));
+  if (!value) co_return make_error(ENODATA);
+  co_return *std::move(value);
+}
+
+Task<Result<std::vector<std::string>>> MetadataReader::list_extended_attributes(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await fetch_entries(inodes_.get(id), make_key(KeyPrefix::kExtendedAttribute),
+                                             make_end_key(KeyPrefix::kExtendedAttribute),
+                                             kMaxExtendedAttributeCount + 1, true));
+  if (static_cast<size_t>(reply.keys_size()) > kMaxExtendedAttributeCount) co_return make_error(E2BIG);
+  std::vector<std::string> names;
+  for (const std::string& key : reply.keys()) names.push_back(key.substr(1));
+  co_return names;
+}
+
+Task<Result<std::optional<std::string>>> MetadataReader::get_entry(InodeId id, std::string key) {
+  const InodeReference inode = inodes_.get(id);
+  if (const auto entry = inode->entries.find(key); entry != inode->entries.end()) co_return entry->second;
+  const std::optional<TokenPin> pin = co_await pin_for_caching(inode, TokenKind::kAttributes);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_entries(inode, key, key + '\0', 1));
+  std::optional<std::string> value;
+  if (!reply.values().empty()) value = reply.values(0);
+  if (pin) {
+    if (inode->entry_bytes > kMaxEntryBytes) inode->drop_attributes();
+    inode->entry_bytes += kEntryOverheadBytes + key.size() + (value ? value->size() : 0);
+    inode->entries[key] = value;
+  }
+  co_return value;
+}
+
+Task<Result<proto::ReadEntriesReply>> MetadataReader::fetch_entries(InodeReference inode, std::string begin,
+                                                                    std::string end, size_t max_count,
+                                                                    bool omit_values) {
+  proto::ReadEntriesRequest request;
+  request.set_begin(std::move(begin));
+  request.set_end(std::move(end));
+  request.set_max_count(max_count);
+  request.set_omit_values(omit_values);
+  auto reply = co_await call_metanode<proto::ReadEntriesReply>(context_, *inode, std::move(request));
+  if (reply.ok()) inode->is_stable = reply->is_stable();
+  co_return reply;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "fs/client/flusher.h"
+#include "fs/inode_format.h"
+
+namespace gyrefs {
+
+// Reads attributes, directories and extended attributes. It asks the metanode, and caches the answer under
+// tokens once the inode has stopped changing, so that a busy directory or file causes no revokes.
+class MetadataReader {
+ public:
+  MetadataReader(const NodeContext& context, InodeCache& inodes, Flusher& flusher)
+      : context_(context), inodes_(inodes), flusher_(flusher) {}
+
+  // Without `needs_exact_size`, the size and times may omit dirty writes.
+  Task<Result<proto::Inode>> get_record(InodeId id, bool needs_exact_size);
+  Task<Result<Attributes>> get_attributes(InodeId id);
+  // Cached even while the file is being written.
+  Task<Result<uint32_t>> get_mode(InodeReference inode);
+  Task<Result<std::string>> read_symlink(InodeId id);
+
+  Task<Result<Attributes>> lookup(InodeId directory, std::string name);
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
+                                                           size_t max_count);
+
+  Task<Result<std::string>> get_extended_attribute(InodeId id, std::string name);
+  Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId id);
+
+ private:
+  Task<std::optional<TokenPin>> pin_for_caching(InodeReference inode, TokenKind kind);
+  Task<Result<std::optional<std::string>>> get_entry(InodeId id, std::string key);
+  Task<Result<proto::ReadEntriesReply>> fetch_entries(InodeReference inode, std::string begin,
+                                                      std::string end, size_t max_count,
+                                                      bool omit_values = false);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  Flusher& flusher_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "fs/client/inode_cache.h"
+
+namespace gyrefs {
+
+// Sends `request` to the metanode of `inode`, which may be this node, and repeats it through handoffs and
+// failovers until a metanode answers. `prepare_attempt(request, is_in_doubt)` runs before each attempt.
+template <typename Reply, typename Request, typename Prepare>
+Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode, Request request,
+                                  Prepare prepare_attempt) {
+  request.set_inode(inode.id);
+  bool is_in_doubt = false;
+  for (Duration backoff{};; backoff = std::min<Duration>(backoff * 2 + 50us, 20ms)) {
+    if (inode.metanode == kNoIncarnation) inode.metanode = co_await context.tokens.locate_metanode(inode.id);
+    const Incarnation metanode = inode.metanode;
+    prepare_attempt(request, is_in_doubt);
+    Result<Reply> reply = co_await context.membership.call_member<Reply>(metanode, request);
+    const int error_number = get_error_number(reply.status());
+    if (error_number != EREMOTE && error_number != ECONNRESET) co_return reply;
+    is_in_doubt |= error_number == ECONNRESET;
+    context.count_event(error_number == EREMOTE ? "metanode_redirect_count" : "probe_metanode_call_in_doubt");
+    if (inode.metanode == metanode) inode.metanode = kNoIncarnation;
+    co_await context.runtime.sleep_for(backoff);
+  }
+}
+
+template <typename Reply, typename Request>
+Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode, Request request) {
+  return call_metanode<Reply>(context, inode, std::move(request), [](Request&, bool) {});
+}
+
+// Returns the dirty state of `holder`. If it is dead, waits until its writes are replayed: a silent holder is
+// never skipped.
+Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation holder, InodeId inode,
+                                     bool flush_first);
+
+// Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
+// deleted. Retries until it succeeds.
+Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
+                        std::vector<proto::WriteRecord> records);
+
+// Returns how many records from `begin` form one batch.
+template <typename Iterator, typename GetRecord>
+size_t get_batch_length(Iterator begin, Iterator end, GetRecord get_record) {
+  size_t count = 0;
+  for (uint64_t byte_count = 0; begin != end && count < 4096 && byte_count < 2 * kMiB; ++begin, ++count) {
+    byte_count += get_record(*begin).ByteSizeLong();
+  }
+  return count;
+}
+
+}  // namespace gyrefs

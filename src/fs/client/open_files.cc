@@ -1,0 +1,55 @@
+#include "fs/client/open_files.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kMaxClosedMappingBytes = 4 * kKiB;
+
+}  // namespace
+
+Task<Result<FileHandle>> OpenFiles::open(InodeId id) {
+  const TimePoint deadline = context_.get_deadline();
+  const InodeReference inode = inodes_.get(id);
+  const Mutex::Permit lock = co_await inode->open_mutex.acquire();
+  Status status;
+  if (inode->open_count == 0) {
+    inode->open_pin = co_await context_.tokens.acquire(inode->get_key(TokenKind::kOpen), TokenMode::kRead);
+    status = (co_await metadata_.get_record(id, false)).status();
+  }
+  ++inode->open_count;
+  status.Update(context_.check_deadline(deadline));
+  if (!status.ok()) {
+    drop_reference(inode);
+    co_return status;
+  }
+  files_[++last_handle_id_] = {inode, std::make_shared<ReadAheadState>()};
+  co_return FileHandle{id, context_.membership.get_incarnation(), last_handle_id_};
+}
+
+Status OpenFiles::close(FileHandle handle) {
+  ASSIGN_OR_RETURN(const OpenFile file, find(handle));
+  files_.erase(handle.id);
+  drop_reference(file.inode);
+  return {};
+}
+
+Result<OpenFile> OpenFiles::find(FileHandle handle) const {
+  if (handle.incarnation != context_.membership.get_incarnation()) {
+    return make_error(EIO, "the file was opened before the node was expelled");
+  }
+  const auto entry = files_.find(handle.id);
+  if (entry == files_.end()) return make_error(EBADF);
+  return entry->second;
+}
+
+void OpenFiles::drop_reference(const InodeReference& inode) {
+  if (--inode->open_count > 0) return;
+  inode->open_pin.reset();
+  if (inode->dirty.is_empty()) inode->trim_mappings(kMaxClosedMappingBytes, 0);
+  // The scattered ranges of a shared file would only cost its next reader revokes.
+  if (context_.tokens.get_range_count(inode->get_key(TokenKind::kData)) > 1) {
+    flusher_.start_token_release(inode, kWholeRange);
+  }
+}
+
+}  // namespace gyrefs

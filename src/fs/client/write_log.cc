@@ -1,0 +1,50 @@
+#include "fs/client/write_log.h"
+
+#include "fs/mapping.h"
+
+namespace gyrefs {
+
+WriteLog::WriteLog(const NodeContext& context)
+    : context_(context),
+      log_(context, context.blocks, KeySpace::kWriteLog, context.membership.get_incarnation()),
+      tasks_(context.tasks) {
+  tasks_.spawn(run_trimming());
+}
+
+Task<> WriteLog::append(const proto::WriteRecord& record) {
+  std::vector<Extent> extents;
+  collect_extents(record.mappings(), extents);
+  const LogPosition position = log_.append(record.SerializeAsString());
+  retained_positions_.insert({position, position});
+  if (!context_.has_injected_bug("skip_write_log_wait")) co_await log_.wait_until_durable(position);
+  context_.extents.commit(extents);
+  retire(position);
+}
+
+void WriteLog::retire(LogPosition position) {
+  retained_positions_.erase(retained_positions_.find(position));
+  retired_.notify_all();
+}
+
+Task<> WriteLog::run_trimming() {
+  constexpr Duration kIdleTrimDelay = 2s;
+  LogPosition trimmed_position = 0;
+  TimePoint deadline = TimePoint::max();
+  while (true) {
+    const LogPosition position =
+        retained_positions_.empty() ? log_.get_durable_position() : *retained_positions_.begin() - 1;
+    const TimePoint now = context_.runtime.get_time();
+    if (position > trimmed_position) {
+      deadline = std::min(deadline, now + kIdleTrimDelay);
+      if (now >= deadline || log_.get_used_bytes() > context_.config.log_size / 4) {
+        co_await log_.trim(position, context_.extents.make_snapshot());
+        trimmed_position = position;
+        deadline = TimePoint::max();
+        continue;
+      }
+    }
+    co_await retired_.wait_until(deadline);
+  }
+}
+
+}  // namespace gyrefs

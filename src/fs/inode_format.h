@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "base/key_encoding.h"
+#include "base/result.h"
+#include "fs/types.h"
+#include "proto/fs.pb.h"
+
+namespace gyrefs {
+
+// The first byte of each key in an inode's object.
+enum class KeyPrefix : char {
+  kCookie = 'C',             // + cookie -> DirectoryRecord, in listing order
+  kName = 'D',               // + name -> DirectoryRecord without the name
+  kPendingFrees = 'F',       // + counter -> PendingFrees
+  kMapping = 'M',            // + end offset -> FileMapping
+  kSender = 'S',             // + incarnation -> SenderState
+  kExtendedAttribute = 'X',  // + name -> value
+};
+
+// The cookies of "." and "..". Stored entries have higher ones.
+constexpr uint64_t kSelfCookie = 1;
+constexpr uint64_t kParentCookie = 2;
+
+inline std::string make_key(KeyPrefix prefix, const std::string& suffix = {}) {
+  return static_cast<char>(prefix) + suffix;
+}
+inline std::string make_key(KeyPrefix prefix, uint64_t number) {
+  return make_key(prefix, encode_key_number(number));
+}
+// Returns the first key after all keys with `prefix`.
+inline std::string make_end_key(KeyPrefix prefix) {
+  return {static_cast<char>(static_cast<char>(prefix) + 1)};
+}
+
+template <typename Message>
+Result<Message> parse_stored(const std::string& bytes) {
+  Message message;
+  if (!message.ParseFromString(bytes)) return make_error(EIO, "malformed stored " + message.GetTypeName());
+  return message;
+}
+
+Attributes make_attributes(InodeId inode, const proto::Inode& record);
+// Advances the change time to `time`.
+void record_change(proto::Inode& record, WallTime time);
+// Applies the size and time of a change of the contents. A `time` of 0 leaves the times unchanged.
+void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_size = 0);
+
+}  // namespace gyrefs

@@ -1,0 +1,92 @@
+#include "fs/metanode/appender.h"
+
+#include "fs/metanode/block_map.h"
+#include "fs/metanode/sender_state.h"
+
+namespace gyrefs {
+
+Appender::Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
+                   Compactor& compactor)
+    : context_(context),
+      inodes_(inodes),
+      owner_(owner),
+      flusher_(flusher),
+      compactor_(compactor),
+      batcher_(context, std::bind_front(&Appender::commit_batch, this)) {}
+
+Task<Result<uint64_t>> Appender::append(Incarnation sender, proto::AppendRequest request) {
+  const auto append = std::make_shared<Append>(Append{sender, std::move(request), 0});
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(append->request.inode(), append));
+  co_return append->offset;
+}
+
+Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
+  co_await owner_.wait_for_log_space();
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
+  const InodeReference cached = inode.cached;
+  TokenPin pin;
+  Range tail;
+  // Acquiring the token flushes the dirty writes beyond the size. A truncation may lower the size before
+  // that.
+  do {
+    tail = {inode.record.size(), kInfinity};
+    inode = {};
+    pin.reset();
+    pin = co_await context_.tokens.acquire({id, TokenKind::kData}, TokenMode::kWrite, tail);
+    if (flusher_.get_dirty_state(*cached).end() > tail.begin) co_await flusher_.flush(cached);
+    CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
+  } while (inode.record.size() < tail.begin);
+
+  cached->drop_size(tail);
+  InodeChange change;
+  CO_RETURN_IF_ERROR(co_await add_appends(inode, change, batch));
+  CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), inode));
+  context_.count_event("append_batch_count");
+  inode = {};
+  pin.reset();
+  co_await inodes_.invalidate_pages(id, tail);
+  co_return Status();
+}
+
+Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, const Batch& batch) {
+  std::map<Incarnation, proto::SenderState> senders;
+  std::vector<Mapping> mappings;
+  uint64_t size = inode.record.size();
+  for (const auto& append : batch) {
+    if (!senders.contains(append->sender)) {
+      CO_ASSIGN_OR_RETURN(senders[append->sender],
+                          co_await load_sender_state(context_, inode, change, append->sender));
+    }
+    if (const Status status = check_sender(context_, append->sender); !status.ok()) {
+      append->offset = status;
+      continue;
+    }
+    proto::SenderState& sender = senders[append->sender];
+    if (append->request.sequence() > sender.request_sequence() ||
+        context_.has_injected_bug("skip_append_sequence")) {
+      uint64_t length = 0;
+      for (const proto::FileMapping& message : append->request.mappings()) length += message.length();
+      sender.set_request_sequence(append->request.sequence());
+      sender.set_result(size);
+      sender.set_error_number(length > kMaxFileSize - size ? EFBIG : 0);
+      store_sender_state(inode, change, append->sender, sender);
+      for (const proto::FileMapping& message : append->request.mappings()) {
+        if (sender.error_number() != 0) break;
+        Mapping& mapping = mappings.emplace_back(Mapping::parse(message));
+        mapping.range = {size, size + mapping.range.get_length()};
+        size = mapping.range.end;
+      }
+    } else {
+      context_.count_event("probe_duplicate_append");
+    }
+    append->offset = sender.result();
+    if (sender.error_number() != 0) append->offset = make_error(sender.error_number());
+  }
+  if (mappings.empty()) co_return Status();
+  compactor_.observe_mappings(inode.get_id(), mappings);
+  CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(mappings)));
+  record_modification(inode.record, context_.runtime.get_wall_time(), size);
+  co_return Status();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,107 @@
+#include "fs/metanode/attribute_editor.h"
+
+#include <sys/stat.h>
+
+#include "fs/metanode/block_map.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr size_t kMaxExtendedAttributeSize = 64 * kKiB;
+
+uint32_t remove_privileges(uint32_t mode) {
+  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+}
+
+void apply_changes(proto::Inode& record, const AttributeChanges& changes, WallTime now) {
+  const auto resolve_time = [&](WallTime time) {
+    return time == AttributeChanges::kCurrentTime ? now : time;
+  };
+  if (changes.clear_privileges) record.set_mode(remove_privileges(record.mode()));
+  if (changes.mode) record.set_mode((record.mode() & S_IFMT) | (*changes.mode & ALLPERMS));
+  if (changes.user_id) record.set_user_id(*changes.user_id);
+  if (changes.group_id) record.set_group_id(*changes.group_id);
+  if (changes.size) {
+    record.set_size(*changes.size);
+    record_modification(record, now);
+  }
+  if (changes.access_time) record.set_access_time(resolve_time(*changes.access_time));
+  if (changes.modification_time == AttributeChanges::kCurrentTime) {
+    record_modification(record, now);
+  } else if (changes.modification_time) {
+    record.set_modification_time(*changes.modification_time);
+    record.set_has_explicit_time(true);
+  }
+  if (changes.size || changes.modification_time) record.set_generation(record.generation() + 1);
+  record_change(record, now);
+}
+
+}  // namespace
+
+Task<Result<Attributes>> AttributeEditor::set_attributes(InodeId id, AttributeChanges changes) {
+  if (changes.size > kMaxFileSize) co_return make_error(EFBIG);
+  CO_RETURN_IF_ERROR(co_await commit_attributes(id, changes));
+  if (changes.size) co_await inodes_.invalidate_pages(id, {*changes.size, kInfinity});
+  co_return co_await metadata_.get_attributes(id);
+}
+
+Task<Status> AttributeEditor::clear_privileges(InodeReference inode) {
+  CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await metadata_.get_mode(inode));
+  if (remove_privileges(mode) == mode) co_return Status();
+  co_return co_await commit_attributes(inode->id, {.clear_privileges = true});
+}
+
+Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges changes) {
+  const TimePoint deadline = context_.get_deadline();
+  const InodeReference cached = inodes_.get(id);
+  // A dirty write that is flushed later must undo neither a truncation nor an explicit time.
+  const bool sets_explicit_time =
+      changes.modification_time && changes.modification_time != AttributeChanges::kCurrentTime;
+  TokenPin data_pin;
+  if (changes.size || (sets_explicit_time && (cached->type == 0 || cached->type == S_IFREG))) {
+    const Range range{sets_explicit_time ? 0 : *changes.size, kInfinity};
+    data_pin = co_await context_.tokens.acquire(cached->get_key(TokenKind::kData), TokenMode::kWrite, range);
+    co_await flusher_.flush(cached);
+  }
+
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
+  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  if (changes.size && !S_ISREG(inode.record.mode()))
+    co_return make_error(S_ISDIR(inode.record.mode()) ? EISDIR : EINVAL);
+  apply_changes(inode.record, changes, context_.runtime.get_wall_time());
+  InodeChange change;
+  change.update(inode);
+  if (changes.size) {
+    cached->drop_size(kWholeRange);
+    cached->mappings.erase({*changes.size, kInfinity});
+    CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+  }
+  co_return co_await owner_.commit(std::move(change), inode);
+}
+
+Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string name,
+                                                     std::optional<std::string> value,
+                                                     ExtendedAttributeMode mode) {
+  if (name.empty() || name.size() > kMaxNameLength) co_return make_error(ERANGE);
+  if (value && value->size() > kMaxExtendedAttributeSize) co_return make_error(E2BIG);
+  if (value) CO_RETURN_IF_ERROR(context_.check_metadata_space());
+  const TimePoint deadline = context_.get_deadline();
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
+  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  const std::string key = make_key(KeyPrefix::kExtendedAttribute, name);
+  CO_ASSIGN_OR_RETURN(const auto old_value, co_await inode.object->get(key));
+  if (old_value && value && mode == ExtendedAttributeMode::kCreate) co_return make_error(EEXIST);
+  if (!old_value && (!value || mode == ExtendedAttributeMode::kReplace)) co_return make_error(ENODATA);
+
+  InodeChange change;
+  if (value) {
+    change.transaction.put(*inode.object, key, *std::move(value));
+  } else {
+    change.transaction.erase(*inode.object, key);
+  }
+  record_change(inode.record, context_.runtime.get_wall_time());
+  change.update(inode);
+  co_return co_await owner_.commit(std::move(change), inode);
+}
+
+}  // namespace gyrefs

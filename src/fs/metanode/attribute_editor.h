@@ -1,0 +1,30 @@
+#pragma once
+
+#include "fs/client/metadata_reader.h"
+#include "fs/metanode/inode_owner.h"
+
+namespace gyrefs {
+
+// Changes attributes, the size included, and extended attributes, by becoming the inode's metanode.
+class AttributeEditor {
+ public:
+  AttributeEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
+                  MetadataReader& metadata)
+      : context_(context), inodes_(inodes), owner_(owner), flusher_(flusher), metadata_(metadata) {}
+
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
+  Task<Status> clear_privileges(InodeReference inode);
+  Task<Status> set_extended_attribute(InodeId id, std::string name, std::optional<std::string> value,
+                                      ExtendedAttributeMode mode);
+
+ private:
+  Task<Status> commit_attributes(InodeId id, AttributeChanges changes);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  InodeOwner& owner_;
+  Flusher& flusher_;
+  MetadataReader& metadata_;
+};
+
+}  // namespace gyrefs

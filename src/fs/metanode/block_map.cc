@@ -1,0 +1,105 @@
+#include "fs/metanode/block_map.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kMaxInlineEntrySize = 4 * kKiB;
+constexpr size_t kTruncationStepCount = 2048;
+constexpr int kMaxFreesPerEntry = 256;
+
+std::string make_mapping_key(uint64_t end) { return make_key(KeyPrefix::kMapping, end); }
+
+// Replaces the stored mappings `old_mappings` by what remains of them under `mappings`.
+void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
+                      std::vector<Mapping> mappings) {
+  uint64_t allocated_bytes = inode.record.allocated_bytes();
+  for (const Mapping& old : old_mappings.get_mappings()) {
+    change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
+    allocated_bytes -= old.range.get_length();
+  }
+  std::vector<Mapping> displaced;
+  for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);
+
+  const std::vector<Mapping> remaining = old_mappings.get_mappings();
+  proto::FileMapping message;
+  const auto store = [&](const Mapping& mapping) {
+    message.Clear();
+    mapping.serialize(message);
+    change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), message.SerializeAsString());
+    allocated_bytes += mapping.range.get_length();
+  };
+  for (const Mapping& mapping : remaining) {
+    if (mapping.kind == Mapping::Kind::kExtent) store(mapping);
+  }
+  for (const Mapping& run : join_inline_runs(remaining)) {
+    for (uint64_t begin = run.range.begin; begin < run.range.end; begin += kMaxInlineEntrySize) {
+      store(run.get_slice(run.range.intersect({begin, begin + kMaxInlineEntrySize})));
+    }
+  }
+  inode.record.set_allocated_bytes(allocated_bytes);
+  add_pending_frees(inode, change, displaced);
+  change.update(inode);
+}
+
+}  // namespace
+
+Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count) {
+  std::vector<Mapping> mappings;
+  // Most ranges overlap no mapping, or one.
+  for (size_t step_count = 1; !range.is_empty() && mappings.size() < max_count; step_count *= 4) {
+    step_count = std::min(step_count, max_count - mappings.size());
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await inode.object->scan(make_mapping_key(range.begin + 1),
+                                                    make_end_key(KeyPrefix::kMapping), step_count));
+    for (const ObjectEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto message, parse_stored<proto::FileMapping>(entry.value));
+      if (message.offset() >= range.end) co_return mappings;
+      mappings.push_back(Mapping::parse(message));
+      range.begin = mappings.back().range.end;
+    }
+    if (entries.size() < step_count) break;
+  }
+  co_return mappings;
+}
+
+Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings) {
+  MappingSet old_mappings;
+  for (const Mapping& mapping : mappings) {
+    const Range range = mapping.range.intersect({0, inode.record.size()});
+    if (range.is_empty()) continue;
+    CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, range, SIZE_MAX));
+    for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));
+  }
+  replace_mappings(inode, change, std::move(old_mappings), std::move(mappings));
+  co_return Status();
+}
+
+void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings) {
+  std::vector<proto::PendingFrees> entries;
+  for (Mapping mapping : mappings) {
+    if (mapping.kind != Mapping::Kind::kExtent) continue;
+    if (entries.empty() || entries.back().extents_size() == kMaxFreesPerEntry) entries.emplace_back();
+    mapping.range = {0, mapping.range.get_length()};
+    mapping.serialize(*entries.back().add_extents());
+  }
+  for (const proto::PendingFrees& entry : entries) {
+    inode.record.set_entry_counter(inode.record.entry_counter() + 1);
+    change.transaction.put(*inode.object, make_key(KeyPrefix::kPendingFrees, inode.record.entry_counter()),
+                           entry.SerializeAsString());
+    change.update(inode);
+    change.cleanup_inodes.insert(inode.get_id());
+  }
+}
+
+Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
+  const Range removed{inode.record.size(), kInfinity};
+  CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, kTruncationStepCount));
+  inode.record.set_is_truncating(overlapping.size() == kTruncationStepCount);
+  if (inode.record.is_truncating()) change.cleanup_inodes.insert(inode.get_id());
+  MappingSet old_mappings;
+  for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));
+  replace_mappings(inode, change, std::move(old_mappings), {{.range = removed}});
+  co_return Status();
+}
+
+}  // namespace gyrefs

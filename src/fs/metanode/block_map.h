@@ -1,0 +1,22 @@
+#pragma once
+
+#include "fs/mapping.h"
+#include "fs/metanode/inode_owner.h"
+
+// The block map of a locked inode. A change edits the map at most once, because it does not see its own
+// edits.
+namespace gyrefs {
+
+// Returns the first `max_count` stored mappings that overlap `range`, whole.
+Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count);
+
+// Stores `mappings` in order. The extents that lose their reference become pending frees in the same change.
+Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings);
+
+// Records the extents of `mappings` as pending frees.
+void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings);
+
+// Removes a bounded number of the mappings beyond the size, and sets is_truncating if some remain.
+Task<Status> continue_truncation(LockedInode& inode, InodeChange& change);
+
+}  // namespace gyrefs

@@ -1,0 +1,142 @@
+#include "fs/metanode/cleaner.h"
+
+#include "fs/client/metanode_client.h"
+#include "fs/metanode/block_map.h"
+
+namespace gyrefs {
+namespace {
+
+// Lets the frees of successive overwrites share a message.
+constexpr Duration kFreeDelay = 50ms;
+// An unlinked inode lives at least this long, so that an open whose lookup preceded the unlink succeeds.
+constexpr Duration kDeletionDelay = 500ms;
+constexpr size_t kDrainStepEntryCount = 64;
+
+}  // namespace
+
+void Cleaner::schedule(InodeId id) {
+  const auto [job, is_new] = jobs_.try_emplace(id, Job{.served_urgency = urgency_});
+  job->second.is_requested = true;
+  if (is_new) tasks_.spawn(run_job(id));
+}
+
+Task<> Cleaner::adopt(std::set<InodeId> ids) {
+  if (ids.empty()) co_return;
+  Transaction transaction;
+  for (const InodeId id : ids) transaction.request_cleanup(id);
+  // A transaction without an object reads no page, so it can neither fail nor suspend.
+  GYREFS_CHECK((co_await objects_.apply(std::move(transaction))).ok());
+  for (const InodeId id : ids) schedule(id);
+  co_await objects_.wait_until_durable();
+}
+
+Task<> Cleaner::run_now() {
+  const uint64_t urgency = ++urgency_;
+  urgency_raised_.notify_all();
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    const InodeId id = job->first;
+    if (job->second.served_urgency >= urgency) {
+      ++job;
+      continue;
+    }
+    co_await attempt_finished_.wait();
+    job = jobs_.lower_bound(id);
+  }
+}
+
+Task<> Cleaner::run_job(InodeId id) {
+  Job& job = jobs_.at(id);
+  // An orphan is deleted only by an attempt that follows one in which it was an orphan already.
+  bool was_orphan = false;
+  while (job.is_requested) {
+    if (job.served_urgency == urgency_) {
+      co_await urgency_raised_.wait_until(context_.runtime.get_time() +
+                                          (was_orphan ? kDeletionDelay : kFreeDelay));
+    }
+    const Semaphore::Permit slot = co_await attempt_slots_.acquire();
+    const uint64_t urgency = urgency_;
+    job.is_requested = false;
+    const Result<bool> is_finished = co_await clean(id, was_orphan || job.served_urgency != urgency);
+    if (!is_finished.ok())
+      context_.logger.error("inode {}: cleanup failed: {}", id, is_finished.status().ToString());
+    was_orphan = !is_finished.value_or(false);
+    job.is_requested |= was_orphan;
+    job.served_urgency = urgency;
+    attempt_finished_.notify_all();
+  }
+  objects_.finish_cleanup(id);
+  jobs_.erase(id);
+}
+
+// Returns false if the inode is an orphan that is not deleted yet.
+Task<Result<bool>> Cleaner::clean(InodeId id, bool may_delete) {
+  const InodeReference inode = inodes_.get(id);
+  const auto drain = [&] {
+    return call_metanode<proto::DrainFreesReply>(context_, *inode, proto::DrainFreesRequest());
+  };
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await drain());
+  if (!reply.is_orphan()) co_return true;
+  if (!may_delete) co_return false;
+  {
+    const auto open_pin =
+        co_await context_.tokens.acquire_if_unpinned({id, TokenKind::kOpen}, TokenMode::kWrite);
+    if (!open_pin) co_return false;
+    CO_RETURN_IF_ERROR(co_await delete_inode(id));
+  }
+  CO_RETURN_IF_ERROR(co_await drain());
+  inodes_.start_eviction(id);
+  co_return true;
+}
+
+Task<Status> Cleaner::delete_inode(InodeId id) {
+  CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over({id}));
+  LockedInode& inode = locked.at(id);
+  if (!inode.is_live()) co_return Status();
+  inode.record.set_is_deleted(true);
+  inode.record.set_size(0);
+  InodeChange change;
+  CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+  // The running job drains the frees, and the id is in the cleanup set already.
+  change.cleanup_inodes.clear();
+  co_return co_await owner_.commit(std::move(change), inode);
+}
+
+Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
+  std::vector<ObjectEntry> entries;
+  while (true) {
+    co_await owner_.wait_for_log_space();
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
+    const bool exists = inode.object->exists();
+    if (exists && !entries.empty()) {
+      InodeChange change;
+      for (const ObjectEntry& entry : entries) change.transaction.erase(*inode.object, entry.key);
+      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+    }
+    entries.clear();
+    if (exists) {
+      CO_ASSIGN_OR_RETURN(
+          entries, co_await inode.object->scan(make_key(KeyPrefix::kPendingFrees),
+                                               make_end_key(KeyPrefix::kPendingFrees), kDrainStepEntryCount));
+    }
+    proto::DrainFreesReply reply;
+    reply.set_is_orphan(inode.is_live() && inode.record.link_count() == 0);
+    if (entries.empty() && inode.record.is_deleted()) {
+      InodeChange change;
+      change.transaction.remove(*inode.object);
+      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+    }
+    // An extent is freed only once the removal of its reference is durable.
+    co_await InodeOwner::unlock_durably(inode);
+    if (entries.empty()) co_return reply;
+
+    inode = {};
+    std::vector<Extent> extents;
+    for (const ObjectEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto frees, parse_stored<proto::PendingFrees>(entry.value));
+      collect_extents(frees.extents(), extents);
+    }
+    co_await context_.extents.free(std::move(extents));
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "fs/metanode/inode_owner.h"
+
+namespace gyrefs {
+
+// Works off this node's cleanup set: it sees to it that pending frees reach the space manager, and deletes
+// unlinked inodes once no node has them open. The set is in the node's log, so recovery inherits the rest.
+class Cleaner {
+ public:
+  Cleaner(const NodeContext& context, InodeCache& inodes, ObjectStore& objects, InodeOwner& owner)
+      : context_(context), inodes_(inodes), objects_(objects), owner_(owner), tasks_(context.tasks) {}
+
+  // Called when `id` is being added to the cleanup set.
+  void schedule(InodeId id);
+  // Durably adds `ids` to the cleanup set.
+  Task<> adopt(std::set<InodeId> ids);
+  // Attempts every cleanup now, and returns when each is finished or has found its file open.
+  Task<> run_now();
+  bool is_idle() const { return jobs_.empty(); }
+
+  // At the metanode: frees the pending extents, and removes the object of a deleted inode.
+  Task<Result<proto::DrainFreesReply>> drain_frees(InodeId id);
+
+ private:
+  struct Job {
+    // The inode was scheduled after the current attempt began.
+    bool is_requested = true;
+    // The value of urgency_ before the last attempt.
+    uint64_t served_urgency = 0;
+  };
+
+  Task<> run_job(InodeId id);
+  Task<Result<bool>> clean(InodeId id, bool may_delete);
+  Task<Status> delete_inode(InodeId id);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  ObjectStore& objects_;
+  InodeOwner& owner_;
+  std::map<InodeId, Job> jobs_;
+  // Counts the calls of run_now.
+  uint64_t urgency_ = 0;
+  Condition urgency_raised_;
+  Condition attempt_finished_;
+  Semaphore attempt_slots_{64};
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,51 @@
+#include "fs/metanode/directory.h"
+
+#include <sys/stat.h>
+
+namespace gyrefs {
+
+Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string name) {
+  if (!directory.is_live()) co_return make_error(ENOENT);
+  if (!S_ISDIR(directory.record.mode())) co_return make_error(ENOTDIR);
+  if (directory.record.link_count() == 0) co_return make_error(ENOENT);
+  co_return co_await directory.get<proto::DirectoryRecord>(make_key(KeyPrefix::kName, name));
+}
+
+Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await directory.object->scan(make_key(KeyPrefix::kName),
+                                                                          make_end_key(KeyPrefix::kName), 1));
+  co_return entries.empty();
+}
+
+void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
+               WallTime time) {
+  proto::Inode& record = directory.record;
+  record.set_entry_counter(record.entry_counter() + 1);
+  proto::DirectoryRecord entry;
+  entry.set_inode(child.get_id());
+  entry.set_type(child.record.mode() & S_IFMT);
+  entry.set_cookie(kParentCookie + record.entry_counter());
+  change.transaction.put(*directory.object, make_key(KeyPrefix::kName, name), entry.SerializeAsString());
+  entry.set_name(name);
+  change.transaction.put(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()),
+                         entry.SerializeAsString());
+  if (S_ISDIR(entry.type())) {
+    record.set_link_count(record.link_count() + 1);
+    child.record.set_parent(directory.get_id());
+  }
+  record_modification(record, time);
+  record_change(child.record, time);
+  change.update(directory);
+  change.update(child);
+}
+
+void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
+                  const proto::DirectoryRecord& entry, WallTime time) {
+  change.transaction.erase(*directory.object, make_key(KeyPrefix::kName, name));
+  change.transaction.erase(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()));
+  if (S_ISDIR(entry.type())) directory.record.set_link_count(directory.record.link_count() - 1);
+  record_modification(directory.record, time);
+  change.update(directory);
+}
+
+}  // namespace gyrefs

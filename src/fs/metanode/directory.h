@@ -1,0 +1,21 @@
+#pragma once
+
+#include "fs/metanode/inode_owner.h"
+
+// The entries of a locked directory.
+namespace gyrefs {
+
+using OptionalEntry = std::optional<proto::DirectoryRecord>;
+
+// Fails with ENOTDIR, or with ENOENT if the directory has been removed.
+Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string name);
+Task<Result<bool>> is_directory_empty(const LockedInode& directory);
+
+// Both update the times, and the link count of the directory for a subdirectory. They leave the link count of
+// the child to the caller.
+void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
+               WallTime time);
+void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
+                  const proto::DirectoryRecord& entry, WallTime time);
+
+}  // namespace gyrefs

@@ -1,0 +1,252 @@
+#include "fs/metanode/directory_editor.h"
+
+#include <sys/stat.h>
+
+#include "fs/metanode/sender_state.h"
+
+namespace gyrefs {
+namespace {
+
+// A sender becomes the metanode after this many consecutive changes of a directory.
+constexpr uint32_t kTakeOverRequestCount = 8;
+// The tokens of a new inode are requested this many creations ahead.
+constexpr uint32_t kPrefetchDistance = 4;
+constexpr uint32_t kMaxLinkCount = 65000;
+
+// Checks that `child` may lose its name to an operation on a directory (`expects_directory`) or on a file.
+Task<Status> check_removable(const LockedInode& child, bool expects_directory) {
+  if (S_ISDIR(child.record.mode()) != expects_directory)
+    co_return make_error(expects_directory ? ENOTDIR : EISDIR);
+  if (!expects_directory) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool is_empty, co_await is_directory_empty(child));
+  co_return is_empty ? Status() : make_error(ENOTEMPTY);
+}
+
+void drop_link(LockedInode& child, InodeChange& change, WallTime time) {
+  child.record.set_link_count(S_ISDIR(child.record.mode()) ? 0 : child.record.link_count() - 1);
+  record_change(child.record, time);
+  change.update(child);
+  if (child.record.link_count() == 0) change.cleanup_inodes.insert(child.get_id());
+}
+
+}  // namespace
+
+// Which inodes a change needs is known only under its locks, so an attempt may discover some for the next.
+struct DirectoryEditor::Attempt {
+  // Returns false if the attempt lacks one of `ids`.
+  bool require(std::initializer_list<InodeId> ids) {
+    required_ids = ids;
+    required_ids.erase(0);
+    return std::ranges::all_of(required_ids, [&](InodeId id) { return locked.contains(id); });
+  }
+  LockedInode& get_directory() { return locked.at(request.inode()); }
+
+  Incarnation sender;
+  const proto::DirectoryChangeRequest& request;
+  TimePoint deadline;
+  std::set<InodeId> required_ids;
+  // Moves a directory to another parent. The ancestors, which include the directory itself, are then stable.
+  bool needs_rename_token = false;
+  std::optional<TokenPin> rename_pin;
+  std::set<InodeId> source_ancestors;
+  std::set<InodeId> target_ancestors;
+
+  InodeId new_id = 0;
+  LockedInodes locked;
+  InodeChange change;
+  WallTime time = 0;
+  proto::DirectoryChangeReply reply;
+};
+
+Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
+    Incarnation sender, const proto::DirectoryChangeRequest& request) {
+  Attempt attempt{.sender = sender,
+                  .request = request,
+                  .deadline = context_.runtime.get_time() + Duration(request.timeout_nanoseconds())};
+  if (!request.takes_over()) {
+    CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
+    const auto entry = co_await find_entry(directory, request.name());
+    if (entry.ok() && *entry && (request.has_remove() || request.has_rename()))
+      attempt.require({(*entry)->inode()});
+  }
+  if (request.has_link()) attempt.require({request.link().inode()});
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool is_finished, co_await run_attempt(attempt));
+    if (is_finished) co_return std::move(attempt.reply);
+    attempt.change = {};
+    attempt.locked.clear();
+    if (attempt.needs_rename_token && !attempt.rename_pin) {
+      attempt.rename_pin =
+          co_await context_.tokens.acquire({kRootInode, TokenKind::kRename}, TokenMode::kWrite);
+      CO_ASSIGN_OR_RETURN(attempt.source_ancestors, co_await list_ancestors(request.inode()));
+      CO_ASSIGN_OR_RETURN(attempt.target_ancestors,
+                          co_await list_ancestors(request.rename().target_directory()));
+    }
+  }
+}
+
+Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
+  const proto::DirectoryChangeRequest& request = attempt.request;
+  const bool is_local = attempt.sender == context_.membership.get_incarnation();
+  std::set<InodeId> ids = attempt.required_ids;
+  ids.insert(request.inode());
+  if (request.has_rename()) ids.insert(request.rename().target_directory());
+  attempt.new_id = request.has_create() ? allocate_inode_id(is_local) : 0;
+  CO_ASSIGN_OR_RETURN(attempt.locked, co_await owner_.take_over(std::move(ids), attempt.new_id));
+  LockedInode& directory = attempt.get_directory();
+
+  Status status = make_error(ENOENT);
+  if (directory.is_live()) {
+    CO_ASSIGN_OR_RETURN(auto sender,
+                        co_await load_sender_state(context_, directory, attempt.change, attempt.sender));
+    CO_RETURN_IF_ERROR(check_sender(context_, attempt.sender));
+    if (request.sequence() > sender.request_sequence()) {
+      attempt.time = context_.runtime.get_wall_time();
+      status = context_.check_deadline(attempt.deadline);
+      if (status.ok()) status = co_await add_change(attempt);
+      if (get_error_number(status) == EAGAIN) co_return false;
+      sender.set_request_sequence(request.sequence());
+      sender.set_result(attempt.new_id);
+      sender.set_error_number(get_error_number(status));
+      store_sender_state(directory, attempt.change, attempt.sender, sender);
+      if (status.ok() || request.is_retry())
+        CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(attempt.change)));
+    } else {
+      context_.count_event("probe_duplicate_directory_change");
+    }
+    attempt.reply.set_error_number(sender.error_number());
+    attempt.reply.set_created_inode(sender.result());
+  } else {
+    // The directory is gone, and with it the record of an earlier attempt.
+    attempt.reply.set_error_number(request.is_retry() ? EIO : ENOENT);
+  }
+
+  InodeActivity& activity = *directory.activity;
+  if (std::exchange(activity.last_sender, attempt.sender) != attempt.sender)
+    activity.consecutive_request_count = 0;
+  attempt.reply.set_should_take_over(!is_local &&
+                                     ++activity.consecutive_request_count >= kTakeOverRequestCount);
+  // Every pin but that of the role can go before the commit: readers ask this node, which waits for it.
+  for (auto& [id, inode] : attempt.locked) {
+    inode.lock.reset();
+    inode.attribute_pin.reset();
+  }
+  for (auto& [id, inode] : attempt.locked) co_await InodeOwner::unlock_durably(inode);
+  co_return true;
+}
+
+Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
+  const proto::DirectoryChangeRequest& request = attempt.request;
+  LockedInode& directory = attempt.get_directory();
+  CO_ASSIGN_OR_RETURN(const OptionalEntry entry, co_await find_entry(directory, request.name()));
+  if (request.has_create() || request.has_link()) co_return co_await add_creation(attempt, entry);
+  if (!entry) co_return make_error(ENOENT);
+  if (request.has_rename()) co_return co_await add_rename(attempt, *entry);
+  if (!request.has_remove()) co_return make_error(EINVAL);
+
+  if (!attempt.require({entry->inode()})) co_return make_error(EAGAIN);
+  LockedInode& child = attempt.locked.at(entry->inode());
+  CO_RETURN_IF_ERROR(co_await check_removable(child, request.remove().is_directory()));
+  remove_entry(directory, attempt.change, request.name(), *entry, attempt.time);
+  drop_link(child, attempt.change, attempt.time);
+  co_return Status();
+}
+
+Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry& entry) {
+  const proto::DirectoryChangeRequest& request = attempt.request;
+  if (entry) co_return make_error(EEXIST);
+  CO_RETURN_IF_ERROR(context_.check_metadata_space());
+  LockedInode& directory = attempt.get_directory();
+  LockedInode& child = attempt.locked.at(request.has_link() ? request.link().inode() : attempt.new_id);
+  proto::Inode& record = child.record;
+  if (request.has_link()) {
+    if (!child.is_live() || record.link_count() == 0) co_return make_error(ENOENT);
+    if (S_ISDIR(record.mode())) co_return make_error(EPERM);
+    if (record.link_count() >= kMaxLinkCount) co_return make_error(EMLINK);
+    record.set_link_count(record.link_count() + 1);
+  } else {
+    record = request.create().properties();
+    record.set_link_count(S_ISDIR(record.mode()) ? 2 : 1);
+    record.set_access_time(attempt.time);
+    record_modification(record, attempt.time, record.symlink_target().size());
+    if ((directory.record.mode() & S_ISGID) != 0) {
+      record.set_group_id(directory.record.group_id());
+      if (S_ISDIR(record.mode())) record.set_mode(record.mode() | S_ISGID);
+    }
+  }
+  add_entry(directory, attempt.change, request.name(), child, attempt.time);
+  if (request.has_create()) *attempt.reply.mutable_created_record() = record;
+  co_return Status();
+}
+
+Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::DirectoryRecord& entry) {
+  const auto& rename = attempt.request.rename();
+  const auto mode = static_cast<RenameMode>(rename.mode());
+  LockedInode& source_directory = attempt.get_directory();
+  LockedInode& target_directory = attempt.locked.at(rename.target_directory());
+  CO_ASSIGN_OR_RETURN(const OptionalEntry target,
+                      co_await find_entry(target_directory, rename.target_name()));
+  if (target && mode == RenameMode::kNoReplace) co_return make_error(EEXIST);
+  if (!target && mode == RenameMode::kExchange) co_return make_error(ENOENT);
+  if (target && target->inode() == entry.inode()) co_return Status();
+
+  attempt.needs_rename_token = &source_directory != &target_directory &&
+                               (S_ISDIR(entry.type()) || (target && S_ISDIR(target->type())));
+  if (!attempt.require({entry.inode(), target ? target->inode() : 0}) ||
+      (attempt.needs_rename_token && !attempt.rename_pin)) {
+    co_return make_error(EAGAIN);
+  }
+  if (attempt.target_ancestors.contains(entry.inode())) co_return make_error(EINVAL);
+  if (target && attempt.source_ancestors.contains(target->inode())) {
+    co_return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
+  }
+  if (target && mode != RenameMode::kExchange) {
+    CO_RETURN_IF_ERROR(co_await check_removable(attempt.locked.at(target->inode()), S_ISDIR(entry.type())));
+  }
+
+  InodeChange& change = attempt.change;
+  remove_entry(source_directory, change, attempt.request.name(), entry, attempt.time);
+  if (target) {
+    LockedInode& replaced = attempt.locked.at(target->inode());
+    remove_entry(target_directory, change, rename.target_name(), *target, attempt.time);
+    if (mode == RenameMode::kExchange) {
+      add_entry(source_directory, change, attempt.request.name(), replaced, attempt.time);
+    } else {
+      drop_link(replaced, change, attempt.time);
+    }
+  }
+  add_entry(target_directory, change, rename.target_name(), attempt.locked.at(entry.inode()), attempt.time);
+  co_return Status();
+}
+
+Task<Result<std::set<InodeId>>> DirectoryEditor::list_ancestors(InodeId directory) {
+  std::set<InodeId> ancestors;
+  while (ancestors.insert(directory).second) {
+    const Result<proto::Inode> record = co_await metadata_.get_record(directory, false);
+    // A removed directory fails the rename later.
+    if (get_error_number(record.status()) == ESTALE) break;
+    if (!record.ok()) co_return record.status();
+    directory = record->parent();
+  }
+  co_return ancestors;
+}
+
+InodeId DirectoryEditor::allocate_inode_id(bool is_local) {
+  GYREFS_CHECK(allocated_count_ < UINT32_MAX - kPrefetchDistance);
+  const InodeId id = InodeId{context_.membership.get_incarnation()} << 32 | ++allocated_count_;
+  tasks_.spawn(prefetch_token({id + kPrefetchDistance, TokenKind::kMetanode}));
+  if (is_local) {
+    for (const TokenKind kind : {TokenKind::kOpen, TokenKind::kData, TokenKind::kAttributes}) {
+      tasks_.spawn(prefetch_token({id, kind}));
+    }
+  }
+  return id;
+}
+
+Task<> DirectoryEditor::prefetch_token(TokenKey key) {
+  const InodeReference inode = inodes_.get(key.inode);
+  co_await context_.tokens.acquire_if_uncontended(
+      key, key.kind == TokenKind::kOpen ? TokenMode::kRead : TokenMode::kWrite);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "fs/client/metadata_reader.h"
+#include "fs/metanode/directory.h"
+
+namespace gyrefs {
+
+// Executes directory changes, exactly once. It becomes the metanode of every inode that a change touches, and
+// logs one transaction.
+class DirectoryEditor {
+ public:
+  DirectoryEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, MetadataReader& metadata)
+      : context_(context), inodes_(inodes), owner_(owner), metadata_(metadata), tasks_(context.tasks) {}
+
+  Task<Result<proto::DirectoryChangeReply>> execute(Incarnation sender,
+                                                    const proto::DirectoryChangeRequest& request);
+
+ private:
+  struct Attempt;
+
+  Task<Result<bool>> run_attempt(Attempt& attempt);
+  // Each fails with EAGAIN, and changes nothing, if it needs an inode or a token that the attempt lacks.
+  Task<Status> add_change(Attempt& attempt);
+  Task<Status> add_creation(Attempt& attempt, const OptionalEntry& entry);
+  Task<Status> add_rename(Attempt& attempt, const proto::DirectoryRecord& entry);
+  Task<Result<std::set<InodeId>>> list_ancestors(InodeId directory);
+  InodeId allocate_inode_id(bool is_local);
+  Task<> prefetch_token(TokenKey key);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  InodeOwner& owner_;
+  MetadataReader& metadata_;
+  uint32_t allocated_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,155 @@
+#include "fs/metanode/inode_owner.h"
+
+#include <sys/stat.h>
+
+#include "fs/metanode/block_map.h"
+
+namespace gyrefs {
+namespace {
+
+proto::Inode make_root_record(WallTime time) {
+  proto::Inode record;
+  record.set_mode(S_IFDIR | 0755);
+  record.set_link_count(2);
+  record.set_parent(kRootInode);
+  record.set_access_time(time);
+  record_modification(record, time);
+  return record;
+}
+
+Task<Result<LockedInode>> require_live(LockedInode inode) {
+  if (inode.is_live()) co_return inode;
+  co_await InodeOwner::unlock_durably(inode);
+  co_return make_error(ESTALE);
+}
+
+}  // namespace
+
+Task<Result<LockedInode>> InodeOwner::lock(InodeId id) {
+  if (id == kRegionTableObject) co_return make_error(ESTALE);
+  std::optional<TokenPin> role_pin = context_.tokens.try_pin({id, TokenKind::kMetanode}, TokenMode::kWrite);
+  if (!role_pin) co_return make_error(EREMOTE);
+  LockedInode inode{.cached = inodes_.get(id), .role_pin = *std::move(role_pin)};
+  CO_RETURN_IF_ERROR(co_await open(inode));
+  CO_RETURN_IF_ERROR(co_await lock_consistent(inode));
+  co_return inode;
+}
+
+Task<Result<LockedInode>> InodeOwner::lock_live(InodeId id) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock(id));
+  co_return co_await require_live(std::move(inode));
+}
+
+Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId new_id) {
+  if (ids.contains(kRegionTableObject)) co_return make_error(ESTALE);
+  co_await wait_for_log_space();
+  LockedInodes locked;
+  // No other node knows the new id, so its token is outside the acquisition order.
+  LockedInode created;
+  if (new_id != 0) {
+    created.cached = inodes_.get(new_id);
+    created.role_pin = co_await context_.tokens.acquire({new_id, TokenKind::kMetanode}, TokenMode::kWrite);
+  }
+  for (const InodeId id : ids) {
+    LockedInode& inode = locked[id];
+    inode.cached = inodes_.get(id);
+    inode.attribute_pin = co_await context_.tokens.acquire({id, TokenKind::kAttributes}, TokenMode::kWrite);
+    inode.cached->drop_attributes();
+  }
+  for (auto& [id, inode] : locked) {
+    inode.role_pin = co_await context_.tokens.acquire({id, TokenKind::kMetanode}, TokenMode::kWrite);
+    inode.cached->metanode = context_.membership.get_incarnation();
+    CO_RETURN_IF_ERROR(co_await open(inode));
+    // This may wait for log space, which needs every object unlocked. The attribute pin keeps it consistent.
+    CO_RETURN_IF_ERROR(co_await lock_consistent(inode));
+    inode.lock.reset();
+  }
+  for (auto& [id, inode] : locked) CO_RETURN_IF_ERROR(co_await lock_object(inode));
+  if (new_id != 0) {
+    Slot& slot = slots_[new_id];
+    created.object = slot.object = objects_.open_new(new_id);
+    created.activity = &slot.activity;
+    created.cached->metanode = context_.membership.get_incarnation();
+    created.lock = co_await created.object->lock();
+    locked[new_id] = std::move(created);
+  }
+  co_return locked;
+}
+
+Task<Result<LockedInode>> InodeOwner::take_over_live(InodeId id) {
+  CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await take_over({id}));
+  co_return co_await require_live(std::move(locked.at(id)));
+}
+
+Task<Status> InodeOwner::apply(InodeChange change) {
+  for (const auto& [id, inode] : change.updated_inodes) {
+    change.transaction.set_header(*inode->object, inode->record.SerializeAsString());
+    inode->activity->last_change = context_.runtime.get_time();
+  }
+  for (const InodeId id : change.cleanup_inodes) {
+    change.transaction.request_cleanup(id);
+    schedule_cleanup_(id);
+  }
+  co_return co_await objects_.apply(std::move(change.transaction));
+}
+
+Task<> InodeOwner::unlock_durably(LockedInode& inode) {
+  inode.lock.reset();
+  return inode.object->wait_until_durable();
+}
+
+Task<Status> InodeOwner::commit(InodeChange change, LockedInode& inode) {
+  const Status status = co_await apply(std::move(change));
+  co_await unlock_durably(inode);
+  co_return status;
+}
+
+Task<> InodeOwner::close(InodeId id) {
+  if (const InodeReference inode = inodes_.find(id)) inode->metanode = kNoIncarnation;
+  const auto slot = slots_.extract(id);
+  if (slot.empty() || slot.mapped().object == nullptr) co_return;
+  co_await objects_.close(slot.mapped().object);
+  context_.count_event("metanode_handoff_count");
+}
+
+Task<Status> InodeOwner::open(LockedInode& inode) {
+  Slot& slot = slots_[inode.get_id()];
+  if (slot.object == nullptr) {
+    const Mutex::Permit open_lock = co_await slot.open_mutex.acquire();
+    if (slot.object == nullptr) {
+      CO_ASSIGN_OR_RETURN(slot.object, co_await objects_.open(inode.get_id()));
+    }
+  }
+  inode.object = slot.object;
+  inode.activity = &slot.activity;
+  co_return Status();
+}
+
+Task<Status> InodeOwner::lock_object(LockedInode& inode) {
+  inode.lock = co_await inode.object->lock();
+  CO_ASSIGN_OR_RETURN(inode.record,
+                      parse_stored<proto::Inode>(inode.object->exists() ? inode.object->get_header() : ""));
+  co_return Status();
+}
+
+// Locks the inode, after creating it if it is the root of a new file system, and finishing its truncation.
+Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await lock_object(inode));
+    InodeChange change;
+    if (inode.get_id() == kRootInode && !inode.object->exists()) {
+      inode.record = make_root_record(context_.runtime.get_wall_time());
+      change.update(inode);
+    } else if (inode.record.is_truncating()) {
+      CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+    } else {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await apply(std::move(change)));
+    inode.lock.reset();
+    co_await context_.runtime.yield();
+    co_await wait_for_log_space();
+  }
+}
+
+}  // namespace gyrefs

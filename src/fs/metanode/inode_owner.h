@@ -1,0 +1,109 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "fs/client/inode_cache.h"
+#include "fs/inode_format.h"
+#include "storage/object_store.h"
+
+namespace gyrefs {
+
+// Volatile observations about an inode of which this node is the metanode.
+struct InodeActivity {
+  TimePoint last_change = TimePoint::min();
+  Incarnation last_sender = kNoIncarnation;
+  uint32_t consecutive_request_count = 0;
+};
+
+// Exclusive access to an inode of which this node is the metanode. The role cannot move while it exists.
+struct LockedInode {
+  InodeId get_id() const { return cached->id; }
+  bool is_live() const { return object->exists() && !record.is_deleted(); }
+
+  // Returns the value of `key`, or nullopt.
+  template <typename Message>
+  Task<Result<std::optional<Message>>> get(std::string key) const {
+    CO_ASSIGN_OR_RETURN(const auto value, co_await object->get(std::move(key)));
+    if (!value) co_return std::optional<Message>();
+    CO_ASSIGN_OR_RETURN(Message message, parse_stored<Message>(*value));
+    co_return std::optional(std::move(message));
+  }
+
+  InodeReference cached;
+  // Only after InodeOwner::take_over.
+  TokenPin attribute_pin;
+  TokenPin role_pin;
+  Object* object = nullptr;
+  InodeActivity* activity = nullptr;
+  Mutex::Permit lock{nullptr, {}};
+  // The header. InodeChange::update stores it.
+  proto::Inode record;
+};
+
+using LockedInodes = std::map<InodeId, LockedInode>;
+
+// One atomic change of locked inodes.
+struct InodeChange {
+  // Stores the inode's record as it is at the commit.
+  void update(LockedInode& inode) { updated_inodes[inode.get_id()] = &inode; }
+
+  Transaction transaction;
+  std::map<InodeId, LockedInode*> updated_inodes;
+  // Inodes that the change leaves with pending frees, or without a link.
+  std::set<InodeId> cleanup_inodes;
+};
+
+// The inodes of which this node is the metanode.
+class InodeOwner {
+ public:
+  // `schedule_cleanup` is called for each of InodeChange::cleanup_inodes, while that inode is locked.
+  InodeOwner(const NodeContext& context, InodeCache& inodes, ObjectStore& objects,
+             std::function<void(InodeId)> schedule_cleanup)
+      : context_(context),
+        inodes_(inodes),
+        objects_(objects),
+        schedule_cleanup_(std::move(schedule_cleanup)) {}
+
+  // Fails with EREMOTE if this node is not the metanode. Waits for no token. The inode may be deleted.
+  Task<Result<LockedInode>> lock(InodeId id);
+  // Like lock, but fails with ESTALE if the inode is deleted.
+  Task<Result<LockedInode>> lock_live(InodeId id);
+  // Revokes the cached attributes of `ids` everywhere, becomes their metanode, and locks them. They may be
+  // deleted. With `new_id`, also locks that unused id, which has no object yet.
+  Task<Result<LockedInodes>> take_over(std::set<InodeId> ids, InodeId new_id = 0);
+  // Takes over one inode, and fails with ESTALE if it is deleted.
+  Task<Result<LockedInode>> take_over_live(InodeId id);
+
+  // Called without a lock, before a change.
+  Task<> wait_for_log_space() { return objects_.wait_for_space(); }
+  // Applies `change` in memory. The inodes stay locked.
+  Task<Status> apply(InodeChange change);
+  // Unlocks `inode`, and waits until what was read from it or applied to it is durable (I4).
+  static Task<> unlock_durably(LockedInode& inode);
+  // Applies `change` to `inode` alone, and unlocks it durably.
+  Task<Status> commit(InodeChange change, LockedInode& inode);
+
+  // Checkpoints and forgets the inode, before its metanode token is given up (I9).
+  Task<> close(InodeId id);
+
+ private:
+  struct Slot {
+    Object* object = nullptr;
+    Mutex open_mutex;
+    InodeActivity activity;
+  };
+
+  Task<Status> open(LockedInode& inode);
+  Task<Status> lock_object(LockedInode& inode);
+  Task<Status> lock_consistent(LockedInode& inode);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  ObjectStore& objects_;
+  std::function<void(InodeId)> schedule_cleanup_;
+  std::map<InodeId, Slot> slots_;
+};
+
+}  // namespace gyrefs

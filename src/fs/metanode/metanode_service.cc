@@ -1,0 +1,164 @@
+#include "fs/metanode/metanode_service.h"
+
+#include <sys/stat.h>
+
+#include "fs/metanode/block_map.h"
+#include "fs/metanode/sender_state.h"
+
+namespace gyrefs {
+namespace {
+
+// An inode that has not changed for this long is worth caching.
+constexpr Duration kStableAge = 200ms;
+constexpr size_t kMaxMapReplyCount = 256;
+constexpr size_t kMaxEntryReplyCount = 8192;
+
+}  // namespace
+
+MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes,
+                                 InodeOwner& owner, Cleaner& cleaner, Flusher& flusher, FileWriter& writer,
+                                 MetadataReader& metadata)
+    : context_(context),
+      owner_(owner),
+      cleaner_(cleaner),
+      compactor_(context, inodes, writer),
+      appender_(context, inodes, owner, flusher, compactor_),
+      size_resolver_(context, owner),
+      directory_editor_(context, inodes, owner, metadata),
+      service_(context, server) {
+  using Self = MetanodeService;
+  service_.add_method(
+      this, &Self::serve<proto::WriteBatchRequest, proto::MetanodeAcknowledgement, &Self::apply_batch>);
+  service_.add_method(this, &Self::serve<proto::AppendRequest, proto::AppendReply, &Self::append>);
+  service_.add_method(this, &Self::serve<proto::GetMapRequest, proto::GetMapReply, &Self::get_map>);
+  service_.add_method(this, &Self::serve<proto::GetInodeRequest, proto::GetInodeReply, &Self::get_inode>);
+  service_.add_method(this,
+                      &Self::serve<proto::ReadEntriesRequest, proto::ReadEntriesReply, &Self::read_entries>);
+  service_.add_method(this,
+                      &Self::serve<proto::DrainFreesRequest, proto::DrainFreesReply, &Self::drain_frees>);
+  service_.add_method(
+      this,
+      &Self::serve<proto::DirectoryChangeRequest, proto::DirectoryChangeReply, &Self::change_directory>);
+}
+
+template <typename Request, typename Reply,
+          Task<Result<Reply>> (MetanodeService::*handler)(const Request&, Incarnation)>
+Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& call) {
+  Result<Reply> reply = co_await (this->*handler)(request, call.caller);
+  co_await context_.membership.wait_for_lease();
+  co_return reply;
+}
+
+Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::apply_batch(
+    const proto::WriteBatchRequest& request, Incarnation caller) {
+  co_await owner_.wait_for_log_space();
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  InodeChange change;
+  CO_ASSIGN_OR_RETURN(auto sender, co_await load_sender_state(context_, inode, change, request.writer()));
+  CO_RETURN_IF_ERROR(check_sender(context_, caller));
+  // A late duplicate of a replayed batch. The state of its writer may be gone.
+  if (context_.is_recovered(request.writer())) co_return proto::MetanodeAcknowledgement();
+
+  std::vector<Mapping> mappings;
+  std::vector<Mapping> abandoned;
+  WallTime time = 0;
+  uint64_t minimum_size = 0;
+  for (const proto::WriteRecord& record : request.records()) {
+    const bool is_append = record.kind() == proto::WriteRecord::APPEND;
+    if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
+        !context_.has_injected_bug("skip_write_sequence")) {
+      context_.count_event("probe_duplicate_write_record");
+      continue;
+    }
+    if (is_append) {
+      // The append never returned, and placing it would need a token that a dead node may hold (I12).
+      context_.count_event("probe_abandoned_append");
+      sender.set_request_sequence(record.sequence());
+    } else {
+      sender.set_write_sequence(record.sequence());
+    }
+    time = std::max(time, record.time());
+    minimum_size = std::max(minimum_size, record.minimum_size());
+    for (const auto& message : record.mappings())
+      (is_append ? abandoned : mappings).push_back(Mapping::parse(message));
+  }
+  compactor_.observe_mappings(request.inode(), mappings);
+  CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(mappings)));
+  add_pending_frees(inode, change, abandoned);
+  record_modification(inode.record, time, minimum_size);
+  store_sender_state(inode, change, request.writer(), sender);
+  CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), inode));
+  context_.count_event("metanode_batch_count");
+  co_return proto::MetanodeAcknowledgement();
+}
+
+Task<Result<proto::AppendReply>> MetanodeService::append(const proto::AppendRequest& request,
+                                                         Incarnation caller) {
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await appender_.append(caller, request));
+  proto::AppendReply reply;
+  reply.set_offset(offset);
+  co_return reply;
+}
+
+Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapRequest& request, Incarnation) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  Range range{request.begin(), request.end()};
+  CO_ASSIGN_OR_RETURN(const auto mappings, co_await read_block_map(inode, range, kMaxMapReplyCount));
+  if (mappings.size() == kMaxMapReplyCount) range.end = std::min(range.end, mappings.back().range.end);
+  proto::GetMapReply reply;
+  for (const Mapping& mapping : mappings)
+    mapping.get_slice(mapping.range.intersect(range)).serialize(*reply.add_mappings());
+  reply.set_end(range.end);
+  reply.set_size(inode.record.size());
+  co_await InodeOwner::unlock_durably(inode);
+  co_return reply;
+}
+
+Task<Result<proto::GetInodeReply>> MetanodeService::get_inode(const proto::GetInodeRequest& request,
+                                                              Incarnation caller) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  proto::GetInodeReply reply;
+  reply.set_is_stable(is_stable(inode));
+  if (request.needs_exact_size() && S_ISREG(inode.record.mode())) {
+    inode = {};
+    CO_ASSIGN_OR_RETURN(*reply.mutable_inode(),
+                        co_await size_resolver_.resolve(request.inode(),
+                                                        request.caller_is_dirty() ? caller : kNoIncarnation));
+  } else {
+    co_await InodeOwner::unlock_durably(inode);
+    *reply.mutable_inode() = std::move(inode.record);
+  }
+  co_return reply;
+}
+
+Task<Result<proto::ReadEntriesReply>> MetanodeService::read_entries(const proto::ReadEntriesRequest& request,
+                                                                    Incarnation) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  CO_ASSIGN_OR_RETURN(
+      auto entries, co_await inode.object->scan(request.begin(), request.end(),
+                                                std::min<size_t>(request.max_count(), kMaxEntryReplyCount)));
+  proto::ReadEntriesReply reply;
+  reply.set_is_stable(is_stable(inode));
+  for (ObjectEntry& entry : entries) {
+    reply.add_keys(std::move(entry.key));
+    if (!request.omit_values()) reply.add_values(std::move(entry.value));
+  }
+  co_await InodeOwner::unlock_durably(inode);
+  co_return reply;
+}
+
+Task<Result<proto::DrainFreesReply>> MetanodeService::drain_frees(const proto::DrainFreesRequest& request,
+                                                                  Incarnation) {
+  return cleaner_.drain_frees(request.inode());
+}
+
+Task<Result<proto::DirectoryChangeReply>> MetanodeService::change_directory(
+    const proto::DirectoryChangeRequest& request, Incarnation caller) {
+  return directory_editor_.execute(caller, request);
+}
+
+bool MetanodeService::is_stable(const LockedInode& inode) const {
+  return inode.activity->last_change < context_.runtime.get_time() - kStableAge;
+}
+
+}  // namespace gyrefs

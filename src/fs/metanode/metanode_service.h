@@ -1,0 +1,45 @@
+#pragma once
+
+#include "fs/metanode/appender.h"
+#include "fs/metanode/cleaner.h"
+#include "fs/metanode/directory_editor.h"
+#include "fs/metanode/size_resolver.h"
+
+namespace gyrefs {
+
+// Answers the requests for the inodes of which this node is the metanode, its own included.
+class MetanodeService {
+ public:
+  MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes, InodeOwner& owner,
+                  Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata);
+
+ private:
+  // Runs `handler`, and answers only with a valid lease (I7).
+  template <typename Request, typename Reply,
+            Task<Result<Reply>> (MetanodeService::*handler)(const Request&, Incarnation)>
+  Task<Result<Reply>> serve(const Request& request, CallContext& call);
+
+  Task<Result<proto::MetanodeAcknowledgement>> apply_batch(const proto::WriteBatchRequest& request,
+                                                           Incarnation caller);
+  Task<Result<proto::AppendReply>> append(const proto::AppendRequest& request, Incarnation caller);
+  Task<Result<proto::GetMapReply>> get_map(const proto::GetMapRequest& request, Incarnation caller);
+  Task<Result<proto::GetInodeReply>> get_inode(const proto::GetInodeRequest& request, Incarnation caller);
+  Task<Result<proto::ReadEntriesReply>> read_entries(const proto::ReadEntriesRequest& request,
+                                                     Incarnation caller);
+  Task<Result<proto::DrainFreesReply>> drain_frees(const proto::DrainFreesRequest& request,
+                                                   Incarnation caller);
+  Task<Result<proto::DirectoryChangeReply>> change_directory(const proto::DirectoryChangeRequest& request,
+                                                             Incarnation caller);
+  bool is_stable(const LockedInode& inode) const;
+
+  NodeContext context_;
+  InodeOwner& owner_;
+  Cleaner& cleaner_;
+  Compactor compactor_;
+  Appender appender_;
+  SizeResolver size_resolver_;
+  DirectoryEditor directory_editor_;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

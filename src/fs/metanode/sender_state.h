@@ -1,0 +1,24 @@
+#pragma once
+
+#include "fs/metanode/inode_owner.h"
+
+// The sequence numbers with which an inode recognizes repeated requests (I8).
+namespace gyrefs {
+
+// Returns the state of `sender`. For a new sender, also removes the states of a few recovered ones in
+// `change`.
+Task<Result<proto::SenderState>> load_sender_state(const NodeContext& context, const LockedInode& inode,
+                                                   InodeChange& change, Incarnation sender);
+
+inline void store_sender_state(const LockedInode& inode, InodeChange& change, Incarnation sender,
+                               const proto::SenderState& state) {
+  change.transaction.put(*inode.object, make_key(KeyPrefix::kSender, sender), state.SerializeAsString());
+}
+
+// Refuses a request whose sender was expelled while it waited. Its state may be gone, and its recovery must
+// not be overtaken.
+inline Status check_sender(const NodeContext& context, Incarnation sender) {
+  return context.is_active(sender) ? Status() : make_error(ECONNRESET, "the sender is expelled");
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,111 @@
+#include "fs/node.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fs/node_instance.h"
+
+namespace gyrefs {
+namespace {
+
+struct Completion {
+  Event ended;
+  bool is_finished = false;
+};
+
+// Signals the end of a coroutine that holds it, also if that is cancelled before it starts.
+struct SignalEnd {
+  void operator()(Completion* pointer) const { pointer->ended.set(); }
+  std::shared_ptr<Completion> owner;
+};
+
+Task<> run_to_completion(Task<> task, std::unique_ptr<Completion, SignalEnd> completion) {
+  co_await task;
+  completion->is_finished = true;
+}
+
+}  // namespace
+
+Node::Node(const Environment& environment, RpcServer& server, std::string name, MemberRole role,
+           Service service)
+    : environment_(environment),
+      server_(server),
+      name_(std::move(name)),
+      role_(role),
+      service_(std::move(service)),
+      tasks_(environment.tasks) {
+  for (const char* counter : {"write_count", "token_request_count", "revoke_count", "flush_count",
+                              "metanode_batch_count", "disk_write_bytes", "expulsion_count"}) {
+    environment.metrics.get_counter(counter);
+  }
+  tasks_.spawn(run_incarnations());
+}
+
+void Node::set_page_cache_listener(PageCacheListener* listener) {
+  listener_ = listener;
+  if (instance_ != nullptr) instance_->get_inodes().set_page_cache_listener(listener);
+}
+
+Task<> Node::wait_until_ready() {
+  const auto get_root = [](FileSystem& file_system) { return file_system.get_attributes(kRootInode); };
+  while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await environment_.runtime.sleep_for(100ms);
+}
+
+Task<> Node::shut_down() {
+  is_shut_down_ = true;
+  instance_changed_.notify_all();
+  // Recovery finishes what a handover that times out has left.
+  if (instance_ != nullptr) {
+    co_await run_in_instance(instance_->hand_over(),
+                             environment_.runtime.get_time() + environment_.config.lease_duration / 2);
+  }
+  if (instance_ != nullptr)
+    co_await run_in_instance(instance_->get_context().membership.leave(), TimePoint::max());
+  tasks_.cancel();
+}
+
+Task<> Node::run_incarnations() {
+  while (!is_shut_down_) {
+    {
+      TaskGroup tasks(&tasks_);
+      const Environment environment = environment_.with_tasks(tasks);
+      const auto membership = co_await join_cluster(environment, server_, name_, role_);
+      const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
+      const absl::Cleanup end_incarnation = [&] {
+        instance_ = nullptr;
+        tasks.cancel();
+      };
+      instance_ = instance.get();
+      set_page_cache_listener(listener_);
+      instance_changed_.notify_all();
+      if (service_) tasks.spawn(service_(*instance));
+      co_await membership->wait_until_expelled();
+      if (is_shut_down_) co_await instance_changed_.wait();
+      environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
+    }
+    environment_.count_event("expulsion_count");
+    if (listener_ != nullptr) listener_->invalidate_all_pages();
+  }
+}
+
+Task<bool> Node::wait_for_instance(TimePoint deadline) {
+  while (instance_ == nullptr && !is_shut_down_) {
+    if (!co_await instance_changed_.wait_until(deadline)) co_return false;
+  }
+  co_return !is_shut_down_;
+}
+
+Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
+  const auto completion = std::make_shared<Completion>();
+  instance_->get_context().tasks->spawn(run_to_completion(std::move(task), {completion.get(), {completion}}));
+  co_await completion->ended.wait_until(deadline);
+  co_return completion->is_finished;
+}
+
+FileSystem& Node::get_file_system() { return *instance_; }
+
+Task<> Node::confirm_lease() {
+  if (!environment_.has_injected_bug("skip_lease_check"))
+    co_await instance_->get_context().membership.wait_for_lease();
+}
+
+}  // namespace gyrefs

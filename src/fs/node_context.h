@@ -1,0 +1,32 @@
+#pragma once
+
+#include "block/versioned_store.h"
+#include "cluster/membership.h"
+#include "space/extent_store.h"
+#include "token/token_client.h"
+
+namespace gyrefs {
+
+// The services of one incarnation on which the file system is built. Copied freely.
+struct NodeContext : Environment {
+  Membership& membership;
+  VersionedStore& blocks;
+  ExtentStore& extents;
+  TokenClient& tokens;
+
+  // Returns the last time at which an operation that starts now may begin its change. It precedes the timeout
+  // of Node::run, so that a call that failed while it waited for a token has no effect later.
+  TimePoint get_deadline() const { return runtime.get_time() + config.operation_timeout * 9 / 10; }
+  Status check_deadline(TimePoint deadline) const {
+    return runtime.get_time() <= deadline ? Status() : make_error(EIO, "operation timed out");
+  }
+  Status check_metadata_space() const { return blocks.is_nearly_full() ? make_error(ENOSPC) : Status(); }
+  bool is_active(Incarnation incarnation) const {
+    return membership.get_view().get_state(incarnation) == MemberState::kActive;
+  }
+  bool is_recovered(Incarnation incarnation) const {
+    return membership.get_view().get_state(incarnation) == MemberState::kRecovered;
+  }
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,191 @@
+#include "fs/node_instance.h"
+
+namespace gyrefs {
+namespace {
+
+Range make_read_range(uint64_t offset, uint64_t size) {
+  offset = std::min(offset, kMaxFileSize);
+  return {offset, offset + std::min(size, kMaxFileSize - offset)};
+}
+
+}  // namespace
+
+NodeInstance::NodeInstance(const Environment& environment, Membership& membership, RpcServer& server)
+    : blocks_(environment, membership.get_rpc_client()),
+      extents_(environment, membership, server, [this] { return reclaim_space(); }),
+      tokens_(environment, membership, server, *this),
+      locks_(environment, membership, server),
+      objects_(environment, blocks_, membership.get_incarnation()),
+      context_{environment, membership, blocks_, extents_, tokens_},
+      inodes_(context_),
+      write_log_(context_),
+      flusher_(context_, server, inodes_, write_log_),
+      writer_(context_, inodes_, write_log_, flusher_),
+      reader_(context_, write_log_, flusher_),
+      metadata_(context_, inodes_, flusher_),
+      directories_(context_, inodes_, metadata_),
+      files_(context_, inodes_, metadata_, flusher_),
+      owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
+      cleaner_(context_, inodes_, objects_, owner_),
+      attributes_(context_, inodes_, owner_, flusher_, metadata_),
+      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_) {}
+
+Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) {
+  if (key.kind == TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
+  const InodeReference inode = inodes_.find(key.inode);
+  if (key.kind == TokenKind::kData && inode != nullptr && !context_.has_injected_bug("skip_revoke_flush")) {
+    co_await flusher_.flush(inode);
+  }
+  if (retained_mode != TokenMode::kNone) co_return;
+  if (key.kind == TokenKind::kAttributes && inode != nullptr) inode->drop_attributes();
+  if (key.kind != TokenKind::kData) co_return;
+  if (inode != nullptr) {
+    inode->drop_size(range);
+    inode->mappings.erase(range);
+  }
+  co_await inodes_.invalidate_pages(key.inode, range);
+}
+
+Task<> NodeInstance::reclaim_space() {
+  co_await flusher_.flush_all();
+  co_await cleaner_.run_now();
+}
+
+Task<> NodeInstance::hand_over() {
+  co_await reclaim_space();
+  co_await inodes_.evict_all();
+  co_await extents_.release_regions();
+}
+
+Task<Result<Attributes>> NodeInstance::lookup(InodeId directory, std::string name) {
+  return metadata_.lookup(directory, std::move(name));
+}
+
+Task<Result<Attributes>> NodeInstance::get_attributes(InodeId inode) {
+  return metadata_.get_attributes(inode);
+}
+
+Task<Result<Attributes>> NodeInstance::set_attributes(InodeId inode, AttributeChanges changes) {
+  return attributes_.set_attributes(inode, changes);
+}
+
+Task<Result<Attributes>> NodeInstance::create(InodeId directory, std::string name, NewInode properties) {
+  return directories_.create(directory, std::move(name), std::move(properties));
+}
+
+Task<Result<Attributes>> NodeInstance::link(InodeId inode, InodeId directory, std::string name) {
+  return directories_.link(inode, directory, std::move(name));
+}
+
+Task<Status> NodeInstance::unlink(InodeId directory, std::string name) {
+  return directories_.remove(directory, std::move(name), false);
+}
+
+Task<Status> NodeInstance::remove_directory(InodeId directory, std::string name) {
+  return directories_.remove(directory, std::move(name), true);
+}
+
+Task<Status> NodeInstance::rename(InodeId source_directory, std::string source_name, InodeId target_directory,
+                                  std::string target_name, RenameMode mode) {
+  return directories_.rename(source_directory, std::move(source_name), target_directory,
+                             std::move(target_name), mode);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> NodeInstance::read_directory(InodeId directory, uint64_t cookie,
+                                                                       size_t max_count) {
+  return metadata_.read_directory(directory, cookie, max_count);
+}
+
+Task<Result<std::string>> NodeInstance::read_symlink(InodeId inode) { return metadata_.read_symlink(inode); }
+
+Task<Result<std::string>> NodeInstance::get_extended_attribute(InodeId inode, std::string name) {
+  return metadata_.get_extended_attribute(inode, std::move(name));
+}
+
+Task<Result<std::vector<std::string>>> NodeInstance::list_extended_attributes(InodeId inode) {
+  return metadata_.list_extended_attributes(inode);
+}
+
+Task<Status> NodeInstance::set_extended_attribute(InodeId inode, std::string name,
+                                                  std::optional<std::string> value,
+                                                  ExtendedAttributeMode mode) {
+  return attributes_.set_extended_attribute(inode, std::move(name), std::move(value), mode);
+}
+
+Task<Result<FileHandle>> NodeInstance::open(InodeId inode) { return files_.open(inode); }
+
+Task<Status> NodeInstance::close(FileHandle file) { co_return files_.close(file); }
+
+Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, uint64_t size) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  co_return co_await reader_.read(open_file.inode, make_read_range(offset, size), open_file.read_ahead);
+}
+
+Task<Result<BufferList>> NodeInstance::read_without_token(FileHandle file, uint64_t offset, uint64_t size) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  co_return co_await reader_.read_without_token(open_file.inode, make_read_range(offset, size));
+}
+
+Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  co_return co_await writer_.write(open_file.inode, offset, std::move(data));
+}
+
+Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  if (data.is_empty()) co_return make_error(EINVAL);
+  co_return co_await writer_.append(open_file.inode, std::move(data));
+}
+
+Task<Status> NodeInstance::clear_privileges(FileHandle file) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  co_return co_await attributes_.clear_privileges(open_file.inode);
+}
+
+Task<Status> NodeInstance::flush(FileHandle file) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  // Every stat asks the holder of the highest write token, so its times are exact without a flush.
+  const Range highest =
+      tokens_.get_held_range({file.inode, TokenKind::kData}, TokenMode::kWrite, kInfinity - 1);
+  if (highest.is_empty()) co_await flusher_.flush(open_file.inode);
+  co_return Status();
+}
+
+Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  if (range.is_empty()) co_return make_error(EINVAL);
+  if (range.end > kMaxFileSize) co_return make_error(EFBIG);
+  if (punch_hole) {
+    CO_RETURN_IF_ERROR(co_await writer_.punch_hole(open_file.inode, range));
+  } else {
+    // Redirect-on-write cannot reserve a place for later writes, but a request that cannot fit now is
+    // refused.
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(file.inode));
+    const SpaceUsage usage = co_await extents_.get_usage();
+    if (range.get_length() > usage.free_bytes + attributes.allocated_bytes) co_return make_error(ENOSPC);
+  }
+  co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end);
+}
+
+Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, SeekTarget target) {
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
+  co_return co_await reader_.seek(open_file.inode, offset, target);
+}
+
+Task<Status> NodeInstance::set_lock(FileHandle file, FileLock lock, Event* cancellation) {
+  CO_RETURN_IF_ERROR(files_.find(file));
+  lock.inode = file.inode;
+  if (lock.mode == TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
+    co_return Status();
+  co_return co_await locks_.set_lock(lock, cancellation);
+}
+
+Task<Result<std::optional<FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file, FileLock lock) {
+  CO_RETURN_IF_ERROR(files_.find(file));
+  lock.inode = file.inode;
+  co_return co_await locks_.find_conflict(lock);
+}
+
+Task<Result<SpaceUsage>> NodeInstance::get_space_usage() { co_return co_await extents_.get_usage(); }
+
+}  // namespace gyrefs

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "block/versioned_client.h"
+#include "fs/client/directory_client.h"
+#include "fs/client/open_files.h"
+#include "fs/metanode/attribute_editor.h"
+#include "fs/metanode/metanode_service.h"
+
+namespace gyrefs {
+
+// All the state of one incarnation of a node.
+class NodeInstance final : public FileSystem, RevokeHandler {
+ public:
+  NodeInstance(const Environment& environment, Membership& membership, RpcServer& server);
+
+  const NodeContext& get_context() const { return context_; }
+  ObjectStore& get_objects() { return objects_; }
+  InodeCache& get_inodes() { return inodes_; }
+  Cleaner& get_cleaner() { return cleaner_; }
+  // Flushes, and gives up every role and region, so that leaving the cluster delays no other node.
+  Task<> hand_over();
+
+  Task<Result<Attributes>> lookup(InodeId directory, std::string name) override;
+  Task<Result<Attributes>> get_attributes(InodeId inode) override;
+  Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes) override;
+  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties) override;
+  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name) override;
+  Task<Status> unlink(InodeId directory, std::string name) override;
+  Task<Status> remove_directory(InodeId directory, std::string name) override;
+  Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
+                      std::string target_name, RenameMode mode) override;
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
+                                                           size_t max_count) override;
+  Task<Result<std::string>> read_symlink(InodeId inode) override;
+  Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) override;
+  Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) override;
+  Task<Status> set_extended_attribute(InodeId inode, std::string name, std::optional<std::string> value,
+                                      ExtendedAttributeMode mode) override;
+  Task<Result<FileHandle>> open(InodeId inode) override;
+  Task<Status> close(FileHandle file) override;
+  Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
+  Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;
+  Task<Status> write(FileHandle file, uint64_t offset, Buffer data) override;
+  Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
+  Task<Status> clear_privileges(FileHandle file) override;
+  Task<Status> flush(FileHandle file) override;
+  Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;
+  Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) override;
+  Task<Status> set_lock(FileHandle file, FileLock lock, Event* cancellation) override;
+  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) override;
+  Task<Result<SpaceUsage>> get_space_usage() override;
+
+ private:
+  Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) override;
+  Task<> reclaim_space();
+
+  VersionedClient blocks_;
+  ExtentStore extents_;
+  TokenClient tokens_;
+  LockClient locks_;
+  ObjectStore objects_;
+  NodeContext context_;
+
+  InodeCache inodes_;
+  WriteLog write_log_;
+  Flusher flusher_;
+  FileWriter writer_;
+  FileReader reader_;
+  MetadataReader metadata_;
+  DirectoryClient directories_;
+  OpenFiles files_;
+
+  InodeOwner owner_;
+  Cleaner cleaner_;
+  AttributeEditor attributes_;
+  MetanodeService metanode_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,64 @@
+#include "fs/write_replay.h"
+
+#include "fs/client/metanode_client.h"
+#include "fs/inode_format.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kConcurrentInodeCount = 64;
+
+struct InodeRecords {
+  std::map<uint64_t, proto::WriteRecord> write_by_sequence;
+  std::vector<proto::WriteRecord> appends;
+};
+
+Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& slots, Incarnation writer,
+                    InodeId id, InodeRecords logged) {
+  const Semaphore::Permit slot = co_await slots.acquire();
+  const InodeReference inode = inodes.get(id);
+  std::vector<proto::WriteRecord> records = std::move(logged.appends);
+  for (auto& [sequence, record] : logged.write_by_sequence) records.push_back(std::move(record));
+  for (auto begin = records.begin(); begin != records.end();) {
+    const auto end = begin + static_cast<ptrdiff_t>(get_batch_length(begin, records.end(), std::identity()));
+    co_await send_write_batch(context, *inode, writer,
+                              {std::make_move_iterator(begin), std::make_move_iterator(end)});
+    context.count_event("probe_replayed_write_batch");
+    begin = end;
+  }
+}
+
+}  // namespace
+
+Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer,
+                              Epoch epoch) {
+  SealedLog log = co_await seal_log(context, context.blocks, KeySpace::kWriteLog, writer, epoch);
+  std::map<InodeId, InodeRecords> records_by_inode;
+  std::vector<Extent> logged_extents;
+  for (const std::string& bytes : log.records) {
+    CO_ASSIGN_OR_RETURN(auto record, parse_stored<proto::WriteRecord>(bytes));
+    collect_extents(record.mappings(), logged_extents);
+    auto& [writes, appends] = records_by_inode[record.inode()];
+    const uint64_t sequence = record.sequence();
+    if (record.kind() == proto::WriteRecord::COALESCED) {
+      context.count_event("probe_replayed_coalesced_record");
+      writes.erase(writes.begin(), writes.upper_bound(sequence));
+    }
+    (record.kind() == proto::WriteRecord::APPEND ? appends.emplace_back() : writes[sequence]) =
+        std::move(record);
+  }
+  if (context.has_injected_bug("skip_write_replay")) records_by_inode.clear();
+
+  Semaphore slots(kConcurrentInodeCount);
+  std::vector<Task<>> steps;
+  steps.push_back(
+      context.extents.release_regions_of(writer, std::move(log.snapshot), std::move(logged_extents)));
+  for (auto& [id, records] : records_by_inode) {
+    steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));
+  }
+  co_await run_all(context.runtime, std::move(steps));
+  co_return Status();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,49 @@
+#include "manager/manager_role.h"
+
+#include "fs/node.h"
+#include "manager/recovery.h"
+#include "space/space_manager.h"
+#include "token/token_server.h"
+
+namespace gyrefs {
+namespace {
+
+// Waits until every manager that is not active, as each earlier leader is, has reached `state`.
+Task<> wait_for_predecessors(Membership& membership, MemberState state) {
+  const auto is_pending = [&](const auto& entry) {
+    const Member& member = entry.second;
+    return member.role == MemberRole::kManager && member.state != MemberState::kActive &&
+           member.state < state;
+  };
+  while (std::ranges::any_of(membership.get_view().members, is_pending)) {
+    co_await membership.get_view_condition().wait();
+  }
+}
+
+Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& manager) {
+  const NodeContext& context = node.get_context();
+  Membership& membership = context.membership;
+  const TokenServer token_server(context, membership, server);
+  while (membership.get_view().leader != membership.get_incarnation())
+    co_await membership.get_view_condition().wait();
+
+  co_await wait_for_predecessors(membership, MemberState::kFenced);
+  const Recovery recovery(node, manager);
+  co_await wait_for_predecessors(membership, MemberState::kMetadataReplayed);
+  const auto space_manager = co_await SpaceManager::open(context, membership, server, node.get_objects());
+  if (!space_manager.ok())
+    context.logger.critical("cannot load the region table: {}", space_manager.status().ToString());
+  co_await context.runtime.sleep_until(TimePoint::max());
+}
+
+}  // namespace
+
+Task<> run_manager(Environment environment, RpcServer& server, std::string name, Event& stop) {
+  ClusterManager manager(environment, server, name);
+  Node node(environment, server, name, MemberRole::kManager,
+            [&](NodeInstance& instance) { return serve_incarnation(instance, server, manager); });
+  co_await stop.wait();
+  co_await node.shut_down();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,100 @@
+#include "manager/recovery.h"
+
+#include <fmt/ranges.h>
+
+#include "fs/write_replay.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+
+Recovery::Recovery(NodeInstance& node, ClusterManager& manager)
+    : node_(node),
+      context_(node.get_context()),
+      manager_(manager),
+      self_(context_.membership.get_incarnation()),
+      tasks_(context_.tasks) {
+  tasks_.spawn(dispatch_members());
+}
+
+// Members that reach a state together share a step. Steps run concurrently, because the replay of one
+// member's writes may wait for the metadata of a member that dies later.
+Task<> Recovery::dispatch_members() {
+  while (true) {
+    const ClusterView& view = context_.membership.get_view();
+    std::erase_if(dispatched_states_, [&](const auto& entry) { return !view.members.contains(entry.first); });
+    std::map<MemberState, Members> members_by_state;
+    for (const auto& [incarnation, member] : view.members) {
+      if (member.state < MemberState::kFenced) continue;
+      if (std::exchange(dispatched_states_[incarnation], member.state) != member.state) {
+        members_by_state[member.state].push_back(incarnation);
+      }
+    }
+    for (const auto& [state, members] : members_by_state) {
+      if (state == MemberState::kFenced) tasks_.spawn(replay_metadata(members));
+      if (state == MemberState::kMetadataReplayed) tasks_.spawn(replay_writes(members));
+      if (state == MemberState::kRecovered) tasks_.spawn(retire_logs(members));
+    }
+    co_await context_.membership.get_view_condition().wait();
+  }
+}
+
+Task<> Recovery::replay_metadata(Members members) {
+  return run_step(std::move(members), &Recovery::replay_member_metadata, MemberState::kMetadataReplayed,
+                  "metadata");
+}
+
+Task<> Recovery::replay_writes(Members members) {
+  co_await run_step(std::move(members), &Recovery::replay_member_writes, MemberState::kRecovered,
+                    "dirty writes");
+  // A manager is a metanode only for as long as a replay needs one.
+  co_await node_.get_inodes().evict_all();
+}
+
+Task<> Recovery::retire_logs(Members members) {
+  std::vector<Task<>> deletions;
+  for (const Incarnation member : members) {
+    deletions.push_back(delete_log(context_.blocks, KeySpace::kWriteLog, member));
+    deletions.push_back(delete_log(context_.blocks, KeySpace::kMetadataLog, member));
+  }
+  co_await run_all(context_.runtime, std::move(deletions));
+  co_await manager_.remove_members(self_, std::move(members));
+}
+
+Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
+  return replay_metadata_log(context_, context_.blocks, member, epoch);
+}
+
+Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
+  CO_RETURN_IF_ERROR(co_await replay_write_log(context_, node_.get_inodes(), member, epoch));
+  co_await node_.get_cleaner().adopt(co_await read_cleanup_set(context_, context_.blocks, member, epoch));
+  co_return Status();
+}
+
+Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch),
+                          MemberState state, std::string_view description) {
+  const TimePoint start_time = context_.runtime.get_time();
+  while (true) {
+    const Epoch epoch = co_await manager_.allocate_epoch(self_);
+    std::vector<Task<Status>> steps;
+    for (const Incarnation member : members) steps.push_back((this->*step)(member, epoch));
+    const std::vector<Status> statuses = co_await collect_all(context_.runtime, std::move(steps));
+    Members finished;
+    Members failed;
+    for (size_t index = 0; index < members.size(); ++index) {
+      (statuses[index].ok() ? finished : failed).push_back(members[index]);
+      if (statuses[index].ok()) continue;
+      context_.logger.error("cannot replay the {} of incarnation {}: {}", description, members[index],
+                            statuses[index].ToString());
+    }
+    if (!finished.empty()) {
+      co_await manager_.advance_members(self_, finished, state);
+      context_.logger.info("replayed the {} of incarnations {} in {} ms", description, finished,
+                           (context_.runtime.get_time() - start_time) / 1ms);
+    }
+    if (failed.empty()) co_return;
+    members = std::move(failed);
+    co_await context_.runtime.sleep_for(context_.config.lease_duration);
+  }
+}
+
+}  // namespace gyrefs
