@@ -12,6 +12,7 @@ Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient&
 
 // Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
 // Fails with ENOENT if `member` has never joined.
-Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout = 30s);
+Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member,
+                          Duration timeout = 30s);
 
 }  // namespace gyrefs

@@ -10,6 +10,8 @@ namespace gyrefs {
 //
 // The process separately calls join_cluster with MemberRole::kManager and the manager's name, again after
 // each expulsion. ClusterView::leader is that member. An incarnation that stops being leader is expelled.
+// After Membership::leave of that member, the process gives up the role and does not campaign until it
+// rejoins.
 class ClusterManager {
  public:
   ClusterManager(const Environment& environment, RpcServer& server, std::string name);
@@ -23,6 +25,11 @@ class ClusterManager {
   Task<> advance_members(Incarnation leader, std::vector<Incarnation> members, MemberState state);
   // Removes members in state kRecovered.
   Task<> remove_members(Incarnation leader, std::vector<Incarnation> members);
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace gyrefs

@@ -29,13 +29,20 @@ struct Member {
   MemberRole role = MemberRole::kNode;
   Address address;
   MemberState state = MemberState::kActive;
+  // A random number from the member, which makes a repeated join request idempotent.
+  uint64_t join_id = 0;
+
+  bool operator==(const Member&) const = default;
 };
 
 struct TokenShard {
-  // An active manager. Changes only when the previous server is expelled.
+  // An active manager, or kNoIncarnation while there is none. Changes only when the previous server is
+  // expelled.
   Incarnation server = kNoIncarnation;
   // The epoch of the assignment.
   Epoch epoch = 0;
+
+  bool operator==(const TokenShard&) const = default;
 };
 
 struct DiskState {
@@ -43,12 +50,15 @@ struct DiskState {
   bool is_up = false;
   // BlockServer::get_boot_id at the last renewal.
   uint64_t boot_id = 0;
+
+  bool operator==(const DiskState&) const = default;
 };
 
 // A committed state of the cluster record.
 struct ClusterView {
   Epoch epoch = 0;
   // The cluster manager's own member. A successor expels its predecessor in the commit that names it.
+  // kNoIncarnation while the cluster manager's process has no active member.
   Incarnation leader = kNoIncarnation;
   Incarnation next_incarnation = 1;
   std::map<Incarnation, Member> members;
@@ -63,6 +73,15 @@ struct ClusterView {
     if (member != members.end()) return member->second.state;
     return incarnation < next_incarnation ? MemberState::kRecovered : MemberState::kActive;
   }
+
+  // Returns nullptr unless this view lists `incarnation` as kActive.
+  const Member* find_active_member(Incarnation incarnation) const {
+    const auto member = members.find(incarnation);
+    return member != members.end() && member->second.state == MemberState::kActive ? &member->second
+                                                                                   : nullptr;
+  }
+
+  bool operator==(const ClusterView&) const = default;
 };
 
 }  // namespace gyrefs

@@ -3,6 +3,7 @@
 #include "cluster/cluster_view.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs {
 
@@ -33,9 +34,9 @@ class Membership {
   // manager expels one of the two: the one that fewer other members can reach.
   virtual void report_unreachable(Incarnation peer) = 0;
   // Reports that the active member `peer` has blocked others for a long time, and names no cause other than
-  // itself. Cheap; the caller repeats it every few seconds while that lasts. The cluster manager expels `peer`
-  // unless the whole cluster is, or recently was, impaired: more than f failure groups down, a recovery in
-  // progress, or a change of the cluster manager.
+  // itself. Cheap; the caller repeats it every few seconds while that lasts. The cluster manager expels
+  // `peer` unless the whole cluster is, or recently was, impaired: more than f failure groups down, a
+  // recovery in progress, or a change of the cluster manager.
   virtual void report_stalled(Incarnation peer) = 0;
   // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
   // timeout.
@@ -46,10 +47,58 @@ class Membership {
   // reports the peer as unreachable and delays the return, so that the caller may retry in a plain loop.
   template <typename Reply, typename Request>
   Task<Result<Reply>> call_member(Incarnation target, const Request& request, CallOptions options = {});
+
+ protected:
+  // A call_member in progress.
+  struct MemberCall : ListHook {
+    Incarnation target = kNoIncarnation;
+    // Notified when the call finishes or `target` stops being active.
+    Condition finished;
+  };
+
+  explicit Membership(Runtime& runtime) : runtime_(runtime) {}
+
+  // Ends the calls whose target is no longer active. Called after each change of the view.
+  void interrupt_member_calls();
+
+ private:
+  // Returns once the view lists `target` or shows that it is not active, or after a timeout.
+  Task<> wait_for_member(Incarnation target);
+  // Returns the error of a call to `target`, after the delay for a retry. `cause` is the connection failure,
+  // or success if `target` is not active.
+  Task<Status> fail_member_call(Incarnation target, Status cause);
+
+  Runtime& runtime_;
+  IntrusiveList<MemberCall> member_calls_;
 };
 
+template <typename Reply, typename Request>
+Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& request, CallOptions options) {
+  if (target >= get_view().next_incarnation) co_await wait_for_member(target);
+  std::optional<Result<Reply>> result;
+  if (const Member* member = get_view().find_active_member(target)) {
+    MemberCall call;
+    call.target = target;
+    member_calls_.push_back(call);
+    TaskGroup group(runtime_);
+    group.spawn(internal::store_result(
+        get_rpc_client().call<Reply>(Peer{member->address, target}, request, std::move(options)), result,
+        &call.finished));
+    co_await call.finished.wait();
+  }
+  if (!result || get_view().find_active_member(target) == nullptr) {
+    co_return co_await fail_member_call(target, absl::OkStatus());
+  }
+  if (!result->ok() && get_error_number(result->status()) == ECONNRESET) {
+    co_return co_await fail_member_call(target, result->status());
+  }
+  co_return std::move(result).value();
+}
+
 // Joins as a new incarnation, retrying until a cluster manager admits it. Sets the incarnation of `server`,
-// whose address is published, so that it refuses the requests of expelled members.
+// whose address is published, so that it refuses the requests of expelled members. `name` is the name in
+// Config::managers for a manager. A manager's lease never outlasts the cluster manager's own, so it lapses
+// briefly during a failover.
 Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
                                                MemberRole role);
 

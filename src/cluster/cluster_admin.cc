@@ -1,0 +1,40 @@
+#include "cluster/cluster_admin.h"
+
+#include <fmt/format.h>
+
+#include "cluster/leader_client.h"
+#include "cluster/view_codec.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+template <typename Reply, typename Request>
+Task<Result<Reply>> call_leader(Environment environment, RpcClient& rpc, Request request, Duration timeout) {
+  LeaderClient leader(environment, rpc);
+  auto reply = co_await run_with_timeout(environment.runtime, timeout,
+                                         leader.call<Reply>([&request] { return request; }));
+  if (reply) co_return std::move(reply->message);
+  co_return make_error(ETIMEDOUT,
+                       fmt::format("no answer from a cluster manager within {} ms", timeout / 1ms));
+}
+
+}  // namespace
+
+Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::FetchClusterViewReply>(
+                                            environment, rpc, proto::FetchClusterViewRequest(), timeout));
+  co_return decode_view(reply.view());
+}
+
+Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const ClusterView view, co_await fetch_cluster_view(environment, rpc, timeout));
+  if (member == kNoIncarnation || member >= view.next_incarnation) {
+    co_return make_error(ENOENT, fmt::format("incarnation {} has never joined", member));
+  }
+  proto::ExpelMemberRequest request;
+  request.set_incarnation(member);
+  co_return (co_await call_leader<proto::ExpelMemberReply>(environment, rpc, request, timeout)).status();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,100 @@
+#include "cluster/cluster_manager.h"
+
+#include "cluster/election.h"
+
+namespace gyrefs {
+
+// Routes requests to the current LeaderTerm.
+class ClusterManager::Implementation {
+ public:
+  Implementation(const Environment& environment, RpcServer& server, std::string name)
+      : environment_(environment),
+        election_(environment, server, std::move(name)),
+        service_(environment, server) {
+    service_.add_method(this, &Implementation::handle_join);
+    add_method<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>();
+    add_method<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>();
+    add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
+    add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
+  }
+
+  // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
+  Task<> commit_as_leader(Incarnation leader, LeaderTerm::Change change) {
+    while (true) {
+      const std::shared_ptr<LeaderTerm> term = co_await election_.wait_for_term(TimePoint::max());
+      if (term->get_view().leader != leader || leader == kNoIncarnation) {
+        co_await term->wait_for_commit();
+        continue;
+      }
+      const auto is_applied = std::make_shared<bool>(false);
+      const bool is_committed = co_await term->commit_change([leader, change, is_applied](ClusterView& view) {
+        *is_applied = view.leader == leader;
+        if (*is_applied) change(view);
+      });
+      if (is_committed && *is_applied) co_return;
+    }
+  }
+
+ private:
+  template <typename Request, typename Reply>
+  void add_method() {
+    service_.add_method(this, &Implementation::forward_to_term<Request, Reply>);
+  }
+
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> forward_to_term(const Request& request, CallContext&) {
+    std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
+    if (term == nullptr && election_.is_eligible()) {
+      // The request waits, so that it is answered as soon as this process wins an election.
+      const TimePoint deadline = environment_.runtime.get_time() + environment_.config.lease_duration / 10;
+      election_.poll_votes_until(deadline);
+      term = co_await election_.wait_for_term(deadline);
+    }
+    if (term == nullptr) co_return make_not_leader_error();
+    co_return co_await term->handle(request);
+  }
+
+  Task<Result<proto::JoinClusterReply>> handle_join(const proto::JoinClusterRequest& request,
+                                                    CallContext& context) {
+    if (request.member().role() == static_cast<uint32_t>(MemberRole::kManager)) {
+      election_.note_manager_join(request.member().name());
+    }
+    return forward_to_term<proto::JoinClusterRequest, proto::JoinClusterReply>(request, context);
+  }
+
+  Environment environment_;
+  Election election_;
+  RpcService service_;
+};
+
+ClusterManager::ClusterManager(const Environment& environment, RpcServer& server, std::string name)
+    : implementation_(std::make_unique<Implementation>(environment, server, std::move(name))) {}
+
+ClusterManager::~ClusterManager() = default;
+
+Task<Epoch> ClusterManager::allocate_epoch(Incarnation leader) {
+  const auto epoch = std::make_shared<Epoch>();
+  co_await implementation_->commit_as_leader(leader, [epoch](ClusterView& view) { *epoch = ++view.epoch; });
+  co_return *epoch;
+}
+
+Task<> ClusterManager::advance_members(Incarnation leader, std::vector<Incarnation> members,
+                                       MemberState state) {
+  return implementation_->commit_as_leader(leader, [members = std::move(members), state](ClusterView& view) {
+    for (const Incarnation incarnation : members) {
+      const MemberState current_state = view.get_state(incarnation);
+      if (current_state >= MemberState::kFenced && current_state < state)
+        view.members.at(incarnation).state = state;
+    }
+  });
+}
+
+Task<> ClusterManager::remove_members(Incarnation leader, std::vector<Incarnation> members) {
+  return implementation_->commit_as_leader(leader, [members = std::move(members)](ClusterView& view) {
+    for (const Incarnation incarnation : members) {
+      if (view.get_state(incarnation) == MemberState::kRecovered) view.members.erase(incarnation);
+    }
+  });
+}
+
+}  // namespace gyrefs

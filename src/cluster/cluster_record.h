@@ -1,0 +1,41 @@
+#pragma once
+
+#include "block/versioned_client.h"
+#include "cluster/cluster_view.h"
+
+namespace gyrefs {
+
+// Identifies one ClusterManager instance. Random.
+using CandidateId = uint64_t;
+constexpr CandidateId kNoCandidate = 0;
+
+constexpr BlockKey kClusterRecordKey{KeySpace::kClusterRecord, 0, 0};
+
+struct RecordValue {
+  // The process that has the cluster manager role. kNoCandidate in a fresh cluster and after a resignation.
+  CandidateId owner = kNoCandidate;
+  ClusterView view;
+};
+
+// A proposer of the single-register Paxos that holds the cluster record. One operation at a time.
+class ClusterRecord {
+ public:
+  ClusterRecord(const Environment& environment, RpcClient& rpc);
+
+  // Obtains a new ballot and returns the newest value, which counts as committed only after a write.
+  // Fails with EBUSY if another proposer keeps outbidding this one, and with EINVAL if the value is
+  // malformed.
+  Task<Result<RecordValue>> reserve();
+  // Commits a value under the ballot of the last reserve. Success also proves that no other proposer had
+  // completed a later reserve when the call began. After a failure the value is in doubt.
+  Task<Status> write(CandidateId owner, const ClusterView& view);
+
+ private:
+  Runtime& runtime_;
+  VersionedClient client_;
+  // The upper half of its epoch is the round, and the lower half is random so that ballots are distinct.
+  Version version_;
+  Version highest_ballot_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,156 @@
+#include "cluster/election.h"
+
+#include "cluster/view_codec.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+
+Election::Election(const Environment& environment, RpcServer& server, std::string name)
+    : environment_(environment),
+      timing_(environment.config),
+      rpc_(environment, kNoIncarnation),
+      record_(environment, rpc_),
+      candidate_{environment.runtime.get_random_number() | 1, name.substr(0, kMaxMemberNameLength), server,
+                 rpc_, record_},
+      votes_(environment, rpc_, candidate_.id),
+      tasks_(environment.tasks) {
+  tasks_.spawn(run_campaigns());
+}
+
+std::shared_ptr<LeaderTerm> Election::get_serving_term() const {
+  return term_ != nullptr && term_->is_serving() ? term_ : nullptr;
+}
+
+Task<std::shared_ptr<LeaderTerm>> Election::wait_for_term(TimePoint deadline) {
+  while (get_serving_term() == nullptr) {
+    if (!co_await term_started_.wait_until(deadline)) co_return nullptr;
+  }
+  co_return term_;
+}
+
+bool Election::is_eligible() const {
+  const Incarnation member = candidate_.server.get_incarnation();
+  return (member != kNoIncarnation && member != resigned_member_) ||
+         environment_.runtime.get_time() < join_eligibility_end_;
+}
+
+void Election::note_manager_join(const std::string& name) {
+  if (name != candidate_.name) return;
+  join_eligibility_end_ = environment_.runtime.get_time() + timing_.node.renewal_interval;
+}
+
+void Election::poll_votes_until(TimePoint deadline) {
+  polling_end_ = deadline;
+  polling_started_.notify_all();
+}
+
+bool Election::is_sufficient(const VoteTally& tally) const {
+  return needs_certain_votes_ ? tally.is_certain : tally.has_majority;
+}
+
+Task<> Election::wait_for_vacancy() {
+  Runtime& runtime = environment_.runtime;
+  const auto& managers = environment_.config.managers;
+  const int64_t rank = std::ranges::find(managers, candidate_.name, &ManagerConfig::name) - managers.begin();
+  bool has_seen_outage = false;
+  while (true) {
+    if (!is_eligible()) {
+      co_await polling_started_.wait_until(runtime.get_time() + timing_.leader.duration);
+      continue;
+    }
+    const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::QUERY);
+    if (is_sufficient(tally)) {
+      if (is_incumbent_) co_return;
+      // The incumbent, then the challengers in turn. After an outage the incumbent may need a whole attempt.
+      const Duration outage_delay =
+          has_seen_outage && tally.is_certain ? timing_.leader.duration / 2 : Duration();
+      co_await runtime.sleep_for((rank + 1) * timing_.retry_interval + outage_delay);
+      if (is_eligible() && is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::QUERY)))
+        co_return;
+    }
+    has_seen_outage = !tally.has_quorum;
+    const TimePoint earliest_retry_time = runtime.get_time() + timing_.retry_interval;
+    if (runtime.get_time() >= polling_end_) co_await polling_started_.wait_until(tally.retry_time);
+    co_await runtime.sleep_until(earliest_retry_time);
+  }
+}
+
+Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
+  // These votes keep other candidates from outbidding the reserve.
+  if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
+  std::optional<Result<RecordValue>> record =
+      co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
+  if (!record) co_return nullptr;
+  if (!record->ok()) {
+    environment_.logger.warn("cannot reserve the cluster record: {}",
+                             std::string(record->status().message()));
+    co_return nullptr;
+  }
+  const CandidateId owner = (*record)->owner;
+  is_incumbent_ = owner == candidate_.id;
+  needs_certain_votes_ = !is_incumbent_ && owner != kNoCandidate;
+  const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE);
+  if (!is_sufficient(tally)) co_return nullptr;
+  if (is_incumbent_) environment_.count_event("probe_leader_role_regained");
+  if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");
+  needs_certain_votes_ = false;
+  co_return std::make_shared<LeaderTerm>(environment_, candidate_, **std::move(record), tally.lease_end);
+}
+
+Task<> Election::renew_votes(LeaderTerm& term) {
+  Runtime& runtime = environment_.runtime;
+  co_await term.wait_for_commit();
+  term_started_.notify_all();
+  TimePoint renewal_time = term.get_lease_end() - timing_.leader.duration + timing_.leader.renewal_interval;
+  while (true) {
+    co_await runtime.sleep_until(renewal_time);
+    const TimePoint start_time = runtime.get_time();
+    const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE);
+    if (tally.is_certain || (tally.has_majority && co_await term.commit_change([](ClusterView&) {}))) {
+      term.extend_lease(tally.lease_end);
+    }
+    renewal_time =
+        start_time + (tally.has_majority ? timing_.leader.renewal_interval : timing_.retry_interval);
+  }
+}
+
+Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
+  Runtime& runtime = environment_.runtime;
+  term_ = term;
+  TaskGroup renewal(runtime);
+  renewal.spawn(renew_votes(*term));
+  const LeaderTerm::Outcome outcome = co_await term->wait_until_ended();
+  renewal.cancel();
+  term_.reset();
+  is_incumbent_ = outcome == LeaderTerm::Outcome::kLeaseLost;
+  if (outcome == LeaderTerm::Outcome::kResigned) {
+    environment_.logger.info("resigned as the cluster manager");
+    resigned_member_ = candidate_.server.get_incarnation();
+    join_eligibility_end_ = TimePoint::min();
+    vote_dependency_end_ = TimePoint::min();
+    co_return;
+  }
+  vote_dependency_end_ = runtime.get_time() + add_drift_margin(timing_.leader.duration);
+  if (outcome == LeaderTerm::Outcome::kLeaseLost) {
+    environment_.logger.warn("lost the cluster manager's lease");
+    co_return;
+  }
+  environment_.logger.warn("no other member renews its lease; offering the cluster manager role to others");
+  environment_.count_event("probe_leader_isolated");
+  co_await runtime.sleep_until(vote_dependency_end_ + timing_.node.duration / 10);
+}
+
+Task<> Election::run_campaigns() {
+  Runtime& runtime = environment_.runtime;
+  while (true) {
+    co_await wait_for_vacancy();
+    const std::shared_ptr<LeaderTerm> term = co_await run_campaign();
+    if (term != nullptr) co_await serve_term(term);
+    if (runtime.get_time() >= vote_dependency_end_)
+      co_await votes_.collect_votes(proto::LeaderVoteRequest::RELEASE);
+    if (term == nullptr)
+      co_await runtime.sleep_for(Duration(runtime.get_random_number() % timing_.retry_interval.count()));
+  }
+}
+
+}  // namespace gyrefs

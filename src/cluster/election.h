@@ -1,0 +1,60 @@
+#pragma once
+
+#include "cluster/leader_term.h"
+#include "cluster/vote_client.h"
+
+namespace gyrefs {
+
+// Campaigns for the cluster manager role, and keeps the lease of each term that it wins.
+//
+// Two terms never serve at the same time. A candidate replaces another owner of the record only with certain
+// votes that it acquired after its reserve. A term uses uncertain votes only after a later commit, which
+// fails if such a reserve has happened.
+class Election {
+ public:
+  Election(const Environment& environment, RpcServer& server, std::string name);
+
+  // Returns the serving term of this process, or nullptr.
+  std::shared_ptr<LeaderTerm> get_serving_term() const;
+  // Returns the serving term, or nullptr if there is none by `deadline`.
+  Task<std::shared_ptr<LeaderTerm>> wait_for_term(TimePoint deadline);
+  // The process campaigns only while it has a member or is joining, so that it does not after a leave.
+  bool is_eligible() const;
+  // Notes a join request from a manager called `name`.
+  void note_manager_join(const std::string& name);
+  // Polls the votes until `deadline`, because a client has not found the cluster manager, which may have
+  // released them.
+  void poll_votes_until(TimePoint deadline);
+
+ private:
+  Task<> run_campaigns();
+  Task<> wait_for_vacancy();
+  bool is_sufficient(const VoteTally& tally) const;
+  // Returns nullptr if the campaign has failed.
+  Task<std::shared_ptr<LeaderTerm>> run_campaign();
+  Task<> serve_term(std::shared_ptr<LeaderTerm> term);
+  Task<> renew_votes(LeaderTerm& term);
+
+  Environment environment_;
+  const LeaseTiming timing_;
+  RpcClient rpc_;
+  ClusterRecord record_;
+  const Candidate candidate_;
+  VoteClient votes_;
+
+  TimePoint join_eligibility_end_ = TimePoint::min();
+  Incarnation resigned_member_ = kNoIncarnation;
+  // This process owned the record when it last knew, so it campaigns without the delay of a challenger.
+  bool is_incumbent_ = false;
+  // The record had another owner at the last campaign, so uncertain votes are of no use.
+  bool needs_certain_votes_ = false;
+  // Until then, leases may depend on this candidate's votes, which must not be released.
+  TimePoint vote_dependency_end_ = TimePoint::min();
+  std::shared_ptr<LeaderTerm> term_;
+  Condition term_started_;
+  TimePoint polling_end_ = TimePoint::min();
+  Condition polling_started_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

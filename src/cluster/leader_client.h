@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/lease_timing.h"
+#include "rpc/rpc_client.h"
+
+namespace gyrefs {
+
+template <typename Reply>
+struct LeaderReply {
+  Reply message;
+  // When the answered request was sent. A lease counts from this time.
+  TimePoint send_time;
+};
+
+// Finds and calls the cluster manager.
+class LeaderClient {
+ public:
+  LeaderClient(const Environment& environment, RpcClient& rpc) : environment_(environment), rpc_(rpc) {}
+
+  // Sends make_request() to the manager that answered last. If that fails, or takes much longer than
+  // `expected_wait_time`, sends it to all managers, again and again, until one succeeds.
+  template <typename Reply, typename MakeRequest>
+  Task<LeaderReply<Reply>> call(MakeRequest make_request, Duration expected_wait_time = {}) {
+    Runtime& runtime = environment_.runtime;
+    Search<Reply> search{.start_time = runtime.get_time()};
+    TaskGroup group(runtime);
+    const std::optional<size_t> previous_index = leader_index_;
+    if (previous_index) {
+      group.spawn(call_manager(*previous_index, make_request, search));
+      co_await search.attempt_finished.wait_until(search.start_time + expected_wait_time +
+                                                  environment_.config.lease_duration / 10);
+    }
+    for (size_t index = 0; !search.reply && index < environment_.config.managers.size(); ++index) {
+      if (index != previous_index) group.spawn(call_manager(index, make_request, search));
+    }
+    while (!search.reply) co_await search.attempt_finished.wait();
+    co_return std::move(search.reply).value();
+  }
+
+ private:
+  template <typename Reply>
+  struct Search {
+    TimePoint start_time;
+    std::optional<LeaderReply<Reply>> reply;
+    Condition attempt_finished;
+  };
+
+  template <typename Reply, typename MakeRequest>
+  Task<> call_manager(size_t index, MakeRequest& make_request, Search<Reply>& search) {
+    Runtime& runtime = environment_.runtime;
+    while (true) {
+      const TimePoint send_time = runtime.get_time();
+      const auto request = make_request();
+      Result<Reply> reply =
+          co_await rpc_.call<Reply>(Peer{environment_.config.managers[index].address}, request);
+      search.attempt_finished.notify_all();
+      if (reply.ok()) {
+        if (!search.reply) search.reply = {*std::move(reply), send_time};
+        leader_index_ = index;
+        co_return;
+      }
+      co_await runtime.sleep_until(send_time + get_retry_interval(reply.status(), search.start_time));
+    }
+  }
+
+  // Returns the interval between attempts, which grows with the duration of the search.
+  Duration get_retry_interval(const Status& failure, TimePoint start_time) const;
+
+  Environment environment_;
+  RpcClient& rpc_;
+  std::optional<size_t> leader_index_;
+};
+
+}  // namespace gyrefs

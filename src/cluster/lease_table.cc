@@ -1,0 +1,173 @@
+#include "cluster/lease_table.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace gyrefs {
+
+LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
+    : environment_(environment),
+      timing_(environment.config),
+      fence_epoch_(std::max<Epoch>(view.epoch, 1)),
+      disk_states_(view.disks) {
+  const TimePoint now = environment_.runtime.get_time();
+  disk_states_.resize(environment.config.block_servers.size());
+  disk_leases_.resize(disk_states_.size(), {.end = now + add_drift_margin(timing_.disk.duration)});
+  for (const auto& [incarnation, member] : view.members) {
+    if (member.state == MemberState::kActive) add_member(incarnation, view, 0);
+    if (member.state == MemberState::kExpelled) fences_[incarnation] = {view.epoch, now};
+  }
+}
+
+void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Epoch acknowledged_epoch) {
+  const Member& member = view.members.at(incarnation);
+  const bool is_manager = member.role == MemberRole::kManager;
+  if (is_manager) {
+    for (auto& [older_incarnation, older] : members_) {
+      if (older.role == MemberRole::kManager && view.members.at(older_incarnation).name == member.name) {
+        older.is_superseded = true;
+      }
+    }
+  }
+  MemberLease& lease = members_[incarnation];
+  lease.role = member.role;
+  lease.acknowledged_epoch = acknowledged_epoch;
+  lease.end = environment_.runtime.get_time() +
+              add_drift_margin((is_manager ? timing_.leader : timing_.node).duration);
+}
+
+bool LeaseTable::is_renewing(Incarnation incarnation) const {
+  const auto entry = members_.find(incarnation);
+  return entry != members_.end() && entry->second.has_renewed && entry->second.expulsion_reason.empty() &&
+         entry->second.silence < timing_.node.renewal_interval * 3 / 2;
+}
+
+bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
+  const auto entry = members_.find(incarnation);
+  return entry != members_.end() && !entry->second.expulsion_reason.empty();
+}
+
+bool LeaseTable::is_isolated(Incarnation local_member) const {
+  size_t silent_count = 0;
+  bool has_silent_manager = false;
+  for (const auto& [incarnation, lease] : members_) {
+    if (incarnation == local_member || !lease.has_renewed) continue;
+    if (lease.silence < timing_.node.duration * 2 / 5) return false;
+    ++silent_count;
+    has_silent_manager = has_silent_manager || lease.role == MemberRole::kManager;
+  }
+  return silent_count >= 2 && has_silent_manager;
+}
+
+Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end) {
+  const auto entry = members_.find(incarnation);
+  if (entry == members_.end()) return {};
+  MemberLease& lease = entry->second;
+  lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, view_epoch);
+  if (view_epoch < fence_epoch_ || !lease.expulsion_reason.empty()) return {};
+  const TimePoint now = environment_.runtime.get_time();
+  const bool is_bounded = lease.role == MemberRole::kManager;
+  const Duration duration = is_bounded ? leader_lease_end - now : timing_.node.duration;
+  lease.end = std::max(lease.end, now + add_drift_margin(duration));
+  lease.silence = {};
+  lease.has_renewed = true;
+  return duration;
+}
+
+Duration LeaseTable::renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch) {
+  LeaseState& lease = disk_leases_.at(disk);
+  lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
+  if (fence_epoch < fence_epoch_) return {};
+  lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
+  lease.silence = {};
+  disk_states_[disk] = {true, boot_id};
+  return timing_.disk.duration;
+}
+
+void LeaseTable::request_expulsion(Incarnation incarnation, std::string reason, bool has_lease) {
+  const auto entry = members_.find(incarnation);
+  if (entry == members_.end()) return;
+  MemberLease& lease = entry->second;
+  if (lease.expulsion_reason.empty()) lease.expulsion_reason = std::move(reason);
+  if (!has_lease || environment_.has_injected_bug("expel_before_lease_end")) lease.end = TimePoint::min();
+}
+
+void LeaseTable::add_silence(Duration elapsed) {
+  const TimePoint now = environment_.runtime.get_time();
+  for (auto& [incarnation, lease] : members_) {
+    lease.silence += elapsed;
+    if (now < lease.end) continue;
+    if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
+    if (lease.silence >= timing_.node.duration) request_expulsion(incarnation, "its lease has expired");
+  }
+  for (size_t disk = 0; disk < disk_leases_.size(); ++disk) {
+    disk_leases_[disk].silence += elapsed;
+    if (disk_leases_[disk].silence >= timing_.disk_down_timeout) disk_states_[disk].is_up = false;
+  }
+}
+
+bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
+  return !lease.expulsion_reason.empty() && environment_.runtime.get_time() >= lease.end;
+}
+
+Epoch LeaseTable::get_enforced_epoch() const {
+  const TimePoint now = environment_.runtime.get_time();
+  Epoch epoch = std::numeric_limits<Epoch>::max();
+  if (environment_.has_injected_bug("skip_fence_wait")) return epoch;
+  for (const auto& [incarnation, lease] : members_) epoch = std::min(epoch, lease.acknowledged_epoch);
+  for (const LeaseState& lease : disk_leases_) {
+    if (now < lease.end) epoch = std::min(epoch, lease.acknowledged_epoch);
+  }
+  return epoch;
+}
+
+bool LeaseTable::has_pending_changes(const ClusterView& view) const {
+  if (view.disks != disk_states_) return true;
+  const Epoch enforced_epoch = fences_.empty() ? 0 : get_enforced_epoch();
+  return std::ranges::any_of(fences_,
+                             [&](const auto& entry) { return entry.second.epoch <= enforced_epoch; }) ||
+         std::ranges::any_of(members_,
+                             [&](const auto& entry) { return is_ready_for_expulsion(entry.second); });
+}
+
+void LeaseTable::update_view(ClusterView& view) const {
+  const Epoch enforced_epoch = get_enforced_epoch();
+  for (const auto& [incarnation, fence] : fences_) {
+    if (fence.epoch <= enforced_epoch) view.members.at(incarnation).state = MemberState::kFenced;
+  }
+  for (const auto& [incarnation, lease] : members_) {
+    if (is_ready_for_expulsion(lease)) view.members.at(incarnation).state = MemberState::kExpelled;
+  }
+  for (size_t disk = 0; disk < view.disks.size() && disk < disk_states_.size(); ++disk) {
+    if (view.disks[disk].is_up && !disk_states_[disk].is_up) environment_.count_event("probe_disk_down");
+    if (view.disks[disk].is_up == disk_states_[disk].is_up) continue;
+    environment_.logger.info("block server {} is {}", environment_.config.block_servers[disk].name,
+                             disk_states_[disk].is_up ? "up" : "down");
+  }
+  view.disks = disk_states_;
+}
+
+void LeaseTable::record_commit(const ClusterView& view) {
+  const TimePoint now = environment_.runtime.get_time();
+  for (const auto& [incarnation, member] : view.members) {
+    const auto lease = members_.find(incarnation);
+    if (member.state == MemberState::kActive) {
+      // A new member starts with this view or a later one.
+      if (lease == members_.end()) add_member(incarnation, view, view.epoch);
+    } else if (lease != members_.end()) {
+      environment_.logger.info("expelled {} (incarnation {}) in epoch {}: {}", member.name, incarnation,
+                               view.epoch, lease->second.expulsion_reason);
+      environment_.count_event("expulsion_count");
+      members_.erase(lease);
+      fences_[incarnation] = {view.epoch, now};
+      fence_epoch_ = view.epoch;
+    } else if (member.state != MemberState::kExpelled && fences_.contains(incarnation)) {
+      const Duration duration = now - fences_.extract(incarnation).mapped().start_time;
+      environment_.logger.info("fenced {} (incarnation {}) in {} ms", member.name, incarnation,
+                               duration / 1ms);
+      environment_.metrics.get_histogram("fence_latency").record(duration);
+    }
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "cluster/lease_timing.h"
+#include "runtime/environment.h"
+
+namespace gyrefs {
+
+// The cluster manager's knowledge of one lease.
+struct LeaseState {
+  // The holder has no lease from this time on.
+  TimePoint end;
+  // The time since the last renewal, without the time in which the cluster manager did not run.
+  Duration silence{};
+  // The newest view or fence table that the holder has applied.
+  Epoch acknowledged_epoch = 0;
+};
+
+struct MemberLease : LeaseState {
+  MemberRole role = MemberRole::kNode;
+  // It has renewed during this term.
+  bool has_renewed = false;
+  // A newer manager member has the same name.
+  bool is_superseded = false;
+  // Once this is set, renewals are refused, and the member is expelled at the end of its lease.
+  std::string expulsion_reason;
+};
+
+// The leases of the active members and of the block servers during one term, and the progress of fencing.
+// It decides when a member becomes kExpelled and kFenced, and when a disk is up.
+class LeaseTable {
+ public:
+  // Assumes that an earlier term has just renewed every lease.
+  LeaseTable(const Environment& environment, const ClusterView& view);
+
+  // A renewal is granted only to a holder that has applied this epoch.
+  Epoch get_fence_epoch() const { return fence_epoch_; }
+  bool is_fencing() const { return !fences_.empty(); }
+  const std::map<Incarnation, MemberLease>& get_members() const { return members_; }
+  // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
+  bool is_renewing(Incarnation incarnation) const;
+  bool is_expulsion_pending(Incarnation incarnation) const;
+  // True if the other members, including a manager, all stopped renewing recently. The likely cause is then
+  // the cluster manager's own network.
+  bool is_isolated(Incarnation local_member) const;
+
+  // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
+  Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);
+  Duration renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch);
+
+  // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
+  void request_expulsion(Incarnation incarnation, std::string reason, bool has_lease = true);
+  // Adds `elapsed` to the silence of every holder, and acts on the timeouts.
+  void add_silence(Duration elapsed);
+
+  // True if update_view may change `view`.
+  bool has_pending_changes(const ClusterView& view) const;
+  // Applies the expulsions, completed fences and disk states to the next view.
+  void update_view(ClusterView& view) const;
+  // Adopts a committed view.
+  void record_commit(const ClusterView& view);
+
+ private:
+  struct Fence {
+    Epoch epoch;
+    TimePoint start_time;
+  };
+
+  void add_member(Incarnation incarnation, const ClusterView& view, Epoch acknowledged_epoch);
+  bool is_ready_for_expulsion(const MemberLease& lease) const;
+  // Returns the highest epoch that every active member, and every block server with a lease, has applied.
+  Epoch get_enforced_epoch() const;
+
+  Environment environment_;
+  const LeaseTiming timing_;
+  Epoch fence_epoch_;
+  std::map<Incarnation, MemberLease> members_;
+  std::vector<LeaseState> disk_leases_;
+  std::vector<DiskState> disk_states_;
+  // The members in state kExpelled.
+  std::map<Incarnation, Fence> fences_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/config.h"
+
+namespace gyrefs {
+
+// Returns how long a grantor must wait, on its own clock, for the end of a lease of `duration` on the
+// holder's clock. Covers a difference of 6% between the clock rates.
+constexpr Duration add_drift_margin(Duration duration) { return duration + duration / 16; }
+
+// One kind of lease.
+struct LeasePeriod {
+  Duration duration;
+  Duration renewal_interval;
+
+  // Returns how long the grantor may hold a renewal, as a long poll, if the lease has `remaining_time` left.
+  Duration get_max_wait_time(Duration remaining_time) const {
+    return std::clamp(remaining_time - duration / 2, Duration::zero(), renewal_interval);
+  }
+};
+
+// The durations of the cluster protocols, which all scale with Config::lease_duration.
+struct LeaseTiming {
+  explicit LeaseTiming(const Config& config)
+      : node{config.lease_duration, config.lease_duration / 5},
+        disk{config.lease_duration / 2, config.lease_duration / 14},
+        leader{config.lease_duration / 3, config.lease_duration / 18},
+        disk_down_timeout(config.lease_duration * 3 / 10),
+        probe_timeout(config.lease_duration / 5),
+        retry_interval(config.lease_duration / 100) {}
+
+  LeasePeriod node;
+  LeasePeriod disk;
+  // The cluster manager's votes, and the upper bound of the lease of each manager member.
+  LeasePeriod leader;
+  // DiskState::is_up is cleared after this time without a renewal.
+  Duration disk_down_timeout;
+  Duration probe_timeout;
+  Duration retry_interval;
+};
+
+}  // namespace gyrefs

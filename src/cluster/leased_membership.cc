@@ -1,0 +1,193 @@
+// The member's side of the lease protocol: the implementation of Membership and join_cluster.
+
+#include <set>
+
+#include "cluster/leader_client.h"
+#include "cluster/membership.h"
+#include "cluster/peer_monitor.h"
+#include "cluster/view_codec.h"
+
+namespace gyrefs {
+namespace {
+
+// The connections to the managers. They are separate from the member's RpcClient, so that its calls cannot
+// delay a renewal.
+struct LeaderChannel {
+  explicit LeaderChannel(const Environment& environment)
+      : rpc(environment, kNoIncarnation), client(environment, rpc) {}
+
+  RpcClient rpc;
+  LeaderClient client;
+};
+
+class LeasedMembership final : public Membership {
+ public:
+  LeasedMembership(const Environment& environment, RpcServer& server, std::unique_ptr<LeaderChannel> leader,
+                   Incarnation incarnation, const Member& member, ClusterView view)
+      : Membership(environment.runtime),
+        environment_(environment),
+        server_(server),
+        leader_(std::move(leader)),
+        incarnation_(incarnation),
+        join_id_(member.join_id),
+        period_(member.role == MemberRole::kManager ? LeaseTiming(environment.config).leader
+                                                    : LeaseTiming(environment.config).node),
+        view_(std::move(view)),
+        lease_end_(environment.runtime.get_time()),
+        rpc_(environment, incarnation),
+        peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
+    server_.set_incarnation(
+        incarnation, [this](Incarnation caller) { return view_.get_state(caller) != MemberState::kActive; });
+    restart_renewals();
+  }
+
+  ~LeasedMembership() override { withdraw_incarnation(); }
+
+  Incarnation get_incarnation() const override { return incarnation_; }
+  RpcClient& get_rpc_client() override { return rpc_; }
+  const ClusterView& get_view() const override { return view_; }
+  Condition& get_view_condition() override { return view_changed_; }
+
+  bool has_lease() override { return !has_given_up_lease_ && environment_.runtime.get_time() < lease_end_; }
+
+  Task<> wait_for_lease() override {
+    while (!has_lease()) co_await lease_changed_.wait();
+  }
+
+  Task<> wait_until_expelled() override { return expelled_.wait(); }
+
+  void report_unreachable(Incarnation peer) override {
+    if (peers_) peers_->report_unreachable(peer);
+  }
+
+  void report_stalled(Incarnation peer) override {
+    if (stalled_peers_.size() >= PeerMonitor::kMaxPeerCount) return;
+    stalled_peers_.insert(peer);
+  }
+
+  Task<> leave() override {
+    if (!is_leaving_ && !expelled_.is_set()) {
+      is_leaving_ = true;
+      has_given_up_lease_ = true;
+      restart_renewals();
+    }
+    co_await expelled_.wait_until(environment_.runtime.get_time() + environment_.config.lease_duration / 2);
+  }
+
+  Task<> wait_for_first_renewal() {
+    while (!has_lease() && !expelled_.is_set()) co_await lease_changed_.wait();
+  }
+
+ private:
+  // Abandons the pending long poll, if any.
+  void restart_renewals() {
+    renewal_tasks_.emplace(environment_.tasks);
+    renewal_tasks_->spawn(renew_until_expelled());
+  }
+
+  void withdraw_incarnation() {
+    if (server_.get_incarnation() != incarnation_) return;
+    server_.set_incarnation(kNoIncarnation, [](Incarnation) { return true; });
+  }
+
+  proto::RenewMemberLeaseRequest make_renewal() {
+    proto::RenewMemberLeaseRequest request;
+    request.set_incarnation(incarnation_);
+    request.set_join_id(join_id_);
+    request.set_view_epoch(view_.epoch);
+    request.set_has_given_up_lease(has_given_up_lease_);
+    request.set_is_leaving(is_leaving_);
+    request.set_max_wait_time(
+        period_.get_max_wait_time(lease_end_ - environment_.runtime.get_time()).count());
+    for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
+    for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);
+    return request;
+  }
+
+  void apply_deltas(const proto::RenewMemberLeaseReply& reply) {
+    if (reply.deltas().empty()) return;
+    for (const proto::ClusterViewDelta& delta : reply.deltas()) {
+      const Status status = apply_view_delta(delta, view_);
+      if (!status.ok()) environment_.logger.error("ignoring a view: {}", std::string(status.message()));
+    }
+    view_changed_.notify_all();
+    interrupt_member_calls();
+  }
+
+  Task<> renew_until_expelled() {
+    while (true) {
+      const auto [reply, send_time] = co_await leader_->client.call<proto::RenewMemberLeaseReply>(
+          [this] { return make_renewal(); }, period_.renewal_interval);
+      const Epoch previous_epoch = view_.epoch;
+      apply_deltas(reply);
+      if (reply.is_expelled()) break;
+      if (reply.must_give_up_lease()) has_given_up_lease_ = true;
+      if (reply.lease_duration() > 0) {
+        lease_end_ =
+            std::max(lease_end_, send_time + std::min(Duration(reply.lease_duration()), period_.duration));
+        lease_changed_.notify_all();
+      }
+      // A new view is acknowledged at once, because fencing waits for that.
+      if (view_.epoch == previous_epoch) {
+        co_await environment_.runtime.sleep_until(send_time + period_.renewal_interval / 8);
+      }
+    }
+    if (!is_leaving_) environment_.logger.warn("incarnation {} has been expelled", incarnation_);
+    has_given_up_lease_ = true;
+    // The process may join again before it destroys this object.
+    withdraw_incarnation();
+    peers_.reset();
+    expelled_.set();
+    lease_changed_.notify_all();
+  }
+
+  Environment environment_;
+  RpcServer& server_;
+  const std::unique_ptr<LeaderChannel> leader_;
+  const Incarnation incarnation_;
+  const uint64_t join_id_;
+  const LeasePeriod period_;
+
+  ClusterView view_;
+  Condition view_changed_;
+  TimePoint lease_end_;
+  bool has_given_up_lease_ = false;
+  bool is_leaving_ = false;
+  Condition lease_changed_;
+  Event expelled_;
+  std::set<Incarnation> stalled_peers_;
+
+  RpcClient rpc_;
+  // Empty after the expulsion.
+  std::optional<PeerMonitor> peers_;
+  std::optional<TaskGroup> renewal_tasks_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
+                                               MemberRole role) {
+  auto leader = std::make_unique<LeaderChannel>(environment);
+  const Member member{.name = name.substr(0, kMaxMemberNameLength),
+                      .role = role,
+                      .address = server.get_address(),
+                      .join_id = environment.runtime.get_random_number()};
+  proto::JoinClusterRequest request;
+  *request.mutable_member() = encode_member(kNoIncarnation, member);
+  while (true) {
+    const auto reply = co_await leader->client.call<proto::JoinClusterReply>([&request] { return request; });
+    Result<ClusterView> view = decode_view(reply.message.view());
+    if (!view.ok()) {
+      environment.logger.error("ignoring a join reply: {}", std::string(view.status().message()));
+      co_await environment.runtime.sleep_for(environment.config.lease_duration);
+      continue;
+    }
+    auto membership = std::make_unique<LeasedMembership>(
+        environment, server, std::move(leader), reply.message.incarnation(), member, *std::move(view));
+    co_await membership->wait_for_first_renewal();
+    environment.logger.info("joined the cluster as incarnation {}", membership->get_incarnation());
+    co_return std::move(membership);
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "cluster/lease_table.h"
+#include "rpc/rpc_client.h"
+
+namespace gyrefs {
+
+// Decides, during one term, which members to expel after reports about members that still renew their leases.
+class ReportArbiter {
+ public:
+  using ExpelFunction = std::function<void(Incarnation, std::string reason)>;
+
+  // `view` and `leases` outlive the arbiter.
+  ReportArbiter(const Environment& environment, RpcClient& rpc, const ClusterView& view,
+                const LeaseTable& leases, ExpelFunction expel);
+
+  // Probes both ends of the link from other members, and expels the end with fewer working links.
+  void report_unreachable(Incarnation reporter, Incarnation peer);
+  // Expels `peer`, unless the cluster was impaired during the last lease period.
+  void report_stalled(Incarnation reporter, Incarnation peer);
+  // Notes whether the cluster is impaired now. Called periodically.
+  void sample_impairment();
+
+ private:
+  std::vector<Incarnation> select_witnesses(Incarnation reporter, Incarnation peer) const;
+  Task<> investigate_link(Incarnation reporter, Incarnation peer);
+
+  Environment environment_;
+  RpcClient& rpc_;
+  const ClusterView& view_;
+  const LeaseTable& leases_;
+  const ExpelFunction expel_;
+  const LeaseTiming timing_;
+  // The ends of the links under investigation.
+  std::set<Incarnation> suspects_;
+  TimePoint last_impairment_time_;
+  // The last time at which no member was being recovered.
+  TimePoint recovery_start_time_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,26 @@
+#include "cluster/token_shards.h"
+
+#include <algorithm>
+
+namespace gyrefs {
+
+void assign_token_shards(ClusterView& view) {
+  view.token_shards.resize(kTokenShardCount);
+  std::map<std::string_view, Incarnation> manager_by_name;
+  for (const auto& [incarnation, member] : view.members) {
+    if (member.role == MemberRole::kManager && member.state == MemberState::kActive) {
+      manager_by_name[member.name] = incarnation;
+    }
+  }
+  const auto count_shards = [&view](const auto& entry) {
+    return std::ranges::count(view.token_shards, entry.second, &TokenShard::server);
+  };
+  for (TokenShard& shard : view.token_shards) {
+    if (view.find_active_member(shard.server) != nullptr) continue;
+    const auto manager = std::ranges::min_element(manager_by_name, {}, count_shards);
+    const Incarnation server = manager == manager_by_name.end() ? kNoIncarnation : manager->second;
+    if (server != shard.server) shard = {server, view.epoch};
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,106 @@
+#include "cluster/view_codec.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+namespace gyrefs {
+
+proto::ClusterMember encode_member(Incarnation incarnation, const Member& member) {
+  proto::ClusterMember message;
+  message.set_incarnation(incarnation);
+  message.set_name(member.name);
+  message.set_role(static_cast<uint32_t>(member.role));
+  message.set_host(member.address.host);
+  message.set_port(member.address.port);
+  message.set_state(static_cast<uint32_t>(member.state));
+  message.set_join_id(member.join_id);
+  return message;
+}
+
+Result<Member> decode_member(const proto::ClusterMember& message) {
+  if (message.name().size() > kMaxMemberNameLength || message.host().size() > kMaxMemberNameLength) {
+    return make_error(EINVAL, fmt::format("member name or host exceeds {} bytes", kMaxMemberNameLength));
+  }
+  if (message.role() > static_cast<uint32_t>(MemberRole::kManager) ||
+      message.state() > static_cast<uint32_t>(MemberState::kRecovered) ||
+      message.port() > std::numeric_limits<uint16_t>::max()) {
+    return make_error(EINVAL, fmt::format("member role {}, state {} or port {} is out of range",
+                                          message.role(), message.state(), message.port()));
+  }
+  return Member{message.name(), static_cast<MemberRole>(message.role()),
+                Address{message.host(), static_cast<uint16_t>(message.port())},
+                static_cast<MemberState>(message.state()), message.join_id()};
+}
+
+proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {
+  proto::ClusterViewDelta delta;
+  delta.set_base_epoch(base.epoch);
+  delta.set_epoch(view.epoch);
+  delta.set_leader(view.leader);
+  delta.set_next_incarnation(view.next_incarnation);
+  for (const auto& [incarnation, member] : view.members) {
+    const auto previous = base.members.find(incarnation);
+    if (previous == base.members.end() || previous->second != member) {
+      *delta.add_changed_members() = encode_member(incarnation, member);
+    }
+  }
+  for (const auto& [incarnation, member] : base.members) {
+    if (!view.members.contains(incarnation)) delta.add_removed_members(incarnation);
+  }
+  if (view.token_shards != base.token_shards) {
+    for (const TokenShard& shard : view.token_shards) {
+      proto::ClusterTokenShard& message = *delta.add_token_shards();
+      message.set_server(shard.server);
+      message.set_epoch(shard.epoch);
+    }
+  }
+  if (view.disks != base.disks) {
+    for (const DiskState& disk : view.disks) {
+      proto::ClusterDisk& message = *delta.add_disks();
+      message.set_is_up(disk.is_up);
+      message.set_boot_id(disk.boot_id);
+    }
+  }
+  return delta;
+}
+
+Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view) {
+  const bool is_complete = delta.base_epoch() == 0;
+  if ((!is_complete && delta.base_epoch() != view.epoch) || delta.epoch() <= view.epoch) {
+    return make_error(EINVAL, fmt::format("view delta from epoch {} to {} does not apply to epoch {}",
+                                          delta.base_epoch(), delta.epoch(), view.epoch));
+  }
+  std::vector<std::pair<Incarnation, Member>> changed_members;
+  for (const proto::ClusterMember& message : delta.changed_members()) {
+    if (message.incarnation() == kNoIncarnation || message.incarnation() >= delta.next_incarnation()) {
+      return make_error(EINVAL, fmt::format("member incarnation {} is out of range", message.incarnation()));
+    }
+    ASSIGN_OR_RETURN(Member member, decode_member(message));
+    changed_members.emplace_back(message.incarnation(), std::move(member));
+  }
+
+  if (is_complete) view.members.clear();
+  view.epoch = delta.epoch();
+  view.leader = delta.leader();
+  view.next_incarnation = delta.next_incarnation();
+  for (auto& [incarnation, member] : changed_members) {
+    view.members.insert_or_assign(view.members.end(), incarnation, std::move(member));
+  }
+  for (const Incarnation incarnation : delta.removed_members()) view.members.erase(incarnation);
+  if (!delta.token_shards().empty()) view.token_shards.clear();
+  for (const auto& shard : delta.token_shards()) view.token_shards.push_back({shard.server(), shard.epoch()});
+  if (!delta.disks().empty()) view.disks.clear();
+  for (const auto& disk : delta.disks()) view.disks.push_back({disk.is_up(), disk.boot_id()});
+  return absl::OkStatus();
+}
+
+proto::ClusterViewDelta encode_view(const ClusterView& view) { return encode_view_delta({}, view); }
+
+Result<ClusterView> decode_view(const proto::ClusterViewDelta& message) {
+  ClusterView view;
+  RETURN_IF_ERROR(apply_view_delta(message, view));
+  return view;
+}
+
+}  // namespace gyrefs

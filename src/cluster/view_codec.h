@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/result.h"
+#include "cluster/cluster_view.h"
+#include "proto/cluster.pb.h"
+
+namespace gyrefs {
+
+// Upper bound of the length of a member's name and of its host, in bytes.
+constexpr size_t kMaxMemberNameLength = 96;
+
+proto::ClusterMember encode_member(Incarnation incarnation, const Member& member);
+// Fails with EINVAL if a field is out of range.
+Result<Member> decode_member(const proto::ClusterMember& message);
+
+proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view);
+// Fails with EINVAL and leaves `view` unchanged if `delta` is malformed or has another base.
+Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view);
+
+proto::ClusterViewDelta encode_view(const ClusterView& view);
+Result<ClusterView> decode_view(const proto::ClusterViewDelta& message);
+
+}  // namespace gyrefs

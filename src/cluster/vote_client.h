@@ -1,0 +1,45 @@
+#pragma once
+
+#include "cluster/cluster_record.h"
+#include "cluster/lease_timing.h"
+#include "proto/cluster.pb.h"
+
+namespace gyrefs {
+
+// The outcome of one request to every replica of the cluster record.
+struct VoteTally {
+  // A majority answered.
+  bool has_quorum = false;
+  // A majority has no other candidate's vote, as far as it remembers.
+  bool has_majority = false;
+  // That also holds for the replicas that cannot have forgotten a vote. After an acquisition, the lease of
+  // every other candidate has then ended.
+  bool is_certain = false;
+  // The end of the lease that an acquisition gives.
+  TimePoint lease_end;
+  // When the tally can next improve.
+  TimePoint retry_time;
+};
+
+// One candidate's requests to the VoteServices.
+class VoteClient {
+ public:
+  VoteClient(const Environment& environment, RpcClient& rpc, CandidateId candidate);
+
+  // Returns as soon as the outcome is known, and after half of the lease period at the latest.
+  Task<VoteTally> collect_votes(proto::LeaderVoteRequest::Action action);
+
+ private:
+  struct Round;
+
+  Task<> ask_replica(DiskId disk, const proto::LeaderVoteRequest& request, Round& round);
+
+  Environment environment_;
+  RpcClient& rpc_;
+  const CandidateId candidate_;
+  const LeaseTiming timing_;
+  const std::vector<DiskId> replicas_;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace gyrefs

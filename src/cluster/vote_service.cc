@@ -1,0 +1,37 @@
+#include "cluster/vote_service.h"
+
+#include "cluster/lease_timing.h"
+
+namespace gyrefs {
+
+VoteService::VoteService(const Environment& environment, RpcServer& server)
+    : runtime_(environment.runtime),
+      vote_duration_(add_drift_margin(LeaseTiming(environment.config).leader.duration)),
+      uncertainty_end_(runtime_.get_time() +
+                       (environment.has_injected_bug("forget_vote") ? Duration::zero() : vote_duration_)),
+      service_(environment, server) {
+  service_.add_method(this, &VoteService::handle_vote);
+}
+
+Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::LeaderVoteRequest& request,
+                                                              CallContext&) {
+  const TimePoint now = runtime_.get_time();
+  const bool is_holder = request.candidate() == holder_;
+  const bool is_available = is_holder || now >= vote_end_;
+  proto::LeaderVoteReply reply;
+  reply.set_is_available(is_available);
+  reply.set_is_certain(now >= uncertainty_end_);
+  reply.set_remaining_time((std::max(uncertainty_end_, is_available ? now : vote_end_) - now).count());
+
+  if (request.action() == proto::LeaderVoteRequest::ACQUIRE && is_available) {
+    holder_ = request.candidate();
+    holder_sequence_ = std::max(request.sequence(), is_holder ? holder_sequence_ : 0);
+    vote_end_ = now + vote_duration_;
+  } else if (request.action() == proto::LeaderVoteRequest::RELEASE && is_holder &&
+             request.sequence() > holder_sequence_) {
+    vote_end_ = now;
+  }
+  co_return reply;
+}
+
+}  // namespace gyrefs
