@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -10,6 +11,13 @@
 #include "storage/recovery_log.h"
 
 namespace gyrefs {
+
+class ObjectState;
+struct ObjectContext;
+enum class OperationType : uint8_t;
+namespace proto {
+class MetadataRecord;
+}  // namespace proto
 
 struct ObjectEntry {
   std::string key;
@@ -24,7 +32,12 @@ struct ObjectEntry {
 class Object {
  public:
   static constexpr size_t kMaxKeySize = 300;
+  // Also the limit of the header.
   static constexpr size_t kMaxValueSize = 66 * kKiB;
+
+  // For ObjectStore.
+  Object(std::unique_ptr<ObjectState> state, RecoveryLog& log);
+  ~Object();
 
   ObjectId get_id() const;
   // False before the first set_header, and after Transaction::remove.
@@ -39,6 +52,18 @@ class Object {
 
   // Waits for the transactions that were applied to this object before the Task started.
   Task<> wait_until_durable();
+
+ private:
+  friend class ObjectStore;
+
+  std::unique_ptr<ObjectState> state_;
+  RecoveryLog& log_;
+  Mutex mutex_;
+  Mutex checkpoint_mutex_;
+  // Position of the last record that names the object.
+  LogPosition last_position_ = 0;
+  // True if that record is a change, and not a close marker.
+  bool needs_close_marker_ = false;
 };
 
 // An atomic change of any number of objects. Operations on one object take effect in call order.
@@ -52,6 +77,20 @@ class Transaction {
   void remove(Object& object);
   // Adds `id` to the store's cleanup set.
   void request_cleanup(ObjectId id);
+
+ private:
+  friend class ObjectStore;
+
+  struct Change {
+    Object* object = nullptr;
+    std::string operations;
+  };
+
+  void add_operation(Object& object, OperationType type, std::string_view key, std::string_view value);
+
+  std::map<ObjectId, Change> changes_;
+  std::vector<ObjectId> cleanup_ids_;
+  Status status_;
 };
 
 // The objects that one incarnation owns, with the metadata ring of its recovery log. The caller ensures that
@@ -68,13 +107,16 @@ class ObjectStore {
   // Like open, without I/O, for an id that has never been used.
   Object* open_new(ObjectId id);
   // Checkpoints the object, and durably logs that a replay of this log must ignore it (I9). Another
-  // incarnation may then open it. Costs no I/O if the object was not changed.
+  // incarnation may then open it. Costs no I/O if the object was not changed. The caller does not hold its
+  // lock. A cancelled close leaves the object open.
   Task<> close(Object* object);
 
-  // Waits until the ring has space. Called before a transaction, without any Object::lock.
+  // Waits until the ring and the page cache have space. Called before a transaction, without any
+  // Object::lock.
   Task<> wait_for_space();
   // Applies `transaction` in memory and starts its commit. The caller holds the lock of each object.
-  // Fails only if a page is unreadable, and then changes and logs nothing.
+  // Fails with EIO if a page is unreadable, and with EINVAL if a size limit is exceeded or a removed object
+  // is changed. A failed or cancelled call changes and logs nothing.
   Task<Status> apply(Transaction transaction);
   // Waits for every transaction that was applied before the Task started.
   Task<> wait_until_durable();
@@ -82,9 +124,35 @@ class ObjectStore {
   Task<> checkpoint_all();
 
   // The cleanup set holds ids with unfinished background work, open or not. It survives trimming, and
-  // replay_metadata_log returns it. Removal is lazy, so replay may return removed ids as well.
-  const std::set<ObjectId>& get_cleanup_set() const;
-  void finish_cleanup(ObjectId id);
+  // read_cleanup_set returns it. Removal is lazy, so that may return removed ids as well.
+  const std::set<ObjectId>& get_cleanup_set() const { return cleanup_set_; }
+  void finish_cleanup(ObjectId id) { cleanup_set_.erase(id); }
+
+ private:
+  std::shared_ptr<Object> add_object(std::unique_ptr<ObjectState> state);
+  LogPosition append_record(proto::MetadataRecord& record);
+  void start_garbage_collection(const std::shared_ptr<Object>& object);
+
+  // Makes the root block include every change that was applied before the Task started. Runs only within
+  // `tasks_`, because an interrupted checkpoint leaves a root write in doubt.
+  Task<> checkpoint_object(std::shared_ptr<Object> object);
+  bool is_checkpoint_due() const;
+  void start_checkpoints_if_due();
+  Task<> run_checkpoints();
+
+  std::unique_ptr<ObjectContext> context_;
+  RecoveryLog log_;
+  std::map<ObjectId, std::shared_ptr<Object>> objects_;
+  // The objects with changes that their root blocks lack.
+  std::set<ObjectId> dirty_ids_;
+  std::set<ObjectId> cleanup_set_;
+  // Close markers that the next record carries.
+  std::vector<ObjectId> pending_closed_ids_;
+
+  LogPosition requested_trim_position_ = 0;
+  bool is_checkpointing_ = false;
+  Condition checkpoint_finished_;
+  TaskGroup tasks_;
 };
 
 // Seals the metadata ring of the fenced incarnation `owner`, applies it, and rewrites under `epoch` each

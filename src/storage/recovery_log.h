@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "block/versioned_store.h"
 #include "runtime/environment.h"
 
@@ -22,16 +24,59 @@ class RecoveryLog {
   // Adds a record and starts its commit. Never refuses: callers that can wait use wait_for_space first.
   LogPosition append(std::string record);
   Task<> wait_until_durable(LogPosition position);
-  LogPosition get_last_position() const;
-  LogPosition get_durable_position() const;
+  LogPosition get_last_position() const { return trimmed_position_ + record_sizes_.size(); }
+  LogPosition get_durable_position() const { return durable_position_; }
+  LogPosition get_trimmed_position() const { return trimmed_position_; }
 
   // Returns the size of the records that are not trimmed.
-  uint64_t get_used_bytes() const;
+  uint64_t get_used_bytes() const { return used_bytes_; }
   // Waits until get_used_bytes() is below Config::log_size.
   Task<> wait_for_space();
   // Durably discards the records up to and including the durable `position`, and stores `snapshot` (of any
   // size) atomically with that. One call at a time.
   Task<> trim(LogPosition position, std::string snapshot);
+
+ private:
+  struct Block {
+    // Position of the last record that has a fragment in the block.
+    LogPosition last_position = 0;
+    bool is_continued = false;
+    bool is_durable = false;
+  };
+
+  void start_writer();
+  Task<> write_pending_records();
+  // Moves pending records into a new entry of `blocks_`, and returns the serialized block.
+  std::string build_block();
+  void mark_block_durable(uint64_t block_index);
+
+  Environment environment_;
+  VersionedStore& store_;
+  KeySpace ring_;
+  Incarnation owner_;
+  size_t block_size_;
+
+  // Records that are not completely in a block, and the number of bytes of the first one that are.
+  std::deque<std::string> pending_records_;
+  size_t pending_offset_ = 0;
+  // The records after `trimmed_position_`.
+  std::deque<uint64_t> record_sizes_;
+  uint64_t used_bytes_ = 0;
+  LogPosition trimmed_position_ = 0;
+  LogPosition durable_position_ = 0;
+
+  // The blocks from `begin_block_` on. All blocks before `durable_end_block_` are durable.
+  std::deque<Block> blocks_;
+  uint64_t begin_block_;
+  uint64_t durable_end_block_;
+  uint64_t next_snapshot_block_;
+  uint64_t header_counter_ = 0;
+
+  size_t writer_count_ = 0;
+  bool is_writer_scheduled_ = false;
+  Condition durable_position_changed_;
+  Condition trimmed_;
+  TaskGroup tasks_;
 };
 
 struct SealedLog {
@@ -39,10 +84,13 @@ struct SealedLog {
   std::string snapshot;
   // The records after the trimmed position. Includes every record that was reported durable.
   std::vector<std::string> records;
+  // EIO if a block is malformed or lost. `records` then ends before the damage.
+  Status status;
 };
 
 // Fixes the end of a ring whose owner is fenced, durably, and returns its contents. Every call for one ring
 // returns the same. `epoch` is unique to this recovery attempt and higher than that of each earlier attempt.
+// Attempts do not overlap: each earlier one has returned, or its process is fenced.
 Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, KeySpace ring,
                          Incarnation owner, Epoch epoch);
 

@@ -1,0 +1,117 @@
+#include "storage/object_blocks.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "proto/storage.pb.h"
+
+namespace gyrefs {
+namespace {
+
+// Rejects root blocks that would cost an unreasonable number of reads or overflow the page ids.
+constexpr uint64_t kMaxOverflowPageCount = uint64_t{1} << 20;
+constexpr PageId kMaxPageId = uint64_t{1} << 63;
+
+Status make_block_error(ObjectId id, uint64_t index, const char* description) {
+  return make_error(EIO, absl::StrCat("block ", index, " of object ", id, " is ", description));
+}
+
+proto::PageRangeList encode_ranges(std::span<const Range> ranges) {
+  proto::PageRangeList list;
+  uint64_t previous_end = 0;
+  for (const Range& range : ranges) {
+    list.add_deltas(range.begin - previous_end);
+    list.add_deltas(range.get_length());
+    previous_end = range.end;
+  }
+  return list;
+}
+
+bool is_page_range(Range range, PageId end_page_id) {
+  return !range.is_empty() && Range{kFirstPageId, end_page_id}.contains(range);
+}
+
+// Adds `list` to the garbage of `root`. Returns false if it is malformed.
+bool decode_garbage(const proto::PageRangeList& list, ObjectRoot& root) {
+  Range range;
+  for (int index = 0; index + 1 < list.deltas_size(); index += 2) {
+    range.begin = range.end + list.deltas(index);
+    range.end = range.begin + list.deltas(index + 1);
+    if (!is_page_range(range, root.next_page_id)) return false;
+    root.garbage.pages.insert(range);
+  }
+  return list.deltas_size() % 2 == 0;
+}
+
+bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
+  proto::ObjectRootBlock block;
+  if (!block.ParseFromString(bytes)) return false;
+  if (block.next_page_id() < kFirstPageId || block.next_page_id() > kMaxPageId) return false;
+  std::optional<TreeNode> node = TreeNode::parse(std::move(*block.mutable_root_node()), block.next_page_id());
+  if (!node) return false;
+  root.node = std::move(*node);
+  if (block.exists()) root.header = std::move(*block.mutable_header());
+  root.change_counter = block.change_counter();
+  root.next_page_id = block.next_page_id();
+  const Range overflow_pages{block.overflow_begin_page(), block.overflow_end_page()};
+  if (!overflow_pages.is_empty()) {
+    if (!is_page_range(overflow_pages, root.next_page_id)) return false;
+    if (overflow_pages.get_length() > kMaxOverflowPageCount) return false;
+    root.garbage.overflow_pages = overflow_pages;
+  }
+  if (!decode_garbage(block.garbage(), root)) return false;
+  root.inline_garbage = root.garbage.pages;
+  return true;
+}
+
+}  // namespace
+
+Task<Result<ObjectRoot>> read_object_root(VersionedStore& store, ObjectId id) {
+  const VersionedValue block = co_await store.read({KeySpace::kObject, id, kRootBlock});
+  ObjectRoot root;
+  root.version = block.version;
+  root.is_deleted = !block.value && block.version != Version{};
+  if (block.value && !parse_root_block(*block.value, root))
+    co_return make_block_error(id, kRootBlock, "malformed");
+
+  const Range overflow_pages = root.garbage.overflow_pages;
+  for (PageId page_id = overflow_pages.begin; page_id < overflow_pages.end; ++page_id) {
+    const VersionedValue page = co_await store.read({KeySpace::kObject, id, page_id});
+    // An overflow page is deleted only after all garbage, so the rest of the list is obsolete too.
+    if (!page.value) break;
+    proto::PageRangeList list;
+    if (!list.ParseFromString(*page.value) || !decode_garbage(list, root)) {
+      co_return make_block_error(id, page_id, "malformed");
+    }
+  }
+  co_return root;
+}
+
+Task<Result<TreeNode>> read_tree_page(VersionedStore& store, ObjectId id, PageId page_id, uint8_t level,
+                                      PageId end_page_id) {
+  VersionedValue page = co_await store.read({KeySpace::kObject, id, page_id});
+  if (!page.value) co_return make_block_error(id, page_id, "missing");
+  std::optional<TreeNode> node = TreeNode::parse(std::move(*page.value), end_page_id);
+  if (!node || node->get_level() != level || node->get_entry_count() == 0) {
+    co_return make_block_error(id, page_id, "malformed");
+  }
+  co_return std::move(*node);
+}
+
+std::string serialize_object_root(const ObjectRoot& root) {
+  proto::ObjectRootBlock block;
+  block.set_exists(root.header.has_value());
+  block.set_header(root.header.value_or(""));
+  block.set_change_counter(root.change_counter);
+  block.set_root_node(root.node.serialize());
+  block.set_next_page_id(root.next_page_id);
+  *block.mutable_garbage() = encode_ranges(root.inline_garbage.get_ranges());
+  block.set_overflow_begin_page(root.garbage.overflow_pages.begin);
+  block.set_overflow_end_page(root.garbage.overflow_pages.end);
+  return block.SerializeAsString();
+}
+
+std::string serialize_overflow_page(std::span<const Range> ranges) {
+  return encode_ranges(ranges).SerializeAsString();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "storage/page_cache.h"
+
+namespace gyrefs {
+
+// Upper bound of the object block writes and deletions in flight, and of the reads of one operation.
+constexpr size_t kMaxObjectRequests = 128;
+
+// What the objects of one ObjectStore or one replay share.
+struct ObjectContext {
+  ObjectContext(const Environment& process_environment, VersionedStore& versioned_store)
+      : environment(process_environment), store(versioned_store), cache(environment.config.page_cache_size) {}
+
+  // The upper limit keeps a root block below VersionedStore::kMaxValueSize.
+  size_t get_page_size() const { return std::clamp<uint64_t>(environment.config.page_size, 64, 256 * kKiB); }
+
+  Environment environment;
+  VersionedStore& store;
+  PageCache cache;
+  Semaphore request_slots{kMaxObjectRequests};
+};
+
+}  // namespace gyrefs

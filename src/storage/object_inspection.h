@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "base/range_set.h"
+#include "storage/object_store.h"
+
+namespace gyrefs {
+
+// The stored state of an object, without the changes that are only in a log.
+struct ObjectInspection {
+  bool exists = false;
+  std::string header;
+  // In ascending key order. Lacks the entries of damaged pages.
+  std::vector<ObjectEntry> entries;
+  // Number of page levels below the root block.
+  uint32_t depth = 0;
+  // Block indexes. Apart from the root block (index 0), a present block that is in neither set is leaked.
+  RangeSet reachable_pages;
+  RangeSet garbage_pages;
+  // One description for each damaged block or violated tree invariant.
+  std::vector<std::string> errors;
+};
+
+// Reads and checks every reachable block of an object that no incarnation is changing. Modifies nothing.
+// If `visit_entry` is given, it receives the entries in order and ObjectInspection::entries stays empty.
+Task<ObjectInspection> inspect_object(Runtime& runtime, VersionedStore& store, ObjectId id,
+                                      std::function<void(ObjectEntry)> visit_entry = nullptr);
+
+}  // namespace gyrefs

@@ -1,0 +1,151 @@
+#include "storage/object_state.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/check.h"
+#include "storage/concurrency.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr size_t kMaxRangesPerBlock = 8192;
+constexpr size_t kMaxPageWritesPerObject = 64;
+// Each page is written once.
+constexpr Version kPageVersion{0, 1};
+
+void insert_ranges(RangeSet& target, const RangeSet& source) {
+  for (const Range& range : source.get_ranges()) target.insert(range);
+}
+
+// Returns part `index` of `ranges`, when they are divided into parts of `part_size`.
+std::span<const Range> get_part(std::span<const Range> ranges, size_t index, size_t part_size) {
+  return ranges.subspan(index * part_size, std::min(part_size, ranges.size() - index * part_size));
+}
+
+}  // namespace
+
+ObjectState::ObjectState(ObjectContext& context, ObjectId id, ObjectRoot root)
+    : context_(context),
+      id_(id),
+      exists_(root.header.has_value()),
+      is_removed_(root.is_deleted),
+      header_(std::move(root.header).value_or("")),
+      tree_(context, id, std::move(root.node), root.next_page_id),
+      change_counter_(root.change_counter),
+      stored_version_(root.version),
+      stored_change_counter_(root.change_counter),
+      garbage_(std::move(root.garbage)),
+      stored_next_page_id_(root.next_page_id) {}
+
+Status ObjectState::validate_change(std::span<const Operation> operations) const {
+  bool is_removed = is_removed_;
+  for (const Operation& operation : operations) {
+    if (operation.type == OperationType::kRemove) {
+      is_removed = true;
+    } else if (is_removed) {
+      return make_error(EINVAL, absl::StrCat("object ", id_, " is changed after its removal"));
+    }
+  }
+  return {};
+}
+
+void ObjectState::apply_change(std::span<const Operation> operations, const PinnedPages& pins) {
+  ++change_counter_;
+  for (const Operation& operation : operations) {
+    if (operation.type == OperationType::kRemove) is_removed_ = true;
+    if (operation.type != OperationType::kSetHeader) continue;
+    exists_ = true;
+    header_ = operation.entry.value;
+  }
+  if (is_removed_) {
+    exists_ = false;
+    header_.clear();
+    tree_.discard();
+  } else {
+    tree_.apply(operations, pins);
+  }
+}
+
+Task<> ObjectState::write_checkpoint(std::optional<Task<>> log_commit) {
+  const uint64_t change_counter = change_counter_;
+  if (is_removed_) {
+    if (log_commit) co_await *log_commit;
+    if (stored_version_ != Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
+    garbage_ = {};
+    stored_change_counter_ = change_counter;
+    co_return;
+  }
+
+  TreeSnapshot snapshot = tree_.take_snapshot();
+  ObjectRoot root{.change_counter = change_counter, .node = std::move(snapshot.root)};
+  if (exists_) root.header = header_;
+  RangeSet new_garbage = std::move(snapshot.replaced_pages);
+  new_garbage.insert(garbage_.overflow_pages);
+  root.garbage.pages = garbage_.pages;
+  insert_ranges(root.garbage.pages, new_garbage);
+  const std::vector<Range> garbage_ranges = root.garbage.pages.get_ranges();
+  const size_t ranges_per_block = std::min(context_.get_page_size() / 16, kMaxRangesPerBlock);
+  if (garbage_ranges.size() > ranges_per_block) {
+    context_.environment.count_event("probe_garbage_overflow");
+    root.garbage.overflow_pages =
+        tree_.reserve_page_ids(divide_rounding_up(garbage_ranges.size(), ranges_per_block));
+  } else {
+    root.inline_garbage = root.garbage.pages;
+  }
+  root.next_page_id = tree_.get_next_page_id();
+  GYREFS_CHECK(root.next_page_id - stored_next_page_id_ <= kPageIdWindow);
+
+  if (log_commit) co_await *log_commit;
+  const size_t tree_page_count = snapshot.new_pages.size();
+  const auto write_page = [&](size_t index) -> Task<> {
+    const Semaphore::Permit slot = co_await context_.request_slots.acquire();
+    context_.environment.count_event("page_write_count");
+    if (index < tree_page_count) {
+      const auto& [page_id, node] = snapshot.new_pages[index];
+      co_await context_.store.write({KeySpace::kObject, id_, page_id}, kPageVersion, node->serialize());
+    } else {
+      const size_t part = index - tree_page_count;
+      co_await context_.store.write(
+          {KeySpace::kObject, id_, root.garbage.overflow_pages.begin + part}, kPageVersion,
+          serialize_overflow_page(get_part(garbage_ranges, part, ranges_per_block)));
+    }
+  };
+  co_await run_for_each_index(context_.environment.runtime,
+                              tree_page_count + root.garbage.overflow_pages.get_length(),
+                              kMaxPageWritesPerObject, write_page);
+  co_await write_root(root);
+
+  tree_.finish_snapshot(snapshot);
+  insert_ranges(garbage_.pages, new_garbage);
+  garbage_.overflow_pages = root.garbage.overflow_pages;
+}
+
+Task<> ObjectState::write_root(const ObjectRoot& root) {
+  const Semaphore::Permit slot = co_await context_.request_slots.acquire();
+  context_.environment.count_event("root_write_count");
+  ++stored_version_.counter;
+  co_await context_.store.write({KeySpace::kObject, id_, kRootBlock}, stored_version_,
+                                serialize_object_root(root));
+  stored_change_counter_ = root.change_counter;
+  stored_next_page_id_ = root.next_page_id;
+}
+
+Task<> ObjectState::erase_garbage() {
+  const std::vector<Range> ranges = garbage_.pages.get_ranges();
+  const Range overflow_pages = garbage_.overflow_pages;
+  co_await erase_blocks(ranges);
+  for (const Range& range : ranges) garbage_.pages.erase(range);
+  if (overflow_pages.is_empty()) co_return;
+  co_await erase_blocks(std::vector<Range>(1, overflow_pages));
+  if (garbage_.overflow_pages == overflow_pages) garbage_.overflow_pages = {};
+}
+
+Task<> ObjectState::erase_blocks(std::vector<Range> ranges) {
+  for (size_t index = 0; index * kMaxRangesPerBlock < ranges.size(); ++index) {
+    const std::span<const Range> part = get_part(ranges, index, kMaxRangesPerBlock);
+    const Semaphore::Permit slot = co_await context_.request_slots.acquire();
+    co_await context_.store.erase(KeySpace::kObject, id_, {part.begin(), part.end()});
+  }
+}
+
+}  // namespace gyrefs

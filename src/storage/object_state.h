@@ -1,0 +1,56 @@
+#pragma once
+
+#include "storage/object_blocks.h"
+#include "storage/tree.h"
+
+namespace gyrefs {
+
+// The contents of an object in memory, and their checkpoints. Used by its owner and by replay.
+class ObjectState {
+ public:
+  ObjectState(ObjectContext& context, ObjectId id, ObjectRoot root);
+
+  ObjectId get_id() const { return id_; }
+  bool exists() const { return exists_; }
+  bool is_removed() const { return is_removed_; }
+  const std::string& get_header() const { return header_; }
+  Tree& get_tree() { return tree_; }
+  uint64_t get_change_counter() const { return change_counter_; }
+  uint64_t get_stored_change_counter() const { return stored_change_counter_; }
+  bool is_dirty() const { return stored_change_counter_ != change_counter_; }
+
+  // Fails with EINVAL if one of `operations` would change a removed object.
+  Status validate_change(std::span<const Operation> operations) const;
+  // Applies a valid change whose paths are pinned (see Tree::apply), and increments the change counter.
+  void apply_change(std::span<const Operation> operations, const PinnedPages& pins);
+
+  // Stores the state as of the start of the Task, or deletes the blocks of a removed object. Writes nothing
+  // before `log_commit` (optional) finishes. One call at a time. After a cancellation the state is unusable.
+  Task<> write_checkpoint(std::optional<Task<>> log_commit = std::nullopt);
+
+  bool has_garbage() const { return !garbage_.pages.is_empty() || !garbage_.overflow_pages.is_empty(); }
+  // Deletes the garbage of the stored root block, which must not have a successor in doubt. May overlap with
+  // anything, including a later owner.
+  Task<> erase_garbage();
+
+ private:
+  Task<> write_root(const ObjectRoot& root);
+  Task<> erase_blocks(std::vector<Range> ranges);
+
+  ObjectContext& context_;
+  ObjectId id_;
+  bool exists_;
+  bool is_removed_;
+  std::string header_;
+  Tree tree_;
+  uint64_t change_counter_;
+
+  // Of the stored root block.
+  Version stored_version_;
+  uint64_t stored_change_counter_;
+  // The part of its garbage that is not known to be deleted.
+  Garbage garbage_;
+  PageId stored_next_page_id_;
+};
+
+}  // namespace gyrefs

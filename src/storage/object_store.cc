@@ -1,0 +1,212 @@
+#include "storage/object_store.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/check.h"
+#include "proto/storage.pb.h"
+#include "storage/concurrency.h"
+#include "storage/object_state.h"
+
+namespace gyrefs {
+namespace {
+
+// Half of the request slots, so that a close does not queue behind a background checkpoint of many objects.
+constexpr size_t kMaxBackgroundCheckpoints = kMaxObjectRequests / 2;
+
+Task<> set_event_after(Task<> task, std::shared_ptr<Event> finished) {
+  co_await task;
+  finished->set();
+}
+
+// The change of one object in a transaction, with the pages that it needs.
+struct PreparedChange {
+  ObjectState* state;
+  std::vector<Operation> operations;
+  PinnedPages pins;
+};
+
+}  // namespace
+
+Object::Object(std::unique_ptr<ObjectState> state, RecoveryLog& log) : state_(std::move(state)), log_(log) {}
+Object::~Object() = default;
+
+ObjectId Object::get_id() const { return state_->get_id(); }
+bool Object::exists() const { return state_->exists(); }
+const std::string& Object::get_header() const { return state_->get_header(); }
+Task<Mutex::Permit> Object::lock() { return mutex_.acquire(); }
+
+Task<Result<std::optional<std::string>>> Object::get(std::string key) {
+  return state_->get_tree().get(std::move(key));
+}
+
+Task<Result<std::vector<ObjectEntry>>> Object::scan(std::string begin, std::string end, size_t max_count) {
+  return state_->get_tree().scan(std::move(begin), std::move(end), max_count);
+}
+
+Task<> Object::wait_until_durable() { co_await log_.wait_until_durable(last_position_); }
+
+ObjectStore::ObjectStore(const Environment& environment, VersionedStore& store, Incarnation owner)
+    : context_(std::make_unique<ObjectContext>(environment, store)),
+      log_(environment, store, KeySpace::kMetadataLog, owner),
+      tasks_(environment.tasks) {}
+
+ObjectStore::~ObjectStore() = default;
+
+Task<Result<Object*>> ObjectStore::open(ObjectId id) {
+  const bool was_open = objects_.contains(id);
+  CO_ASSIGN_OR_RETURN(ObjectRoot root, co_await read_object_root(context_->store, id));
+  if (was_open || objects_.contains(id))
+    co_return make_error(EBUSY, absl::StrCat("object ", id, " is already open"));
+  const std::shared_ptr<Object> object =
+      add_object(std::make_unique<ObjectState>(*context_, id, std::move(root)));
+  start_garbage_collection(object);
+  co_return object.get();
+}
+
+Object* ObjectStore::open_new(ObjectId id) {
+  return add_object(std::make_unique<ObjectState>(*context_, id, ObjectRoot{})).get();
+}
+
+std::shared_ptr<Object> ObjectStore::add_object(std::unique_ptr<ObjectState> state) {
+  auto object = std::make_shared<Object>(std::move(state), log_);
+  GYREFS_CHECK(objects_.emplace(object->get_id(), object).second);
+  return object;
+}
+
+Task<> ObjectStore::close(Object* object) {
+  const ObjectId id = object->get_id();
+  do {
+    while (object->state_->is_dirty()) {
+      const auto finished = std::make_shared<Event>();
+      tasks_.spawn(set_event_after(checkpoint_object(objects_.at(id)), finished));
+      co_await finished->wait();
+    }
+    const bool needs_marker = std::exchange(object->needs_close_marker_, false) &&
+                              object->last_position_ > log_.get_trimmed_position() &&
+                              !context_->environment.has_injected_bug("skip_close_marker");
+    if (needs_marker) {
+      pending_closed_ids_.push_back(id);
+      // Replaying a removal is harmless, so the marker of a removed object only saves work and can wait.
+      if (!object->state_->is_removed()) {
+        proto::MetadataRecord record;
+        object->last_position_ = append_record(record);
+      }
+    }
+    co_await object->wait_until_durable();
+  } while (object->needs_close_marker_);
+  objects_.erase(id);
+}
+
+Task<> ObjectStore::wait_for_space() {
+  const Config& config = context_->environment.config;
+  while (is_checkpointing_ && (log_.get_used_bytes() >= config.log_size ||
+                               context_->cache.get_dirty_bytes() >= config.page_cache_size)) {
+    co_await checkpoint_finished_.wait();
+  }
+}
+
+Task<Status> ObjectStore::apply(Transaction transaction) {
+  CO_RETURN_IF_ERROR(transaction.status_);
+  if (transaction.changes_.empty() && transaction.cleanup_ids_.empty()) co_return Status();
+
+  std::vector<PreparedChange> prepared_changes;
+  prepared_changes.reserve(transaction.changes_.size());
+  for (const auto& [id, change] : transaction.changes_) {
+    CO_ASSIGN_OR_RETURN(std::vector<Operation> operations, parse_operations(change.operations));
+    CO_RETURN_IF_ERROR(change.object->state_->validate_change(operations));
+    prepared_changes.push_back({change.object->state_.get(), std::move(operations), {}});
+  }
+  // A checkpoint during a read turns mutable pages into evictable ones, so the last pass must not suspend.
+  for (bool has_suspended = true; std::exchange(has_suspended, false);) {
+    for (PreparedChange& change : prepared_changes) {
+      Tree& tree = change.state->get_tree();
+      MissingPages missing = tree.pin_paths(change.operations, change.pins);
+      if (missing.empty()) continue;
+      has_suspended = true;
+      CO_RETURN_IF_ERROR(co_await tree.read_pages(std::move(missing), change.pins));
+    }
+  }
+  for (const PreparedChange& change : prepared_changes)
+    change.state->apply_change(change.operations, change.pins);
+
+  proto::MetadataRecord record;
+  for (auto& [id, change] : transaction.changes_) {
+    proto::MetadataChange& logged_change = *record.add_changes();
+    logged_change.set_object_id(id);
+    logged_change.set_change_counter(change.object->state_->get_change_counter());
+    logged_change.set_operations(std::move(change.operations));
+    change.object->last_position_ = log_.get_last_position() + 1;
+    change.object->needs_close_marker_ = true;
+    dirty_ids_.insert(id);
+  }
+  record.mutable_cleanup_ids()->Add(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
+  cleanup_set_.insert(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
+  append_record(record);
+  co_return Status();
+}
+
+LogPosition ObjectStore::append_record(proto::MetadataRecord& record) {
+  record.mutable_closed_ids()->Add(pending_closed_ids_.begin(), pending_closed_ids_.end());
+  pending_closed_ids_.clear();
+  const LogPosition position = log_.append(record.SerializeAsString());
+  start_checkpoints_if_due();
+  return position;
+}
+
+Task<> ObjectStore::wait_until_durable() { co_await log_.wait_until_durable(log_.get_last_position()); }
+
+void ObjectStore::start_garbage_collection(const std::shared_ptr<Object>& object) {
+  if (!object->state_->has_garbage()) return;
+  tasks_.spawn(
+      [](std::shared_ptr<Object> owner) -> Task<> { co_await owner->state_->erase_garbage(); }(object));
+}
+
+Task<> ObjectStore::checkpoint_object(std::shared_ptr<Object> object) {
+  ObjectState& state = *object->state_;
+  const uint64_t required_counter = state.get_change_counter();
+  const Mutex::Permit permit = co_await object->checkpoint_mutex_.acquire();
+  if (state.get_stored_change_counter() >= required_counter) co_return;
+  co_await state.write_checkpoint(log_.wait_until_durable(object->last_position_));
+  if (!state.is_dirty()) dirty_ids_.erase(state.get_id());
+  start_garbage_collection(object);
+}
+
+Task<> ObjectStore::checkpoint_all() {
+  const LogPosition position = log_.get_last_position();
+  requested_trim_position_ = position;
+  start_checkpoints_if_due();
+  while (log_.get_trimmed_position() < position) co_await checkpoint_finished_.wait();
+}
+
+bool ObjectStore::is_checkpoint_due() const {
+  const Config& config = context_->environment.config;
+  return requested_trim_position_ > log_.get_trimmed_position() ||
+         log_.get_used_bytes() > config.log_size / 2 ||
+         context_->cache.get_dirty_bytes() > config.page_cache_size / 2;
+}
+
+void ObjectStore::start_checkpoints_if_due() {
+  if (is_checkpointing_ || !is_checkpoint_due()) return;
+  is_checkpointing_ = true;
+  tasks_.spawn(run_checkpoints());
+}
+
+Task<> ObjectStore::run_checkpoints() {
+  const LogPosition position = log_.get_last_position();
+  proto::MetadataSnapshot snapshot;
+  snapshot.mutable_cleanup_ids()->Add(cleanup_set_.begin(), cleanup_set_.end());
+  const std::vector<ObjectId> ids(dirty_ids_.begin(), dirty_ids_.end());
+  co_await run_for_each_index(context_->environment.runtime, ids.size(), kMaxBackgroundCheckpoints,
+                              [&](size_t index) -> Task<> {
+                                const auto found = objects_.find(ids[index]);
+                                if (found != objects_.end()) co_await checkpoint_object(found->second);
+                              });
+  co_await log_.wait_until_durable(position);
+  co_await log_.trim(position, snapshot.SerializeAsString());
+  context_->environment.count_event("metadata_checkpoint_count");
+  is_checkpointing_ = false;
+  start_checkpoints_if_due();
+  checkpoint_finished_.notify_all();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,52 @@
+#include <absl/strings/str_cat.h>
+
+#include "storage/object_store.h"
+#include "storage/operation.h"
+
+namespace gyrefs {
+
+void Transaction::set_header(Object& object, std::string header) {
+  add_operation(object, OperationType::kSetHeader, "", header);
+}
+
+void Transaction::put(Object& object, std::string key, std::string value) {
+  add_operation(object, OperationType::kPut, key, value);
+}
+
+void Transaction::erase(Object& object, std::string key) {
+  add_operation(object, OperationType::kErase, key, "");
+}
+
+void Transaction::remove(Object& object) { add_operation(object, OperationType::kRemove, "", ""); }
+
+void Transaction::request_cleanup(ObjectId id) { cleanup_ids_.push_back(id); }
+
+void Transaction::add_operation(Object& object, OperationType type, std::string_view key,
+                                std::string_view value) {
+  const EntryView entry{key, value};
+  if (!entry.is_within_limits()) {
+    status_ = make_error(EINVAL, absl::StrCat("key size ", key.size(), " or value size ", value.size(),
+                                              " exceeds its limit in object ", object.get_id()));
+    return;
+  }
+  Change& change = changes_[object.get_id()];
+  change.object = &object;
+  change.operations.push_back(static_cast<char>(type));
+  append_entry(change.operations, entry);
+}
+
+Result<std::vector<Operation>> parse_operations(std::string_view bytes) {
+  std::vector<Operation> operations;
+  while (!bytes.empty()) {
+    const auto type = static_cast<OperationType>(bytes.front());
+    bytes.remove_prefix(1);
+    const std::optional<EntryView> entry = consume_entry(bytes);
+    if (!entry || type < OperationType::kPut || type > OperationType::kRemove) {
+      return make_error(EIO, absl::StrCat("logged operation ", operations.size(), " is malformed"));
+    }
+    operations.push_back({type, *entry});
+  }
+  return operations;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,231 @@
+#include "storage/tree.h"
+
+#include "base/check.h"
+#include "storage/concurrency.h"
+#include "storage/object_blocks.h"
+
+namespace gyrefs {
+
+Tree::Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id)
+    : context_(context),
+      object_id_(object_id),
+      root_(std::move(root)),
+      next_page_id_(next_page_id),
+      first_mutable_page_id_(next_page_id) {}
+
+std::shared_ptr<const TreeNode> Tree::find_page(PageId page_id) {
+  const auto found = unstored_pages_.find(page_id);
+  return found != unstored_pages_.end() ? found->second : context_.cache.find(object_id_, page_id);
+}
+
+Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing) {
+  Leaf leaf{&root_, std::nullopt};
+  while (!leaf.node->is_leaf()) {
+    const TreeNode& parent = *leaf.node;
+    const size_t index = parent.find_child_index(key);
+    if (index + 1 < parent.get_entry_count()) leaf.end_key = parent.get_entry(index + 1).key;
+    const PageId page_id = parent.get_child(index);
+    if (is_mutable(page_id)) {
+      leaf.node = unstored_pages_.at(page_id).get();
+      continue;
+    }
+    std::shared_ptr<const TreeNode>& pin = pins[page_id];
+    if (!pin) pin = find_page(page_id);
+    // A page of another level is read again, which reports the damage.
+    if (!pin || pin->get_level() + 1 != parent.get_level()) {
+      missing[page_id] = parent.get_level() - 1;
+      return {};
+    }
+    leaf.node = pin.get();
+  }
+  return leaf;
+}
+
+Task<Status> Tree::read_pages(MissingPages missing, PinnedPages& pins) {
+  const std::vector<std::pair<PageId, uint8_t>> pages(missing.begin(), missing.end());
+  Status status;
+  co_await run_for_each_index(
+      context_.environment.runtime, pages.size(), kMaxObjectRequests, [&](size_t index) -> Task<> {
+        const auto [page_id, level] = pages[index];
+        context_.environment.count_event("page_read_count");
+        Result<TreeNode> node =
+            co_await read_tree_page(context_.store, object_id_, page_id, level, first_mutable_page_id_);
+        status.Update(node.status());
+        if (!node.ok()) co_return;
+        pins[page_id] = std::make_shared<const TreeNode>(*std::move(node));
+        context_.cache.insert(object_id_, page_id, pins[page_id]);
+      });
+  co_return status;
+}
+
+Task<Result<Tree::Leaf>> Tree::read_leaf(std::string_view key, PinnedPages& pins) {
+  while (true) {
+    MissingPages missing;
+    const Leaf leaf = find_leaf(key, pins, missing);
+    if (leaf.node != nullptr) co_return leaf;
+    CO_RETURN_IF_ERROR(co_await read_pages(std::move(missing), pins));
+  }
+}
+
+Task<Result<std::optional<std::string>>> Tree::get(std::string key) {
+  PinnedPages pins;
+  CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(key, pins));
+  const size_t index = leaf.node->find_lower_bound(key);
+  std::optional<std::string> value;
+  if (leaf.node->has_key_at(index, key)) value = leaf.node->get_entry(index).value;
+  co_return value;
+}
+
+Task<Result<std::vector<ObjectEntry>>> Tree::scan(std::string begin, std::string end, size_t max_count) {
+  std::vector<ObjectEntry> entries;
+  while (begin < end && entries.size() < max_count) {
+    PinnedPages pins;
+    CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(begin, pins));
+    const size_t end_index = leaf.node->find_lower_bound(end);
+    for (size_t index = leaf.node->find_lower_bound(begin); index < end_index && entries.size() < max_count;
+         ++index) {
+      const EntryView entry = leaf.node->get_entry(index);
+      entries.push_back({std::string(entry.key), std::string(entry.value)});
+    }
+    if (!leaf.end_key) break;
+    begin = *leaf.end_key;
+  }
+  co_return entries;
+}
+
+MissingPages Tree::pin_paths(std::span<const Operation> operations, PinnedPages& pins) {
+  MissingPages missing;
+  for (const Operation& operation : operations) {
+    if (operation.is_tree_operation()) find_leaf(operation.entry.key, pins, missing);
+  }
+  return missing;
+}
+
+void Tree::apply(std::span<const Operation> operations, const PinnedPages& pins) {
+  // Empty leaves are removed last, because a removal would send later keys to a page that is not pinned.
+  std::vector<std::string_view> empty_leaf_keys;
+  for (const Operation& operation : operations) {
+    if (!operation.is_tree_operation()) continue;
+    if (update_subtree(root_, operation, pins)) empty_leaf_keys.push_back(operation.entry.key);
+    if (!is_oversized(root_)) continue;
+    const PageId child = add_page(std::exchange(root_, TreeNode(root_.get_level() + 1)));
+    root_.insert_child(0, "", child);
+    split_child(root_, 0);
+  }
+  for (const std::string_view key : empty_leaf_keys) {
+    remove_empty_pages(root_, key);
+    if (root_.get_entry_count() == 0) root_ = TreeNode();
+  }
+  shrink_root();
+}
+
+bool Tree::update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins) {
+  const std::string_view key = operation.entry.key;
+  if (node.is_leaf()) {
+    const size_t index = node.find_lower_bound(key);
+    if (node.has_key_at(index, key)) node.erase(index);
+    if (operation.type == OperationType::kPut) node.insert(index, operation.entry);
+    return node.get_entry_count() == 0;
+  }
+
+  const size_t index = node.find_child_index(key);
+  PageId page_id = node.get_child(index);
+  if (!is_mutable(page_id)) {
+    drop_page(page_id);
+    page_id = add_page(*pins.at(page_id));
+    node.set_child(index, page_id);
+  }
+  TreeNode& child = *unstored_pages_.at(page_id);
+  const size_t previous_size = child.get_memory_size();
+  const bool is_leaf_empty = update_subtree(child, operation, pins);
+  adjust_dirty_bytes(child.get_memory_size() - previous_size);
+  if (is_oversized(child)) split_child(node, index);
+  return is_leaf_empty;
+}
+
+bool Tree::is_oversized(const TreeNode& node) const {
+  return node.get_serialized_size() > context_.get_page_size() && node.can_split();
+}
+
+void Tree::split_child(TreeNode& parent, size_t index) {
+  TreeNode& child = *unstored_pages_.at(parent.get_child(index));
+  const size_t previous_size = child.get_memory_size();
+  std::string separator;
+  const PageId sibling = add_page(child.split(separator));
+  adjust_dirty_bytes(child.get_memory_size() - previous_size);
+  parent.insert_child(index + 1, separator, sibling);
+}
+
+void Tree::remove_empty_pages(TreeNode& node, std::string_view key) {
+  if (node.is_leaf()) return;
+  const size_t index = node.find_child_index(key);
+  const PageId page_id = node.get_child(index);
+  if (!is_mutable(page_id)) return;
+  TreeNode& child = *unstored_pages_.at(page_id);
+  const size_t previous_size = child.get_memory_size();
+  remove_empty_pages(child, key);
+  adjust_dirty_bytes(child.get_memory_size() - previous_size);
+  if (child.get_entry_count() > 0) return;
+  drop_page(page_id);
+  node.erase_child(index);
+}
+
+void Tree::shrink_root() {
+  while (!root_.is_leaf() && root_.get_entry_count() == 1) {
+    const PageId page_id = root_.get_child(0);
+    const std::shared_ptr<const TreeNode> child = find_page(page_id);
+    // The next change reads a child that is not in memory, and then continues.
+    if (!child || child->get_level() + 1 != root_.get_level()) return;
+    root_ = *child;
+    drop_page(page_id);
+  }
+}
+
+PageId Tree::add_page(TreeNode node) {
+  adjust_dirty_bytes(node.get_memory_size());
+  unstored_pages_[next_page_id_] = std::make_shared<TreeNode>(std::move(node));
+  return next_page_id_++;
+}
+
+void Tree::drop_page(PageId page_id) {
+  if (is_mutable(page_id)) adjust_dirty_bytes(-unstored_pages_.at(page_id)->get_memory_size());
+  unstored_pages_.erase(page_id);
+  context_.cache.erase(object_id_, page_id);
+  replaced_pages_.insert({page_id, page_id + 1});
+}
+
+void Tree::adjust_dirty_bytes(int64_t difference) {
+  if (difference == 0) return;
+  dirty_bytes_ += difference;
+  context_.cache.adjust_dirty_bytes(difference);
+}
+
+void Tree::discard() {
+  root_ = TreeNode();
+  unstored_pages_.clear();
+  adjust_dirty_bytes(-dirty_bytes_);
+}
+
+TreeSnapshot Tree::take_snapshot() {
+  TreeSnapshot snapshot{root_, {}, std::exchange(replaced_pages_, {}), std::exchange(dirty_bytes_, 0)};
+  for (; first_mutable_page_id_ < next_page_id_; ++first_mutable_page_id_) {
+    const auto found = unstored_pages_.find(first_mutable_page_id_);
+    if (found != unstored_pages_.end()) snapshot.new_pages.emplace_back(*found);
+  }
+  return snapshot;
+}
+
+void Tree::finish_snapshot(const TreeSnapshot& snapshot) {
+  context_.cache.adjust_dirty_bytes(-snapshot.dirty_bytes);
+  for (const auto& [page_id, node] : snapshot.new_pages) {
+    if (unstored_pages_.erase(page_id) > 0) context_.cache.insert(object_id_, page_id, node);
+  }
+}
+
+Range Tree::reserve_page_ids(uint64_t count) {
+  GYREFS_CHECK(first_mutable_page_id_ == next_page_id_);
+  first_mutable_page_id_ = next_page_id_ += count;
+  return {next_page_id_ - count, next_page_id_};
+}
+
+}  // namespace gyrefs

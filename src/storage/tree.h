@@ -1,0 +1,87 @@
+#pragma once
+
+#include <span>
+
+#include "base/range_set.h"
+#include "storage/object_context.h"
+#include "storage/operation.h"
+
+namespace gyrefs {
+
+// Immutable pages that one operation keeps in memory, whatever the cache evicts.
+using PinnedPages = absl::flat_hash_map<PageId, std::shared_ptr<const TreeNode>>;
+// The level of each page that has to be read.
+using MissingPages = std::map<PageId, uint8_t>;
+
+// The difference between a tree and its previous snapshot.
+struct TreeSnapshot {
+  TreeNode root;
+  std::vector<std::pair<PageId, std::shared_ptr<const TreeNode>>> new_pages;
+  RangeSet replaced_pages;
+  uint64_t dirty_bytes = 0;
+};
+
+// The copy-on-write B+tree of one object. The first change of a page after a snapshot copies it to a new id.
+// Changes never suspend: the caller first brings their paths into memory.
+class Tree {
+ public:
+  Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id);
+
+  Task<Result<std::optional<std::string>>> get(std::string key);
+  Task<Result<std::vector<ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
+
+  // Pins the pages that `operations` need and that are in memory, and returns the next ones that are not.
+  MissingPages pin_paths(std::span<const Operation> operations, PinnedPages& pins);
+  Task<Status> read_pages(MissingPages missing, PinnedPages& pins);
+  // Applies the puts and erases. pin_paths has returned nothing, and the caller has not suspended since.
+  void apply(std::span<const Operation> operations, const PinnedPages& pins);
+  // Drops every entry without listing any page as replaced, for the deletion of the whole object.
+  void discard();
+
+  // Makes the changed pages immutable. They stay in memory until finish_snapshot.
+  TreeSnapshot take_snapshot();
+  // Called once the pages of `snapshot` are stored.
+  void finish_snapshot(const TreeSnapshot& snapshot);
+  // Returns ids for pages outside the tree. Called only while no page has changed since the last snapshot.
+  Range reserve_page_ids(uint64_t count);
+  PageId get_next_page_id() const { return next_page_id_; }
+
+ private:
+  struct Leaf {
+    // nullptr if a page on the path is not in memory.
+    const TreeNode* node = nullptr;
+    // The lower bound of the next leaf.
+    std::optional<std::string_view> end_key;
+  };
+
+  bool is_mutable(PageId page_id) const { return page_id >= first_mutable_page_id_; }
+  std::shared_ptr<const TreeNode> find_page(PageId page_id);
+  Leaf find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing);
+  // The result is valid until the caller suspends.
+  Task<Result<Leaf>> read_leaf(std::string_view key, PinnedPages& pins);
+
+  // Returns true if the leaf is empty afterwards.
+  bool update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins);
+  bool is_oversized(const TreeNode& node) const;
+  // Moves half of the mutable child at `index` to a new page after it.
+  void split_child(TreeNode& parent, size_t index);
+  void remove_empty_pages(TreeNode& node, std::string_view key);
+  void shrink_root();
+
+  PageId add_page(TreeNode node);
+  void drop_page(PageId page_id);
+  void adjust_dirty_bytes(int64_t difference);
+
+  ObjectContext& context_;
+  ObjectId object_id_;
+  TreeNode root_;
+  PageId next_page_id_;
+  PageId first_mutable_page_id_;
+  // The mutable pages, and those of an unfinished snapshot.
+  absl::flat_hash_map<PageId, std::shared_ptr<TreeNode>> unstored_pages_;
+  RangeSet replaced_pages_;
+  // Memory size of the mutable pages.
+  uint64_t dirty_bytes_ = 0;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,127 @@
+#include "storage/tree_node.h"
+
+#include <algorithm>
+
+#include "base/key_encoding.h"
+
+namespace gyrefs {
+
+std::optional<TreeNode> TreeNode::parse(std::string bytes, PageId end_page_id) {
+  if (bytes.empty()) return std::nullopt;
+  TreeNode node(static_cast<uint8_t>(bytes.front()));
+  node.heap_ = std::move(bytes);
+  node.live_size_ = node.heap_.size() - 1;
+  for (std::string_view rest = std::string_view(node.heap_).substr(1); !rest.empty();) {
+    const size_t index = node.get_entry_count();
+    node.offsets_.push_back(rest.data() - node.heap_.data());
+    const std::optional<EntryView> entry = consume_entry(rest);
+    if (!entry || (index > 0 && entry->key <= node.get_entry(index - 1).key)) return std::nullopt;
+    if (node.is_leaf()) continue;
+    if (entry->value.size() != sizeof(PageId)) return std::nullopt;
+    if (node.get_child(index) == 0 || node.get_child(index) >= end_page_id) return std::nullopt;
+  }
+  if (!node.is_leaf() && !node.has_key_at(0, "")) return std::nullopt;
+  return node;
+}
+
+std::string TreeNode::serialize() const {
+  std::string bytes;
+  bytes.reserve(get_serialized_size());
+  bytes.push_back(static_cast<char>(level_));
+  append_entries(bytes);
+  return bytes;
+}
+
+void TreeNode::append_entries(std::string& bytes) const {
+  // Copies each run of adjacent entries at once.
+  size_t run_begin = 0;
+  size_t run_end = 0;
+  for (size_t index = 0; index < offsets_.size(); ++index) {
+    if (offsets_[index] != run_end) {
+      bytes.append(heap_, run_begin, run_end - run_begin);
+      run_begin = offsets_[index];
+    }
+    run_end = offsets_[index] + get_entry(index).get_encoded_size();
+  }
+  bytes.append(heap_, run_begin, run_end - run_begin);
+}
+
+void TreeNode::compact_heap(size_t extra_size) {
+  std::string heap;
+  heap.reserve(live_size_ + live_size_ / 4 + extra_size);
+  append_entries(heap);
+  heap_.swap(heap);
+  for (size_t index = 0, offset = 0; index < offsets_.size(); ++index) {
+    offsets_[index] = offset;
+    offset += get_entry(index).get_encoded_size();
+  }
+}
+
+size_t TreeNode::find_lower_bound(std::string_view key) const {
+  const auto is_less = [&](uint32_t offset) { return decode_entry(heap_.data() + offset).key < key; };
+  return std::ranges::partition_point(offsets_, is_less) - offsets_.begin();
+}
+
+void TreeNode::insert(size_t index, EntryView entry) {
+  const size_t size = entry.get_encoded_size();
+  if (heap_.size() + size > heap_.capacity()) compact_heap(size);
+  offsets_.insert(offsets_.begin() + index, heap_.size());
+  append_entry(heap_, entry);
+  live_size_ += size;
+}
+
+void TreeNode::erase(size_t index) {
+  live_size_ -= get_entry(index).get_encoded_size();
+  offsets_.erase(offsets_.begin() + index);
+}
+
+TreeNode TreeNode::split(std::string& separator) {
+  size_t left_count = 0;
+  size_t left_size = 0;
+  while (left_count < get_entry_count() - get_min_entry_count()) {
+    const size_t size = get_entry(left_count).get_encoded_size();
+    if (left_count >= get_min_entry_count() && 2 * left_size + size > live_size_) break;
+    left_size += size;
+    ++left_count;
+  }
+  separator = get_entry(left_count).key;
+
+  TreeNode right(level_);
+  right.compact_heap(live_size_ - left_size);
+  for (size_t index = left_count; index < get_entry_count(); ++index) {
+    right.insert(index - left_count, get_entry(index));
+  }
+  if (!is_leaf()) right.clear_first_key();
+  offsets_.resize(left_count);
+  live_size_ = left_size;
+  compact_heap(0);
+  return right;
+}
+
+size_t TreeNode::find_child_index(std::string_view key) const {
+  const size_t index = find_lower_bound(key);
+  return has_key_at(index, key) ? index : index - 1;
+}
+
+PageId TreeNode::get_child(size_t index) const { return decode_key_number(get_entry(index).value, 0); }
+
+void TreeNode::set_child(size_t index, PageId child) {
+  heap_.replace(get_entry(index).value.data() - heap_.data(), sizeof child, encode_key_number(child));
+}
+
+void TreeNode::insert_child(size_t index, std::string_view key, PageId child) {
+  insert(index, {key, encode_key_number(child)});
+}
+
+void TreeNode::erase_child(size_t index) {
+  erase(index);
+  if (index == 0 && get_entry_count() > 0) clear_first_key();
+}
+
+void TreeNode::clear_first_key() {
+  const PageId child = get_child(0);
+  erase(0);
+  insert_child(0, "", child);
+}
+
+}  // namespace gyrefs
