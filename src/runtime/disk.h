@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/types.h"
 #include "runtime/task.h"
 
 namespace gyrefs {
@@ -18,6 +19,13 @@ class Disk {
   virtual Task<Status> write(uint64_t offset, Buffer data) = 0;
   // Makes durable every write that completed before the call.
   virtual Task<Status> sync() = 0;
+
+ protected:
+  Status check_range(uint64_t offset, size_t size) const {
+    const bool is_aligned = offset % kSectorSize == 0 && size % kSectorSize == 0;
+    if (is_aligned && offset <= get_size() && size <= get_size() - offset) return {};
+    return make_error(EINVAL, "the offset or size is misaligned or beyond the end of the disk");
+  }
 };
 
 }  // namespace gyrefs

@@ -67,13 +67,6 @@ Task<Status> SimulatedDisk::sync() {
   co_return Status();
 }
 
-Status SimulatedDisk::check_range(uint64_t offset, size_t size) const {
-  if (offset % kSectorSize == 0 && size % kSectorSize == 0 && offset <= size_ && size <= size_ - offset) {
-    return {};
-  }
-  return make_error(EINVAL, "the offset or size is misaligned or beyond the end of the disk");
-}
-
 Task<Status> SimulatedDisk::execute(std::optional<Write> write, double error_probability) {
   owner_ = co_await CurrentRuntime();
   const auto operation = std::make_shared<Operation>();

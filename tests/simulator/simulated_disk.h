@@ -63,7 +63,6 @@ class SimulatedDisk final : public Disk {
     bool has_failed = false;
   };
 
-  Status check_range(uint64_t offset, size_t size) const;
   Task<Status> execute(std::optional<Write> write, double error_probability);
   void complete(uint64_t operation_id);
   void complete_all();

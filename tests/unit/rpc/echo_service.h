@@ -37,17 +37,19 @@ class EchoService {
     Incarnation last_caller = kNoIncarnation;
   };
 
-  EchoService(const Environment& environment, RpcServer& server, History& history)
+  EchoService(const Environment& environment, RpcServer& server, History* history = nullptr)
       : runtime_(environment.runtime), history_(history), service_(environment, server) {
     service_.add_method(this, &EchoService::handle_echo);
   }
 
  private:
   Task<Result<EchoReply>> handle_echo(const EchoRequest& request, CallContext& context) {
-    history_.started.push_back(request.cluster_name());
-    history_.last_caller = context.caller;
+    if (history_ != nullptr) {
+      history_->started.push_back(request.cluster_name());
+      history_->last_caller = context.caller;
+    }
     if (request.connection_number() > 0) co_await runtime_.sleep_for(Duration(request.connection_number()));
-    history_.finished.push_back(request.cluster_name());
+    if (history_ != nullptr) history_->finished.push_back(request.cluster_name());
     if (request.lane() != 0) co_return make_error(static_cast<int>(request.lane()), request.cluster_name());
     EchoReply reply;
     reply.set_refusal_reason(request.cluster_name());
@@ -56,7 +58,7 @@ class EchoService {
   }
 
   Runtime& runtime_;
-  History& history_;
+  History* history_;
   RpcService service_;
 };
 

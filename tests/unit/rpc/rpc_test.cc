@@ -16,7 +16,7 @@ class RpcFixture {
     server_process.start([this](Environment environment) -> Task<> {
       const auto server = RpcServer::create(environment, address).value();
       server->set_incarnation(7, [](Incarnation caller) { return caller == 13; });
-      const EchoService service(environment, *server, history);
+      const EchoService service(environment, *server, &history);
       co_await wait_forever();
     });
     simulator.run_for(1ms);
@@ -149,7 +149,7 @@ TEST_F(RpcTest, RefusesOtherVersionAndMalformedFrames) {
 TEST_F(RpcTest, CancelledServiceFailsItsCalls) {
   TaskGroup group(simulator.get_environment().tasks);
   const auto server = RpcServer::create(simulator.get_environment(), {"driver", 0}).value();
-  const EchoService service(simulator.get_environment().with_tasks(group), *server, history);
+  const EchoService service(simulator.get_environment().with_tasks(group), *server, &history);
   simulator.schedule_after(1s, [&] { group.cancel(); });
   for (const char* text : {"running", "withdrawn"}) {
     EXPECT_ERROR(ECONNRESET,

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace gyrefs {
+
+namespace asio = boost::asio;
+using Descriptor = asio::posix::stream_descriptor;
+
+// The Asio contexts of a LinuxRuntime: one for its event loop, and one that its worker threads share.
+class EventLoop {
+ public:
+  explicit EventLoop(size_t worker_count);
+  ~EventLoop();
+
+  asio::io_context& get_context() { return context_; }
+  asio::io_context& get_worker_context() { return worker_context_; }
+
+  // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
+  void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
+  void run_deferred();
+
+ private:
+  using WorkGuard = asio::executor_work_guard<asio::io_context::executor_type>;
+
+  // First, because handlers in context_ may own descriptors of worker_context_.
+  asio::io_context worker_context_;
+  asio::io_context context_{1};
+  WorkGuard worker_guard_{worker_context_.get_executor()};
+  WorkGuard guard_{context_.get_executor()};
+  std::vector<std::function<void()>> deferred_;
+  std::vector<std::thread> workers_;
+};
+
+// `descriptor` belongs to the event loop's context.
+Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction);
+
+// Returns the error "`action`: <text of error_number>".
+Status make_system_error(int error_number, std::string_view action);
+
+}  // namespace gyrefs

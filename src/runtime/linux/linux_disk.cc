@@ -1,0 +1,146 @@
+#include "runtime/linux/linux_disk.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "runtime/linux/io_ring.h"
+
+namespace gyrefs {
+namespace {
+
+// The lock of a killed process lasts until the kernel has completed its I/O.
+constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockRetryDelay = 20ms;
+// A larger copy to or from the page cache runs on a kernel thread, and not on the event loop.
+constexpr size_t kMaxInlineCopySize = 64 * kKiB;
+
+class LinuxDisk final : public Disk {
+ public:
+  LinuxDisk(std::shared_ptr<IoRing> ring, int file, std::string path, uint64_t size, bool use_direct_io)
+      : ring_(std::move(ring)),
+        file_(file),
+        path_(std::move(path)),
+        size_(size),
+        use_direct_io_(use_direct_io) {}
+  ~LinuxDisk() override {
+    ring_.reset();
+    close(file_);
+  }
+
+  uint64_t get_size() const override { return size_; }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
+    CO_RETURN_IF_ERROR(check_range(offset, size));
+    Buffer data = Buffer::allocate(size);
+    CO_RETURN_IF_ERROR(co_await transfer(IORING_OP_READ, offset, data));
+    co_return std::move(data);
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data) override {
+    CO_RETURN_IF_ERROR(check_range(offset, data.size()));
+    co_return co_await transfer(IORING_OP_WRITE, offset, std::move(data));
+  }
+
+  Task<Status> sync() override {
+    io_uring_sqe request{};
+    io_uring_prep_fsync(&request, file_, IORING_FSYNC_DATASYNC);
+    const int result = co_await ring_->execute(request, {});
+    co_return result < 0 ? make_system_error(-result, "cannot sync " + path_) : Status();
+  }
+
+ private:
+  Task<Status> transfer(int opcode, uint64_t offset, Buffer data) {
+    while (!data.is_empty()) {
+      io_uring_sqe request{};
+      io_uring_prep_rw(opcode, &request, file_, data.data(), std::min(data.size(), kGiB), offset);
+      if (!use_direct_io_ && data.size() > kMaxInlineCopySize) request.flags |= IOSQE_ASYNC;
+      const int result = co_await ring_->execute(request, data);
+      if (result == -EINTR || result == -EAGAIN) continue;
+      if (result <= 0) {
+        co_return make_system_error(
+            result == 0 ? EIO : -result,
+            fmt::format("cannot {} {} bytes at offset {} of {}", opcode == IORING_OP_READ ? "read" : "write",
+                        data.size(), offset, path_));
+      }
+      offset += result;
+      data = data.get_slice(result, data.size() - result);
+    }
+    co_return Status();
+  }
+
+  std::shared_ptr<IoRing> ring_;
+  int file_;
+  std::string path_;
+  uint64_t size_;
+  bool use_direct_io_;
+};
+
+Status lock_file(int file, const std::string& path) {
+  for (Duration waited{}; flock(file, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryDelay) {
+    if (errno != EWOULDBLOCK) return make_system_error(errno, "cannot lock " + path);
+    if (waited >= kLockTimeout)
+      return make_error(EBUSY, "the disk " + path + " is in use by another process");
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  return {};
+}
+
+// Returns 0 or an errno value.
+int sync_parent_directory(const std::string& path) {
+  const std::filesystem::path directory_path = (std::filesystem::path(".") / path).parent_path();
+  const int directory = open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return errno;
+  const int error_number = fsync(directory) == 0 ? 0 : errno;
+  close(directory);
+  return error_number;
+}
+
+}  // namespace
+
+Status create_disk_file(const std::string& path, uint64_t size) {
+  const std::string action = fmt::format("cannot create the disk file {} of {} bytes", path, size);
+  if (size == 0 || size % kSectorSize != 0) {
+    return make_error(EINVAL,
+                      fmt::format("{}: the size is not a positive multiple of {}", action, kSectorSize));
+  }
+  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (file < 0) return make_system_error(errno, action);
+  int error_number = posix_fallocate(file, 0, static_cast<off_t>(size));
+  if (error_number == 0) error_number = fsync(file) == 0 ? sync_parent_directory(path) : errno;
+  close(file);
+  if (error_number == 0) return {};
+  unlink(path.c_str());
+  return make_system_error(error_number, action);
+}
+
+Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string& path, bool use_direct_io) {
+  const std::string action = "cannot open the disk " + path;
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, action);
+  const bool is_device = S_ISBLK(attributes.st_mode);
+  if (!is_device && !S_ISREG(attributes.st_mode)) {
+    return make_error(EINVAL, action + ": it is neither a regular file nor a block device");
+  }
+  // O_EXCL refuses a device that is mounted.
+  const int file = open(path.c_str(), O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : 0));
+  if (file < 0) return make_system_error(errno, action);
+  absl::Cleanup close_file = [file] { close(file); };
+  RETURN_IF_ERROR(lock_file(file, path));
+  if (use_direct_io && fcntl(file, F_SETFL, O_DIRECT) != 0) {
+    return make_system_error(errno, action + " with O_DIRECT (see the setting use_direct_io)");
+  }
+  const off_t size = lseek(file, 0, SEEK_END);
+  if (size < 0) return make_system_error(errno, action);
+  auto ring = IoRing::create(runtime.get_event_loop());
+  if (!ring.ok()) return make_system_error(get_error_number(ring.status()), action + " with io_uring");
+  std::move(close_file).Cancel();
+  return std::make_unique<LinuxDisk>(*std::move(ring), file, path, size / kSectorSize * kSectorSize,
+                                     use_direct_io);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,127 @@
+#include "runtime/linux/linux_runtime.h"
+
+#include <sys/resource.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <ctime>
+#include <random>
+
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/tcp_network.h"
+
+namespace gyrefs {
+namespace {
+
+// A request passes through several coroutines. They all run before the loop submits I/O and polls.
+constexpr int kMaxRoundsPerTurn = 16;
+constexpr int kMaxHandlersPerTurn = 256;
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// A server has two connections for each node, which exceeds the usual soft limit of 1024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Task<int> wait_for_value(Event& event, const int& value) {
+  co_await event.wait();
+  co_return value;
+}
+
+}  // namespace
+
+struct LinuxRuntime::State {
+  State(Runtime& runtime, size_t worker_count) : loop(worker_count), network(runtime, loop) {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    generator.seed(seed);
+  }
+
+  // Makes the context wake up at `deadline` or earlier. A later deadline costs no system call.
+  void set_timer(TimePoint deadline, TimePoint now) {
+    if (deadline >= timer_deadline) return;
+    timer_deadline = deadline;
+    timer.expires_after(deadline - now);
+    timer.async_wait([this](boost::system::error_code error) {
+      if (!error) timer_deadline = TimePoint::max();
+    });
+  }
+
+  EventLoop loop;
+  TcpNetwork network;
+  std::mt19937_64 generator;
+  asio::steady_timer timer{loop.get_context()};
+  TimePoint timer_deadline = TimePoint::max();
+  std::optional<asio::signal_set> signals;
+  Event signal_received;
+  int signal_number = 0;
+};
+
+LinuxRuntime::LinuxRuntime(size_t worker_count) : state_(std::make_unique<State>(*this, worker_count)) {
+  raise_descriptor_limit();
+}
+
+LinuxRuntime::~LinuxRuntime() = default;
+
+void LinuxRuntime::run_to_completion(Task<> task) {
+  TaskGroup group(*this);
+  group.spawn(std::move(task));
+  asio::io_context& context = state_->loop.get_context();
+  while (true) {
+    int round_count = 0;
+    do {
+      run_ready_waiters(get_time());
+    } while (get_next_deadline() == TimePoint::min() && ++round_count < kMaxRoundsPerTurn);
+    state_->loop.run_deferred();
+    if (group.is_empty()) return;
+    const TimePoint deadline = get_next_deadline();
+    if (const TimePoint now = get_time(); deadline > now) {
+      state_->set_timer(deadline, now);
+      context.run_one();
+    }
+    // Bounded, because other threads can post faster than this one runs their callbacks.
+    for (int index = 0; index < kMaxHandlersPerTurn && context.poll_one() > 0; ++index) {
+    }
+  }
+}
+
+Task<int> LinuxRuntime::wait_for_termination_signal() {
+  if (!state_->signals) {
+    state_->signals.emplace(state_->loop.get_context(), SIGTERM, SIGINT);
+    state_->signals->async_wait([this](boost::system::error_code error, int signal_number) {
+      if (error) return;
+      state_->signal_number = signal_number;
+      state_->signal_received.set();
+    });
+  }
+  return wait_for_value(state_->signal_received, state_->signal_number);
+}
+
+TimePoint LinuxRuntime::get_time() { return TimePoint(read_clock(CLOCK_BOOTTIME)); }
+
+WallTime LinuxRuntime::get_wall_time() { return read_clock(CLOCK_REALTIME).count(); }
+
+uint64_t LinuxRuntime::get_random_number() { return state_->generator(); }
+
+Network& LinuxRuntime::get_network() { return state_->network; }
+
+void LinuxRuntime::post(std::function<void()> callback) {
+  asio::post(state_->loop.get_context(), std::move(callback));
+}
+
+void LinuxRuntime::post_to_worker(std::function<void()> work) {
+  asio::post(state_->loop.get_worker_context(), std::move(work));
+}
+
+EventLoop& LinuxRuntime::get_event_loop() { return state_->loop; }
+
+}  // namespace gyrefs

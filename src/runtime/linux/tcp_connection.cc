@@ -1,0 +1,214 @@
+#include "runtime/linux/tcp_connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <mutex>
+
+#include "runtime/linux/frame_codec.h"
+#include "runtime/synchronization.h"
+
+namespace gyrefs {
+namespace {
+
+// Reading stops while this much waits for receive.
+constexpr size_t kMaxReceiveQueueSize = 8 * kMiB;
+// The connection breaks if this much waits for the peer.
+constexpr size_t kMaxSendQueueSize = 1 * kGiB;
+// The event loop sends this much on the bulk lane itself, which is cheaper than waking a worker.
+constexpr size_t kMaxInlineSendSize = 64 * kKiB;
+// Bytes beyond the current part of a frame are read into a staging buffer and copied from there.
+constexpr size_t kControlStagingSize = 64 * kKiB;
+constexpr size_t kBulkStagingSize = 4 * kKiB;
+// After this many system calls, a socket lets the others of its context run.
+constexpr int kMaxCallsPerTurn = 8;
+
+void set_socket_options(int socket) {
+  const auto set_option = [socket](int level, int name, int value) {
+    setsockopt(socket, level, name, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Frees the connections of a client whose machine has lost power.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 20);
+}
+
+// The state of a connection, shared with its pending handlers. It has one reader and at most one writer at a
+// time, which run on the event loop for the control lane and on any worker for the bulk lane.
+class TcpStream : public std::enable_shared_from_this<TcpStream> {
+ public:
+  TcpStream(EventLoop& loop, int socket, Lane lane)
+      : loop_(loop),
+        lane_(lane),
+        socket_(socket),
+        descriptor_(lane == Lane::kBulk ? loop.get_worker_context() : loop.get_context(), socket) {
+    set_socket_options(socket);
+  }
+
+  void send(Frame frame) {
+    const size_t size = get_encoded_size(frame);
+    if (std::max(frame.header.size(), get_total_size(frame.payload)) > Frame::kMaxPartSize ||
+        unsent_size_ + size > kMaxSendQueueSize) {
+      shut_down();
+    }
+    if (is_shut_down_) return;
+    unsent_size_ += size;
+    if (unflushed_.empty()) loop_.defer([self = shared_from_this()] { self->flush(); });
+    unflushed_.push_back(std::move(frame));
+  }
+
+  void flush() {
+    if (unflushed_.empty()) return;
+    {
+      const std::lock_guard lock(mutex_);
+      send_queue_.splice(send_queue_.end(), unflushed_);
+      if (std::exchange(has_writer_, true)) return;
+    }
+    if (lane_ == Lane::kControl || unsent_size_ <= kMaxInlineSendSize) return write_frames();
+    asio::post(loop_.get_worker_context(), [self = shared_from_this()] { self->write_frames(); });
+  }
+
+  Task<std::optional<Frame>> receive() {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      if (!receive_queue_.empty()) {
+        Frame frame = std::move(receive_queue_.front());
+        receive_queue_.pop_front();
+        receive_queue_size_ -= get_memory_size(frame);
+        co_return std::move(frame);
+      }
+      if (is_end_received_) co_return std::nullopt;
+      if (!std::exchange(has_reader_, true)) wait_for_socket(Descriptor::wait_read, &TcpStream::read_frames);
+      is_receiver_waiting_ = true;
+      lock.unlock();
+      co_await readable_.wait();
+    }
+  }
+
+  // Wakes the reader and the writer, which then end.
+  void shut_down() {
+    if (!is_shut_down_.exchange(true)) ::shutdown(socket_, SHUT_RDWR);
+  }
+
+ private:
+  static size_t get_memory_size(const Frame& frame) { return sizeof frame + get_encoded_size(frame); }
+
+  // Requires mutex_.
+  void wait_for_socket(Descriptor::wait_type direction, void (TcpStream::*resume)()) {
+    descriptor_.async_wait(
+        direction, [self = shared_from_this(), resume](boost::system::error_code) { ((*self).*resume)(); });
+  }
+
+  void write_frames() {
+    for (int call_count = 0;; ++call_count) {
+      {
+        const std::lock_guard lock(mutex_);
+        for (Frame& frame : send_queue_) encoder_.add_frame(std::move(frame));
+        send_queue_.clear();
+        has_writer_ = !encoder_.is_empty();
+        if (!has_writer_) return;
+        if (call_count == kMaxCallsPerTurn) break;
+      }
+      std::array<iovec, 256> vectors;
+      const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = encoder_.fill_vectors(vectors)};
+      const ssize_t size = sendmsg(socket_, &message, MSG_NOSIGNAL);
+      if (size < 0 && errno != EAGAIN && errno != EINTR) return shut_down();
+      if (size < 0) break;
+      unsent_size_ -= size;
+      encoder_.consume(size);
+    }
+    const std::lock_guard lock(mutex_);
+    wait_for_socket(Descriptor::wait_write, &TcpStream::write_frames);
+  }
+
+  void read_frames() {
+    std::array<uint8_t, kControlStagingSize> staging;
+    const size_t staging_size = lane_ == Lane::kBulk ? kBulkStagingSize : kControlStagingSize;
+    for (int call_count = 0; call_count < kMaxCallsPerTurn; ++call_count) {
+      const std::span<uint8_t> target = decoder_.get_target();
+      const std::array<iovec, 2> vectors{{{target.data(), target.size()}, {staging.data(), staging_size}}};
+      const ssize_t result = readv(socket_, vectors.data(), vectors.size());
+      if (result < 0 && (errno == EAGAIN || errno == EINTR)) break;
+      const size_t size = std::max<ssize_t>(result, 0);
+      const size_t direct_size = std::min(size, target.size());
+      std::list<Frame> frames;
+      const bool is_open = size > 0 && decoder_.advance(direct_size, frames) &&
+                           decoder_.copy_from({staging.data(), size - direct_size}, frames) && !is_shut_down_;
+      if (!is_open) shut_down();
+      if ((!is_open || !frames.empty()) && !publish_frames(std::move(frames), is_open)) return;
+      if (size < target.size() + staging_size && !decoder_.is_inside_frame()) break;
+    }
+    const std::lock_guard lock(mutex_);
+    wait_for_socket(Descriptor::wait_read, &TcpStream::read_frames);
+  }
+
+  // Returns whether the reader continues. If not, receive starts a new one.
+  bool publish_frames(std::list<Frame> frames, bool is_open) {
+    std::unique_lock lock(mutex_);
+    for (const Frame& frame : frames) receive_queue_size_ += get_memory_size(frame);
+    receive_queue_.splice(receive_queue_.end(), frames);
+    is_end_received_ = !is_open;
+    const bool has_reader = has_reader_ = is_open && receive_queue_size_ < kMaxReceiveQueueSize;
+    if (!std::exchange(is_receiver_waiting_, false)) return has_reader;
+    lock.unlock();
+    if (lane_ == Lane::kControl) {
+      readable_.notify_all();
+    } else {
+      asio::post(loop_.get_context(), [self = shared_from_this()] { self->readable_.notify_all(); });
+    }
+    return has_reader;
+  }
+
+  EventLoop& loop_;
+  const Lane lane_;
+  const int socket_;
+  std::atomic<bool> is_shut_down_ = false;
+  std::atomic<size_t> unsent_size_ = 0;
+
+  // Event loop only.
+  std::list<Frame> unflushed_;
+  Condition readable_;
+
+  // Owned by the writer and by the reader.
+  FrameEncoder encoder_;
+  FrameDecoder decoder_;
+
+  // Guards the remaining members.
+  std::mutex mutex_;
+  Descriptor descriptor_;
+  std::list<Frame> send_queue_;
+  std::list<Frame> receive_queue_;
+  size_t receive_queue_size_ = 0;
+  bool has_writer_ = false;
+  bool has_reader_ = false;
+  bool is_receiver_waiting_ = false;
+  bool is_end_received_ = false;
+};
+
+class TcpConnection final : public Connection {
+ public:
+  explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
+  ~TcpConnection() override {
+    stream_->flush();
+    stream_->shut_down();
+  }
+
+  void send(Frame frame) override { stream_->send(std::move(frame)); }
+  Task<std::optional<Frame>> receive() override { return stream_->receive(); }
+
+ private:
+  std::shared_ptr<TcpStream> stream_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane) {
+  return std::make_unique<TcpConnection>(std::make_shared<TcpStream>(loop, socket, lane));
+}
+
+}  // namespace gyrefs

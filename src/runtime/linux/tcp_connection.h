@@ -1,0 +1,11 @@
+#pragma once
+
+#include "runtime/linux/event_loop.h"
+#include "runtime/network.h"
+
+namespace gyrefs {
+
+// Takes ownership of `socket`, which is a connected, non-blocking TCP socket.
+std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane);
+
+}  // namespace gyrefs

@@ -1,0 +1,183 @@
+#include "runtime/linux/tcp_network.h"
+
+#include <array>
+#include <boost/asio/ip/tcp.hpp>
+#include <list>
+
+#include "runtime/combinators.h"
+#include "runtime/linux/local_connection.h"
+#include "runtime/linux/tcp_connection.h"
+
+namespace gyrefs {
+namespace {
+
+using Endpoint = asio::ip::tcp::endpoint;
+using Resolver = asio::ip::tcp::resolver;
+using Preamble = std::array<char, 4>;
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr Duration kPreambleTimeout = 60s;
+// The wait after accept fails, for example for lack of descriptors.
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+Preamble get_preamble(Lane lane) { return {static_cast<char>(lane), 'G', 'Y', 'R'}; }
+
+Result<Descriptor> open_socket(asio::io_context& context, const Endpoint& endpoint) {
+  const int socket = ::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
+  if (socket < 0) return make_error(errno);
+  Descriptor descriptor(context, socket);
+  // Also on outgoing connections, so that their ports do not block a listener after they close.
+  const int enabled = 1;
+  setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  return descriptor;
+}
+
+// Stores the selected port in `endpoint`.
+Result<Descriptor> open_listening_socket(asio::io_context& context, Endpoint& endpoint) {
+  ASSIGN_OR_RETURN(Descriptor socket, open_socket(context, endpoint));
+  auto size = static_cast<socklen_t>(endpoint.size());
+  if (bind(socket.native_handle(), endpoint.data(), size) != 0 ||
+      ::listen(socket.native_handle(), SOMAXCONN) != 0 ||
+      getsockname(socket.native_handle(), endpoint.data(), &size) != 0) {
+    return make_error(errno);
+  }
+  return socket;
+}
+
+Task<Result<Descriptor>> open_connected_socket(asio::io_context& context, Endpoint endpoint, Lane lane) {
+  CO_ASSIGN_OR_RETURN(Descriptor socket, open_socket(context, endpoint));
+  if (::connect(socket.native_handle(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    co_return make_error(errno);
+  }
+  // send fails with EAGAIN during the handshake, and then reports its result.
+  const Preamble preamble = get_preamble(lane);
+  while (::send(socket.native_handle(), preamble.data(), preamble.size(), MSG_NOSIGNAL) < 0) {
+    if (errno != EAGAIN) co_return make_error(errno);
+    co_await wait_until_ready(socket, Descriptor::wait_write);
+  }
+  co_return std::move(socket);
+}
+
+Task<std::optional<Lane>> read_preamble(Descriptor& socket) {
+  Preamble preamble{};
+  for (size_t offset = 0; offset < preamble.size();) {
+    co_await wait_until_ready(socket, Descriptor::wait_read);
+    const ssize_t size = read(socket.native_handle(), &preamble[offset], preamble.size() - offset);
+    if (size == 0 || (size < 0 && errno != EAGAIN)) co_return std::nullopt;
+    offset += std::max<ssize_t>(size, 0);
+  }
+  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+    if (preamble == get_preamble(lane)) co_return lane;
+  }
+  co_return std::nullopt;
+}
+
+// Returns no endpoint if the host name is unknown.
+Task<std::vector<Endpoint>> resolve_address(asio::io_context& context, Address address) {
+  boost::system::error_code error;
+  const auto numeric_host = asio::ip::make_address(address.host, error);
+  if (!error) co_return std::vector<Endpoint>{{numeric_host, address.port}};
+  const auto state = std::make_shared<std::pair<Event, std::vector<Endpoint>>>();
+  Resolver resolver(context);
+  resolver.async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
+                         [state](boost::system::error_code, const Resolver::results_type& results) {
+                           state->second.assign(results.begin(), results.end());
+                           state->first.set();
+                         });
+  co_await state->first.wait();
+  co_return std::move(state->second);
+}
+
+Status make_unknown_host_error() { return make_error(EHOSTUNREACH, "the host name does not resolve"); }
+
+}  // namespace
+
+class TcpNetwork::TcpListener final : public Listener {
+ public:
+  TcpListener(TcpNetwork& network, Address address, Descriptor socket)
+      : network_(network),
+        address_(std::move(address)),
+        socket_(std::move(socket)),
+        tasks_(network.runtime_) {
+    network_.listeners_[address_] = this;
+    tasks_.spawn(accept_sockets());
+  }
+  ~TcpListener() override { network_.listeners_.erase(address_); }
+
+  uint16_t get_port() const override { return address_.port; }
+
+  Task<std::unique_ptr<Connection>> accept() override {
+    while (connections_.empty()) co_await connection_added_.wait();
+    auto connection = std::move(connections_.front());
+    connections_.pop_front();
+    co_return std::move(connection);
+  }
+
+  void add_connection(std::unique_ptr<Connection> connection) {
+    if (connections_.size() < SOMAXCONN) connections_.push_back(std::move(connection));
+    connection_added_.notify_all();
+  }
+
+ private:
+  Task<> accept_sockets() {
+    while (true) {
+      const int socket = accept4(socket_.native_handle(), nullptr, nullptr, kSocketFlags);
+      if (socket >= 0) {
+        tasks_.spawn(assign_lane(Descriptor(network_.loop_.get_context(), socket)));
+      } else if (errno == EAGAIN) {
+        co_await wait_until_ready(socket_, Descriptor::wait_read);
+      } else {
+        co_await network_.runtime_.sleep_for(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> assign_lane(Descriptor socket) {
+    const auto lane = co_await run_with_timeout(network_.runtime_, kPreambleTimeout, read_preamble(socket));
+    if (lane && *lane) add_connection(create_tcp_connection(network_.loop_, socket.release(), **lane));
+  }
+
+  TcpNetwork& network_;
+  Address address_;
+  Descriptor socket_;
+  std::list<std::unique_ptr<Connection>> connections_;
+  Condition connection_added_;
+  TaskGroup tasks_;
+};
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
+  boost::system::error_code error;
+  const auto entries =
+      Resolver(loop_.get_context())
+          .resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
+  Status status = make_unknown_host_error();
+  for (const auto& entry : entries) {
+    Endpoint endpoint = entry.endpoint();
+    auto socket = open_listening_socket(loop_.get_context(), endpoint);
+    if (socket.ok()) {
+      return std::make_unique<TcpListener>(*this, Address{address.host, endpoint.port()}, *std::move(socket));
+    }
+    status = socket.status();
+    // Clients would reach the owner of this endpoint, and not a listener on a later one.
+    if (get_error_number(status) == EADDRINUSE) break;
+  }
+  return make_error(get_error_number(status),
+                    "cannot listen on " + address.to_string() + ": " + std::string(status.message()));
+}
+
+Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address, Lane lane) {
+  if (const auto listener = listeners_.find(address); listener != listeners_.end()) {
+    auto [client, server] = create_local_connection_pair();
+    listener->second->add_connection(std::move(server));
+    co_return std::move(client);
+  }
+  Status status = make_unknown_host_error();
+  for (const Endpoint& endpoint : co_await resolve_address(loop_.get_context(), address)) {
+    auto socket = co_await open_connected_socket(loop_.get_context(), endpoint, lane);
+    if (socket.ok()) co_return create_tcp_connection(loop_, socket->release(), lane);
+    status = socket.status();
+  }
+  co_return status;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "runtime/environment.h"
+#include "runtime/linux/linux_runtime.h"
+
+namespace gyrefs {
+
+// An Environment on a LinuxRuntime, with a silent logger.
+struct LinuxProcess {
+  Config config;
+  Metrics metrics;
+  spdlog::logger logger{"test"};
+  LinuxRuntime runtime;
+  TaskGroup tasks{runtime};
+  Environment environment{runtime, &tasks, config, metrics, logger};
+};
+
+}  // namespace gyrefs
