@@ -1,1 +1,4 @@
-add_gyrefs_library(fuse gyrefs_fs)
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
+add_gyrefs_library(fuse gyrefs_fs absl::flat_hash_map absl::flat_hash_set absl::cleanup absl::strings
+                   nlohmann_json::nlohmann_json PkgConfig::fuse3)

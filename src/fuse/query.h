@@ -3,18 +3,22 @@
 #include <string>
 #include <string_view>
 
+#include "base/metrics.h"
 #include "base/result.h"
 
-// Queries to the daemon of a mount, sent through the mount itself. The functions block, and must not be
-// called by that daemon.
+// Queries to the daemon of a mount, sent through the mount itself. A query reads an extended attribute that
+// is not listed. The kernel checks no permission for the "system." namespace, so a query on the mount point
+// is answered even while the cluster is unreachable.
 namespace gyrefs {
 
-// A query reads the extended attribute with this prefix and the query's name. It is not listed.
-constexpr std::string_view kQueryAttributePrefix = "gyrefs.";
+constexpr std::string_view kStatisticsAttribute = "system.gyrefs.statistics";
 
-// Returns the daemon's Metrics as a JSON object. A counter is a number. A histogram is an object with
-// "count", "p50_us", "p90_us", "p99_us", "p999_us" and "max_us". Needs no contact with the cluster if `path`
-// is the mount point.
+// Returns a JSON object. A counter is a number. A histogram is an object with "count", "p50_us", "p90_us",
+// "p99_us", "p999_us" and "max_us".
+std::string format_statistics(const Metrics& metrics);
+
+// Returns format_statistics of the daemon that serves `path`. Blocks, and must not be called by that daemon.
+// A failure has the errno value of getxattr(2).
 Result<std::string> query_mount_statistics(const std::string& path);
 
 }  // namespace gyrefs

@@ -1,0 +1,105 @@
+#include "fuse/conversions.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+// st_blksize, from which libraries derive their buffer sizes.
+constexpr uint32_t kPreferredIoSize = kMiB;
+
+void encode_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
+  const int64_t remainder = time % kNanosecondsPerSecond;
+  seconds = time / kNanosecondsPerSecond - (remainder < 0 ? 1 : 0);
+  nanoseconds = remainder + (remainder < 0 ? kNanosecondsPerSecond : 0);
+}
+
+// Clamps to the range of WallTime, as local file systems do with theirs.
+WallTime decode_time(uint64_t seconds, uint32_t nanoseconds) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
+  return std::clamp(static_cast<int64_t>(seconds), -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond +
+         nanoseconds % kNanosecondsPerSecond;
+}
+
+}  // namespace
+
+fuse_attr_out encode_attributes(const Attributes& attributes) {
+  fuse_attr output{.ino = attributes.inode,
+                   .size = attributes.size,
+                   .blocks = divide_rounding_up(attributes.allocated_bytes, 512),
+                   .mode = attributes.mode,
+                   .nlink = attributes.link_count,
+                   .uid = attributes.user_id,
+                   .gid = attributes.group_id,
+                   .rdev = attributes.device,
+                   .blksize = kPreferredIoSize};
+  encode_time(attributes.access_time, output.atime, output.atimensec);
+  encode_time(attributes.modification_time, output.mtime, output.mtimensec);
+  encode_time(attributes.change_time, output.ctime, output.ctimensec);
+  return {.attr = output};
+}
+
+fuse_entry_out encode_entry(const Attributes& attributes) {
+  return {.nodeid = attributes.inode, .attr = encode_attributes(attributes).attr};
+}
+
+std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size) {
+  std::string output;
+  for (const DirectoryEntry& entry : entries) {
+    const size_t end = output.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+    if (end > max_size) break;
+    const fuse_dirent header{.ino = entry.inode,
+                             .off = entry.cookie,
+                             .namelen = static_cast<uint32_t>(entry.name.size()),
+                             .type = IFTODT(entry.type)};
+    output.append(get_structure_bytes(header)).append(entry.name).resize(end);
+  }
+  return output;
+}
+
+fuse_lk_out encode_lock(const std::optional<FileLock>& lock) {
+  if (!lock) return {.lk = {.type = F_UNLCK}};
+  return {.lk = {.start = lock->range.begin,
+                 .end = std::min(lock->range.end - 1, kMaxFileSize),
+                 .type = static_cast<uint32_t>(lock->mode == TokenMode::kWrite ? F_WRLCK : F_RDLCK),
+                 .pid = lock->process_id}};
+}
+
+AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
+  const auto is_set = [&input](uint32_t flag) { return (input.valid & flag) != 0; };
+  AttributeChanges changes{.clear_privileges = is_set(FATTR_KILL_SUIDGID)};
+  if (is_set(FATTR_MODE)) changes.mode = input.mode & ALLPERMS;
+  if (is_set(FATTR_UID)) changes.user_id = input.uid;
+  if (is_set(FATTR_GID)) changes.group_id = input.gid;
+  if (is_set(FATTR_SIZE)) {
+    changes.size = input.size;
+    // The kernel leaves the modification time of a truncation to the file system.
+    changes.modification_time = AttributeChanges::kCurrentTime;
+  }
+  if (is_set(FATTR_ATIME)) changes.access_time = decode_time(input.atime, input.atimensec);
+  if (is_set(FATTR_ATIME_NOW)) changes.access_time = AttributeChanges::kCurrentTime;
+  if (is_set(FATTR_MTIME)) changes.modification_time = decode_time(input.mtime, input.mtimensec);
+  if (is_set(FATTR_MTIME_NOW)) changes.modification_time = AttributeChanges::kCurrentTime;
+  return changes;
+}
+
+FileLock decode_lock(InodeId inode, const fuse_lk_in& input) {
+  FileLock lock{.inode = inode,
+                .family = (input.lk_flags & FUSE_LK_FLOCK) != 0 ? LockFamily::kFlock : LockFamily::kFcntl,
+                .owner = input.owner,
+                .process_id = input.lk.pid,
+                .range = {input.lk.start, input.lk.end >= kMaxFileSize ? kInfinity : input.lk.end + 1}};
+  if (input.lk.type != F_UNLCK) lock.mode = input.lk.type == F_WRLCK ? TokenMode::kWrite : TokenMode::kRead;
+  return lock;
+}
+
+Reply make_sized_reply(std::string_view value, uint32_t capacity) {
+  if (capacity == 0) return make_reply(fuse_getxattr_out{.size = static_cast<uint32_t>(value.size())});
+  if (value.size() > capacity) return make_error(ERANGE);
+  return BufferList{Buffer::copy_from(value)};
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,83 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/conversions.h"
+#include "fuse/session.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// The RELEASE that ends a flock lock is sent after close has returned. A non-blocking flock therefore waits
+// this long before it reports a conflict.
+constexpr Duration kReleaseGracePeriod = 200ms;
+constexpr size_t kMaxUnmatchedInterruptCount = 256;
+
+Task<> set_event_at(Runtime& runtime, TimePoint deadline, std::shared_ptr<Event> event) {
+  co_await runtime.sleep_until(deadline);
+  event->set();
+}
+
+}  // namespace
+
+Task<Reply> Session::test_lock(const Request& request) {
+  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const FileHandle file, files_.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<FileLock> conflict,
+      co_await call(&FileSystem::find_conflicting_lock, file, decode_lock(file.inode, input)));
+  co_return make_reply(encode_lock(conflict));
+}
+
+Task<Reply> Session::set_lock(const Request& request) {
+  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const FileHandle file, files_.find_handle(input.fh));
+  const FileLock lock = decode_lock(file.inode, input);
+  const uint64_t unique = request.header.unique;
+  Status status;
+  if (request.header.opcode == FUSE_SETLKW && lock.mode != TokenMode::kNone) {
+    status = co_await wait_for_lock(unique, file, lock, TimePoint::max());
+  } else {
+    status = co_await call(&FileSystem::set_lock, file, lock, nullptr);
+    if (lock.family == LockFamily::kFlock && get_error_number(status) == EAGAIN) {
+      status =
+          co_await wait_for_lock(unique, file, lock, environment_.runtime.get_time() + kReleaseGracePeriod);
+      if (get_error_number(status) == EINTR) status = make_error(EAGAIN);
+    }
+  }
+  // After a timeout the lock may still be granted.
+  if (lock.mode != TokenMode::kNone && (status.ok() || get_error_number(status) == EIO)) {
+    files_.add_lock_owner(input.fh, {lock.family, lock.owner});
+  }
+  co_return make_empty_reply(status);
+}
+
+Task<Status> Session::wait_for_lock(uint64_t unique, FileHandle file, FileLock lock, TimePoint deadline) {
+  const auto cancellation = std::make_shared<Event>();
+  if (is_shutting_down_ || std::erase(unmatched_interrupts_, unique) > 0) cancellation->set();
+  lock_waits_[unique] = cancellation;
+  const absl::Cleanup end_wait = [this, unique] { lock_waits_.erase(unique); };
+  const bool has_deadline = deadline != TimePoint::max();
+  TaskGroup timer(environment_.runtime);
+  if (has_deadline) timer.spawn(set_event_at(environment_.runtime, deadline, cancellation));
+  co_return co_await node_.run(
+      [=](FileSystem& file_system) { return file_system.set_lock(file, lock, cancellation.get()); },
+      has_deadline);
+}
+
+Task<Status> Session::release_locks(FileHandle file, OpenFileTable::LockOwner owner) {
+  co_return co_await call(&FileSystem::set_lock, file,
+                          FileLock{.inode = file.inode, .family = owner.first, .owner = owner.second},
+                          nullptr);
+}
+
+// The kernel restarts a lock call after EINTR unless a signal handler ran, so an interrupt without a signal
+// does no harm. Other requests are not interrupted, since their effect would be in doubt.
+void Session::interrupt_request(uint64_t unique) {
+  if (const auto wait = lock_waits_.find(unique); wait != lock_waits_.end()) {
+    wait->second->set();
+    return;
+  }
+  if (unmatched_interrupts_.size() >= kMaxUnmatchedInterruptCount) unmatched_interrupts_.pop_front();
+  unmatched_interrupts_.push_back(unique);
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,116 @@
+#include "fuse/mount.h"
+
+#include <fcntl.h>
+
+#include "fuse/kernel_limits.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/mount_point.h"
+#include "fuse/request_reader.h"
+#include "fuse/session.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace fuse {
+namespace {
+
+// Without the lock flags, locks would silently be local to one node.
+constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_ATOMIC_O_TRUNC |
+                                    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS |
+                                    FUSE_FLOCK_LOCKS;
+// Bounds the RELEASE requests in progress, which are the only background requests.
+constexpr uint16_t kMaxBackgroundCount = 1024;
+
+// Answers INIT, the first request of a connection. Blocks.
+Status negotiate_protocol(const Device& device, uint32_t max_write_size, uint16_t max_pages) {
+  ASSIGN_OR_RETURN(const Request request, device.read_request());
+  const auto input = request.get_argument<fuse_init_in>();
+  if (request.header.opcode != FUSE_INIT || input.major != FUSE_KERNEL_VERSION ||
+      (input.flags & kRequiredFlags) != kRequiredFlags) {
+    return make_error(EPROTO, fmt::format("the kernel's FUSE protocol {}.{} lacks the INIT flags {:#x}",
+                                          input.major, input.minor, kRequiredFlags & ~input.flags));
+  }
+  return device.send_reply(request.header.unique,
+                           make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                                    .minor = FUSE_KERNEL_MINOR_VERSION,
+                                                    .max_readahead = input.max_readahead,
+                                                    .flags = kRequiredFlags,
+                                                    .max_background = kMaxBackgroundCount,
+                                                    .congestion_threshold = kMaxBackgroundCount,
+                                                    .max_write = max_write_size,
+                                                    .time_gran = 1,
+                                                    .max_pages = max_pages}));
+}
+
+// What serves the connection. The kernel aborts the connection when this is destroyed.
+struct Server {
+  Server(const Environment& environment, Node& node, const std::shared_ptr<Device>& device,
+         std::unique_ptr<KernelNotifier> kernel_notifier)
+      : notifier(std::move(kernel_notifier)),
+        pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
+        session(environment, node, device, pages),
+        reader(environment, device, std::bind_front(&Session::dispatch_request, &session)) {}
+
+  std::unique_ptr<KernelNotifier> notifier;
+  PageCacheTracker pages;
+  Session session;
+  RequestReader reader;
+};
+
+class KernelMount : public Mount {
+ public:
+  KernelMount(Runtime& runtime, Node& node, std::unique_ptr<MountPoint> mount_point,
+              std::unique_ptr<Server> server)
+      : runtime_(runtime), node_(node), mount_point_(std::move(mount_point)), server_(std::move(server)) {
+    node_.set_page_cache_listener(&server_->pages);
+  }
+  ~KernelMount() override {
+    if (server_ != nullptr) node_.set_page_cache_listener(nullptr);
+  }
+
+  Task<> wait_until_unmounted() override {
+    if (server_ != nullptr) co_await server_->reader.wait_until_disconnected();
+  }
+
+  Task<> unmount() override {
+    if (server_ == nullptr) co_return;
+    // fusermount3 may access the mount, so the event loop must go on serving it.
+    co_await run_on_worker(runtime_, [mount_point = std::move(mount_point_)]() mutable {
+      mount_point.reset();
+      return true;
+    });
+    co_await server_->session.shut_down();
+    node_.set_page_cache_listener(nullptr);
+    co_await server_->pages.wait_until_idle();
+    server_.reset();
+  }
+
+ private:
+  Runtime& runtime_;
+  Node& node_;
+  std::unique_ptr<MountPoint> mount_point_;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace
+}  // namespace fuse
+
+Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Node& node,
+                                             const std::string& mount_point) {
+  const Config& config = environment.config;
+  ASSIGN_OR_RETURN(const uint16_t max_pages,
+                   fuse::ensure_max_pages(config.atomic_write_size, environment.logger));
+  const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
+  ASSIGN_OR_RETURN(auto kernel_mount, fuse::MountPoint::create(mount_point, source, environment.logger));
+
+  // A child process that inherited the descriptor would make applications hang after the daemon's death.
+  const int descriptor = fcntl(kernel_mount->get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor < 0) return make_error(errno);
+  const auto device = std::make_shared<fuse::Device>(descriptor, config.atomic_write_size);
+  RETURN_IF_ERROR(fuse::negotiate_protocol(*device, config.atomic_write_size, max_pages));
+  ASSIGN_OR_RETURN(auto notifier, fuse::KernelNotifier::create(environment.runtime, descriptor));
+  return std::make_unique<fuse::KernelMount>(
+      environment.runtime, node, std::move(kernel_mount),
+      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier)));
+}
+
+}  // namespace gyrefs

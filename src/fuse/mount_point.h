@@ -1,0 +1,47 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <istream>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+struct fuse_session;
+
+namespace gyrefs::fuse {
+
+struct MountTableEntry {
+  // "MAJOR:MINOR", unique while the superblock exists.
+  std::string device;
+  std::string type;
+
+  bool operator==(const MountTableEntry&) const = default;
+};
+
+// Returns the topmost mount at the canonical `path`. `table` has the format of /proc/self/mountinfo.
+std::optional<MountTableEntry> find_mount(std::istream& table, const std::string& path);
+
+// A FUSE mount, made and removed by libfuse. The destructor unmounts lazily. Both block.
+class MountPoint {
+ public:
+  // `source` is the name that the mount table shows.
+  static Result<std::unique_ptr<MountPoint>> create(const std::string& path, const std::string& source,
+                                                    spdlog::logger& logger);
+  MountPoint(std::string path, fuse_session* session);
+  MountPoint(const MountPoint&) = delete;
+  MountPoint& operator=(const MountPoint&) = delete;
+  ~MountPoint();
+
+  // The descriptor of /dev/fuse. The destructor closes it.
+  int get_descriptor() const;
+
+ private:
+  const std::string path_;
+  fuse_session* const session_;
+  const std::optional<MountTableEntry> entry_;
+};
+
+}  // namespace gyrefs::fuse

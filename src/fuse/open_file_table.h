@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "fs/file_system.h"
+
+namespace gyrefs::fuse {
+
+// The files that the kernel has open, under the numbers that it uses in requests, and their lock owners.
+class OpenFileTable {
+ public:
+  using LockOwner = std::pair<LockFamily, uint64_t>;
+
+  struct OpenFile {
+    FileHandle handle;
+    bool is_read_only = false;
+  };
+
+  uint64_t add_file(OpenFile file);
+  // Returns the owners whose last lock call used this file and that have not been removed.
+  std::vector<LockOwner> remove_file(uint64_t number);
+  // Fails with EBADF.
+  Result<FileHandle> find_handle(uint64_t number) const;
+  bool is_open(InodeId inode) const { return inodes_.contains(inode); }
+  const std::map<uint64_t, OpenFile>& get_files() const { return files_; }
+
+  // Records that `owner` may hold locks on the inode of file `number`.
+  void add_lock_owner(uint64_t number, LockOwner owner);
+  // Returns false if `owner` holds no lock on the inode of file `number`.
+  bool remove_lock_owner(uint64_t number, LockOwner owner);
+
+ private:
+  struct OpenInode {
+    size_t file_count = 0;
+    std::map<LockOwner, uint64_t> file_by_lock_owner;
+  };
+
+  uint64_t next_number_ = 1;
+  std::map<uint64_t, OpenFile> files_;
+  std::map<InodeId, OpenInode> inodes_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/range_set.h"
+#include "fs/file_system.h"
+#include "runtime/environment.h"
+
+namespace gyrefs::fuse {
+
+// Changes to the kernel's cache of one inode.
+struct Notification {
+  InodeId inode = 0;
+  std::vector<Range> outdated_ranges;
+  // The cached size is raised to this value.
+  uint64_t minimum_size = 0;
+};
+
+// Keeps the kernel's page cache coherent. Only sendfile, splice, private mappings and exec fill it.
+//
+// A notification waits for the pages that a READ has locked, and that READ may wait for the token whose
+// revocation sent the notification. Such a READ is settled: it is answered without a token, and its pages are
+// invalidated in turn. Other READs of the inode are delayed until the invalidation has ended.
+class PageCacheTracker : public PageCacheListener {
+ public:
+  using NotifyFunction = std::function<Task<>(Notification)>;
+  using ReadFunction = std::function<Task<Result<BufferList>>(bool use_token)>;
+
+  PageCacheTracker(const Environment& environment, NotifyFunction notify);
+
+  Task<> invalidate_pages(InodeId inode, Range range) override;
+  void invalidate_all_pages() override;
+
+  // Serves a READ that fills the pages of `range`.
+  Task<Result<BufferList>> read_pages(InodeId inode, Range range, ReadFunction read);
+  // Returns once the kernel's cached size is at least `size`.
+  Task<> raise_cached_size(InodeId inode, uint64_t size);
+  // For the last close of `inode`: the next open drops its pages.
+  void forget_pages(InodeId inode);
+  // Waits until no call and no notification is in progress.
+  Task<> wait_until_idle();
+
+ private:
+  struct PendingRead : ListHook {
+    Range range;
+    bool is_settling = false;
+  };
+
+  struct InodeState {
+    bool has_outdated_pages() const { return is_invalidating || !outdated.is_empty(); }
+    void settle_reads(Range range);
+
+    // A superset of the pages that the kernel holds, apart from those of `reads` and `outdated`.
+    RangeSet cached;
+    // What the next notification will carry.
+    RangeSet outdated;
+    uint64_t minimum_size = 0;
+    IntrusiveList<PendingRead> reads;
+
+    bool has_notification_task = false;
+    // The notification in progress has outdated ranges.
+    bool is_invalidating = false;
+    uint64_t started_notification_count = 0;
+    uint64_t finished_notification_count = 0;
+    size_t invalidation_call_count = 0;
+    size_t reference_count = 0;
+    Condition changed;
+  };
+
+  struct ReferenceReleaser {
+    void operator()(InodeState* state) const;
+    PageCacheTracker* tracker;
+    InodeId inode;
+  };
+  // A state exists while it is referenced or has cached pages.
+  using StateReference = std::unique_ptr<InodeState, ReferenceReleaser>;
+
+  StateReference acquire_state(InodeId inode);
+  void mark_outdated(InodeId inode, InodeState& state, Range range);
+  void start_notifications(InodeId inode, InodeState& state);
+  Task<> run_notifications(InodeId inode, StateReference state);
+  Task<bool> send_notification(Notification notification);
+
+  Environment environment_;
+  NotifyFunction notify_;
+  std::map<InodeId, InodeState> states_;
+  size_t reference_count_ = 0;
+  Condition idle_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

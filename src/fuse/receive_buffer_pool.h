@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "fuse/request.h"
+
+namespace gyrefs::fuse {
+
+// The memory into which the kernel copies requests. Thread-safe.
+//
+// Every read of the device must offer room for the largest write, so each region is a mapping of that size,
+// resident only as far as it was used. A large write takes its region along, and all else is copied out.
+class ReceiveBufferPool : public std::enable_shared_from_this<ReceiveBufferPool> {
+ public:
+  // The data of a write of at least this size is not copied.
+  static constexpr size_t kLargeWriteSize = 128 * 1024;
+
+  explicit ReceiveBufferPool(size_t max_write_size);
+  ~ReceiveBufferPool();
+
+  // Reads one request from `descriptor`. Fails with the error of read(2), or with EPROTO.
+  Result<Request> read_request(int descriptor);
+  // Frees the memory of large writes, now or when their buffers are released, until the next large write.
+  void release_memory();
+
+ private:
+  class Region;
+
+  std::unique_ptr<Region> acquire_region();
+  void release_region(std::unique_ptr<Region> region);
+
+  const size_t data_capacity_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Region>> free_regions_;
+  bool retains_large_regions_ = false;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <cstring>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace gyrefs::fuse {
+
+// One message from the kernel. The accessors never read beyond it: missing bytes count as zero.
+struct Request {
+  template <typename Argument>
+  Argument get_argument() const {
+    Argument argument{};
+    std::memcpy(&argument, arguments.data(), std::min(sizeof(argument), arguments.size()));
+    return argument;
+  }
+  // Returns the bytes of `arguments` from `offset` on.
+  std::string get_bytes(size_t offset) const { return arguments.substr(std::min(offset, arguments.size())); }
+  // Returns the NUL-terminated string at `offset` of `arguments`.
+  std::string get_string(size_t offset = 0) const {
+    return {arguments.c_str() + std::min(offset, arguments.size())};
+  }
+
+  fuse_in_header header{};
+  // What follows the header, except for the data of a WRITE.
+  std::string arguments;
+  Buffer write_data;
+  // The previous request of the same thread read security.capability of the same inode.
+  bool follows_capability_check = false;
+};
+
+// The body of an answer, or its error.
+using Reply = Result<BufferList>;
+
+template <typename Structure>
+std::string_view get_structure_bytes(const Structure& structure) {
+  return {reinterpret_cast<const char*>(&structure), sizeof(structure)};
+}
+
+template <typename... Structures>
+Reply make_reply(const Structures&... structures) {
+  return BufferList{Buffer::copy_from(get_structure_bytes(structures))...};
+}
+
+inline Reply make_empty_reply(const Status& status) { return status.ok() ? make_reply() : Reply(status); }
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+
+#include "fuse/device.h"
+#include "runtime/environment.h"
+#include "runtime/linux/event_loop.h"
+
+namespace gyrefs::fuse {
+
+// Reads the requests of a device, and passes each to a function on the event loop of a LinuxRuntime.
+//
+// The kernel copies a write's data during the read, and the size is not known beforehand. The event loop
+// reads by itself, which saves two thread switches, until it meets a large write; then workers take over.
+class RequestReader {
+ public:
+  RequestReader(const Environment& environment, std::shared_ptr<Device> device,
+                std::function<void(Request)> dispatch);
+  ~RequestReader();
+
+  Task<> wait_until_disconnected() { return disconnected_.wait(); }
+
+ private:
+  Task<> read_requests();
+  Task<> read_on_worker(Semaphore::Permit permit);
+  // Returns false if `result` is no request.
+  bool accept_result(Result<Request> result);
+  Task<> release_memory_when_idle();
+
+  Environment environment_;
+  std::shared_ptr<Device> device_;
+  std::function<void(Request)> dispatch_;
+  Descriptor descriptor_;
+  Semaphore worker_slots_;
+  // The number of further small requests that workers will read.
+  int worker_request_count_ = 0;
+  // Set while the device may hold memory of large writes.
+  std::optional<TimePoint> memory_release_time_;
+  Event disconnected_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

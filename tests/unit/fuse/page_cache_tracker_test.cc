@@ -1,0 +1,167 @@
+#include "fuse/page_cache_tracker.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "simulator/assertions.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr InodeId kInode = 7;
+constexpr size_t kPageCount = 4;
+
+Range get_page_range(size_t index) { return {index * kSectorSize, (index + 1) * kSectorSize}; }
+
+// The kernel's pages of one file, and the token that covers the file.
+class CacheModel {
+ public:
+  explicit CacheModel(uint64_t seed = 1) : simulator(seed) {}
+
+  Task<> fault_page(size_t index) {
+    Page& page = pages[index];
+    const Mutex::Permit lock = co_await page.lock.acquire();
+    if (page.version) co_return;
+    co_await sleep_randomly();
+    const Result<BufferList> result =
+        co_await tracker.read_pages(kInode, get_page_range(index), std::bind_front(&CacheModel::read, this));
+    page.version = result->front().size();
+  }
+
+  // Another node takes the token and writes.
+  Task<> write_remotely() {
+    is_revoking = true;
+    co_await tracker.invalidate_pages(kInode, kWholeRange);
+    ++version;
+    for (const Page& page : pages) EXPECT_EQ(page.version, std::nullopt);
+    co_await sleep_randomly();
+    is_revoking = false;
+    token_returned.notify_all();
+  }
+
+  WaitOperation sleep_randomly() {
+    return simulator.sleep_for(Duration(simulator.get_driver().get_random_number() % 200'000));
+  }
+
+  struct Page {
+    Mutex lock;
+    std::optional<size_t> version;
+  };
+
+  Simulator simulator;
+  std::array<Page, kPageCount> pages;
+  size_t version = 1;
+  bool is_revoking = false;
+  Condition token_returned;
+  std::vector<Range> invalidated_ranges;
+  uint64_t cached_size = 0;
+  PageCacheTracker tracker{simulator.get_environment(), std::bind_front(&CacheModel::notify, this)};
+
+ private:
+  // The size of the result is the version of the file.
+  Task<Result<BufferList>> read(bool use_token) {
+    while (use_token && is_revoking) co_await token_returned.wait();
+    const Buffer data = Buffer::allocate(version);
+    co_await sleep_randomly();
+    co_return BufferList{data};
+  }
+
+  Task<> notify(Notification notification) {
+    co_await sleep_randomly();
+    for (const Range range : notification.outdated_ranges) {
+      invalidated_ranges.push_back(range);
+      for (size_t index = 0; index < kPageCount; ++index) {
+        if (!range.overlaps(get_page_range(index))) continue;
+        const Mutex::Permit lock = co_await pages[index].lock.acquire();
+        pages[index].version.reset();
+      }
+    }
+    if (notification.minimum_size > 0) {
+      const Mutex::Permit lock = co_await pages[(notification.minimum_size - 1) / kSectorSize].lock.acquire();
+      cached_size = std::max(cached_size, notification.minimum_size);
+    }
+  }
+};
+
+TEST(PageCacheTrackerTest, NotifiesOnlyForCachedPages) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    co_await model.tracker.invalidate_pages(kInode, kWholeRange);
+    co_await model.fault_page(1);
+    co_await model.tracker.invalidate_pages(kInode, get_page_range(2));
+    co_await model.tracker.invalidate_pages(kInode + 1, kWholeRange);
+    EXPECT_THAT(model.invalidated_ranges, ElementsAre());
+    co_await model.write_remotely();
+    co_await model.write_remotely();
+    EXPECT_THAT(model.invalidated_ranges, ElementsAre(get_page_range(1)));
+  });
+}
+
+TEST(PageCacheTrackerTest, ForgetsPagesOfClosedFile) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    co_await model.fault_page(0);
+    model.tracker.forget_pages(kInode);
+    co_await model.tracker.invalidate_pages(kInode, kWholeRange);
+    EXPECT_THAT(model.invalidated_ranges, ElementsAre());
+  });
+}
+
+TEST(PageCacheTrackerTest, InvalidatesAllPagesAtEndOfIncarnation) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    co_await model.fault_page(3);
+    model.tracker.invalidate_all_pages();
+    co_await model.tracker.wait_until_idle();
+    EXPECT_EQ(model.pages[3].version, std::nullopt);
+  });
+}
+
+TEST(PageCacheTrackerTest, RaisesSizeWhileReadOfLastPageWaitsForToken) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    model.is_revoking = true;
+    TaskGroup reader(model.simulator.get_driver());
+    reader.spawn(model.fault_page(0));
+    co_await model.simulator.sleep_for(1s);
+    co_await model.tracker.raise_cached_size(kInode, 100);
+    EXPECT_EQ(model.cached_size, 100);
+    co_await model.tracker.wait_until_idle();
+    EXPECT_EQ(model.pages[0].version, std::nullopt);
+  });
+}
+
+Task<> fault_pages_continuously(CacheModel& model, size_t& fault_count) {
+  for (;; ++fault_count) {
+    co_await model.fault_page(model.simulator.get_driver().get_random_number() % kPageCount);
+    co_await model.sleep_randomly();
+  }
+}
+
+TEST(PageCacheTrackerTest, RevocationsEndAndLeaveNoPageUnderContinuousFaults) {
+  uint64_t settled_count = 0;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    CacheModel model(seed);
+    size_t fault_count = 0;
+    model.simulator.run(
+        [&]() -> Task<> {
+          TaskGroup readers(model.simulator.get_driver());
+          for (int index = 0; index < 3; ++index) readers.spawn(fault_pages_continuously(model, fault_count));
+          for (int index = 0; index < 50; ++index) {
+            co_await model.sleep_randomly();
+            co_await model.write_remotely();
+          }
+        },
+        5s);
+    EXPECT_GT(fault_count, 0);
+    settled_count += model.simulator.get_counter_total("probe_page_read_without_token");
+  }
+  EXPECT_GT(settled_count, 0);
+}
+
+}  // namespace
+}  // namespace gyrefs::fuse
