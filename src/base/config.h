@@ -28,6 +28,11 @@ struct ManagerConfig {
   Address address;
 };
 
+// Selects the ranges of data token grants and revokes. kClassic is the block-rounded, always widened policy
+// of GPFS. It is off because unaligned writers revoke each other's tokens under it; it exists for comparisons
+// (journal/token-grant-policy.md).
+enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
+
 // The settings that every process of one cluster shares.
 struct Config {
   std::string cluster_name;
@@ -60,6 +65,7 @@ struct Config {
   // Number of unused inodes for which a node keeps tokens.
   uint64_t inode_cache_count = 16384;
   bool use_direct_io = true;
+  TokenPolicy token_policy = TokenPolicy::kAdaptive;
 
   // Name of a protocol guard to disable, to show that the tests detect its absence. Set by tests only.
   std::string injected_bug;
