@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/range.h"
@@ -7,9 +8,6 @@
 #include "token/token.h"
 
 namespace gyrefs {
-
-// fcntl locks (POSIX and OFD) and flock locks do not conflict with each other.
-enum class LockFamily : uint8_t { kFcntl, kFlock };
 
 struct FileLock {
   InodeId inode = 0;
@@ -24,7 +22,7 @@ struct FileLock {
 
 // Cluster-wide advisory locks, kept by the token servers. They survive a token server failover, and are
 // released when their node reaches MemberState::kRecovered. Calls wait during recovery and do not fail for
-// it.
+// it. Every member must have a LockClient, because a new token server waits for its report.
 class LockClient {
  public:
   LockClient(const Environment& environment, Membership& membership, RpcServer& server);
@@ -32,11 +30,18 @@ class LockClient {
 
   // Sets, converts, splits or removes the owner's lock on the range. Without `cancellation`, a conflict
   // fails with EAGAIN. With it, the call waits, and fails with EINTR if the event is set before the grant.
+  // As in Linux, the upgrade of a flock lock first removes it. A call that is destroyed may still take
+  // effect.
   Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr);
   // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
   Task<std::optional<FileLock>> find_conflict(FileLock lock);
   // True if the owner holds any lock on the inode. Lets close skip the message.
   bool has_locks(InodeId inode, LockFamily family, uint64_t owner) const;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace gyrefs

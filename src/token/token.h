@@ -26,4 +26,22 @@ struct TokenKey {
   auto operator<=>(const TokenKey&) const = default;
 };
 
+struct TokenWriter {
+  Incarnation holder = kNoIncarnation;
+  // The end of the holder's last write range.
+  uint64_t end = 0;
+};
+
+// fcntl locks (POSIX and OFD) and flock locks do not conflict with each other.
+enum class LockFamily : uint8_t { kFcntl, kFlock };
+
+inline bool are_conflicting(TokenMode first, TokenMode second) {
+  return first == TokenMode::kWrite || second == TokenMode::kWrite;
+}
+
+// Returns the highest mode that other holders may keep when `requested` is granted.
+inline TokenMode get_compatible_mode(TokenMode requested) {
+  return requested == TokenMode::kWrite ? TokenMode::kNone : TokenMode::kRead;
+}
+
 }  // namespace gyrefs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/range.h"
@@ -8,17 +9,24 @@
 
 namespace gyrefs {
 
+struct PinRequest;
+
 // Keeps a range of a token from being revoked, until destruction or reset(). Move-only.
 // Within a node, a write pin excludes every overlapping pin, except for kMetanode, whose pins are shared.
-// Pins are granted in arrival order, so a coroutine must not wait for a second overlapping pin of one key.
+// Pins are granted in arrival order, here and at the server, so a coroutine that holds a pin must not call
+// acquire for the same key: a request for both ranges may be queued between the two.
 class TokenPin {
  public:
-  TokenPin() = default;
+  TokenPin();
+  explicit TokenPin(std::unique_ptr<PinRequest> request);
   TokenPin(TokenPin&& other) noexcept;
   TokenPin& operator=(TokenPin&& other) noexcept;
   ~TokenPin();
 
   void reset();
+
+ private:
+  std::unique_ptr<PinRequest> request_;
 };
 
 class RevokeHandler {
@@ -32,14 +40,16 @@ class RevokeHandler {
   virtual Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) = 0;
 };
 
-struct TokenWriter {
-  Incarnation holder = kNoIncarnation;
-  // The end of the holder's last write range.
-  uint64_t end = 0;
+// Declares, until destruction, that the node waits for another process. See TokenClient::begin_remote_wait.
+struct RemoteWait : ListHook {
+  TimePoint start_time;
+  // The token that is awaited, if any.
+  std::optional<TokenKey> key;
 };
 
 // A node's token cache. Tokens stay cached until they are revoked or released. No call fails: each waits
-// through token server failover and through the recovery of dead holders.
+// through token server failover and through the recovery of dead holders. Every member must have a
+// TokenClient, because a new token server waits for its report.
 class TokenClient {
  public:
   TokenClient(const Environment& environment, Membership& membership, RpcServer& server,
@@ -50,7 +60,7 @@ class TokenClient {
   // by its policy. A grant is pinned for its requester before any revoke can take it.
   Task<TokenPin> acquire(TokenKey key, TokenMode mode, Range required = kWholeRange);
   // Acquires only if no other node holds or awaits a conflicting token and, for kData, the file has had no
-  // recent conflict. Never revokes.
+  // recent conflict. Never revokes, and does not wait for local pins.
   Task<std::optional<TokenPin>> acquire_if_uncontended(TokenKey key, TokenMode mode,
                                                        Range required = kWholeRange);
   // Revokes conflicting tokens that are not pinned, and gives up if one is pinned, on any node, or is held by
@@ -58,7 +68,8 @@ class TokenClient {
   Task<std::optional<TokenPin>> acquire_if_unpinned(TokenKey key, TokenMode mode);
   // Pins a cached token if that needs no waiting.
   std::optional<TokenPin> try_pin(TokenKey key, TokenMode mode, Range required = kWholeRange);
-  // Returns the maximal range around `offset` that is held in at least `mode`, or an empty range.
+  // Returns the maximal range around `offset` that is held in at least `mode`, or an empty range. A range
+  // stops counting as held just before prepare_revoke is called for it.
   Range get_held_range(TokenKey key, TokenMode mode, uint64_t offset) const;
 
   // Returns the holder of the inode's kMetanode token, after acquiring it for this node if it has none.
@@ -74,6 +85,16 @@ class TokenClient {
   Task<> release(TokenKey key, Range range = kWholeRange);
   // Returns the number of disjoint ranges held for `key`.
   size_t get_range_count(TokenKey key) const;
+
+  // A node that leaves a revoke incomplete for 20 s is reported as stalled, unless it is waiting for another
+  // process. Waits for tokens and for the recovery of dead members are known here. Keep the result of this
+  // call around any other remote wait, retries included, that a pin or prepare_revoke can depend on.
+  [[nodiscard]] std::unique_ptr<RemoteWait> begin_remote_wait();
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace gyrefs

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "cluster/membership.h"
 
 namespace gyrefs {
@@ -11,6 +13,11 @@ class TokenServer {
  public:
   TokenServer(const Environment& environment, Membership& membership, RpcServer& server);
   ~TokenServer();
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace gyrefs

@@ -1,0 +1,136 @@
+#include "token/lock_client.h"
+
+#include "token/mode_ranges.h"
+#include "token/pending_calls.h"
+
+namespace gyrefs {
+namespace {
+
+using OwnerKey = std::tuple<InodeId, LockFamily, uint64_t>;
+
+OwnerKey get_owner_key(const auto& lock) { return {lock.inode, lock.family, lock.owner}; }
+
+TokenMessage make_message(MessageType type, const FileLock& lock) {
+  return {.type = type,
+          .inode = lock.inode,
+          .mode = lock.mode,
+          .range = lock.range,
+          .family = lock.family,
+          .owner = lock.owner,
+          .process_id = lock.process_id};
+}
+
+}  // namespace
+
+// A mode is raised when its grant arrives and lowered before its release is sent, so the claims that the
+// nodes send to a new server never conflict.
+class LockClient::Implementation : ShardClient::Handler {
+ public:
+  Implementation(const Environment& environment, Membership& membership, RpcServer& server)
+      : environment_(environment),
+        shards_(environment, membership, server, StreamEndpoint::kLockClient, *this),
+        calls_(environment, shards_) {}
+
+  Task<Status> set_lock(FileLock lock, Event* cancellation) {
+    if (lock.range.is_empty()) co_return make_error(EINVAL, "the range of a lock is empty");
+    if (lock.mode != TokenMode::kNone &&
+        !get_held(get_owner_key(lock)).get_ranges(lock.mode).contains(lock.range)) {
+      if (lock.family == LockFamily::kFlock) co_await lower_mode(lock, TokenMode::kNone);
+      TokenMessage request = make_message(MessageType::kAcquire, lock);
+      request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
+      ++owners_[get_owner_key(lock)].request_count;
+      const TokenMessage answer = co_await calls_.call(std::move(request), cancellation);
+      if (answer.type != MessageType::kGrant) co_return make_error(cancellation != nullptr ? EINTR : EAGAIN);
+    }
+    if (lock.mode != TokenMode::kWrite) co_await lower_mode(lock, lock.mode);
+    co_return Status();
+  }
+
+  Task<std::optional<FileLock>> find_conflict(FileLock lock) {
+    const TokenMessage answer = co_await calls_.call(make_message(MessageType::kFindConflict, lock));
+    if (answer.mode == TokenMode::kNone) co_return std::nullopt;
+    co_return FileLock{lock.inode, lock.family, answer.owner, answer.process_id, answer.mode, answer.range};
+  }
+
+  const ModeRanges& get_held(const OwnerKey& key) const {
+    static const ModeRanges kNoRanges;
+    const auto entry = owners_.find(key);
+    return entry == owners_.end() ? kNoRanges : entry->second.held;
+  }
+
+ private:
+  struct Owner {
+    ModeRanges held;
+    uint32_t process_id = 0;
+    // The number of unanswered kAcquire requests.
+    size_t request_count = 0;
+    ReleaseLog release_log;
+  };
+
+  // Returns after the server has applied the change, so that another node's next request sees it.
+  Task<> lower_mode(FileLock lock, TokenMode mode) {
+    const OwnerKey key = get_owner_key(lock);
+    if (!get_held(key).get_ranges_above(mode).overlaps(lock.range)) co_return;
+    lock.mode = mode;
+    Owner& owner = owners_.at(key);
+    owner.held.lower_mode(lock.range, mode);
+    owner.release_log.record_release(shards_.send(make_message(MessageType::kRelease, lock)), lock.range,
+                                     mode);
+    trim_owner(key);
+    co_await calls_.call(make_message(MessageType::kBarrier, lock));
+  }
+
+  void handle_message(const TokenMessage& answer) override {
+    const auto request = calls_.handle_answer(answer);
+    if (!request || request->type != MessageType::kAcquire) return;
+    Owner& owner = owners_.at(get_owner_key(*request));
+    if (answer.type == MessageType::kGrant) {
+      owner.held.merge(owner.release_log.apply_to_grant(environment_, answer));
+      owner.process_id = request->process_id;
+    }
+    --owner.request_count;
+    trim_owner(get_owner_key(*request));
+  }
+
+  void report_shard(size_t shard_index) override {
+    for (auto& [key, owner] : owners_) {
+      const auto [inode, family, owner_id] = key;
+      if (shards_.get_shard_index(inode) != shard_index) continue;
+      owner.release_log.clear();
+      owner.held.send_claims(shards_,
+                             make_message(MessageType::kClaim, {inode, family, owner_id, owner.process_id}));
+    }
+    for (const TokenMessage& denial : calls_.repeat_requests(shard_index)) handle_message(denial);
+  }
+
+  void trim_owner(const OwnerKey& key) {
+    Owner& owner = owners_.at(key);
+    if (owner.request_count > 0) return;
+    owner.release_log.clear();
+    if (owner.held.is_empty()) owners_.erase(key);
+  }
+
+  Environment environment_;
+  ShardClient shards_;
+  PendingCalls calls_;
+  std::map<OwnerKey, Owner> owners_;
+};
+
+LockClient::LockClient(const Environment& environment, Membership& membership, RpcServer& server)
+    : implementation_(std::make_unique<Implementation>(environment, membership, server)) {}
+
+LockClient::~LockClient() = default;
+
+Task<Status> LockClient::set_lock(FileLock lock, Event* cancellation) {
+  return implementation_->set_lock(lock, cancellation);
+}
+
+Task<std::optional<FileLock>> LockClient::find_conflict(FileLock lock) {
+  return implementation_->find_conflict(lock);
+}
+
+bool LockClient::has_locks(InodeId inode, LockFamily family, uint64_t owner) const {
+  return !implementation_->get_held({inode, family, owner}).is_empty();
+}
+
+}  // namespace gyrefs

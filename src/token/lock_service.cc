@@ -1,0 +1,161 @@
+#include "token/lock_service.h"
+
+namespace gyrefs {
+namespace {
+
+// A request that conflicts with no lock yields to earlier waiters for about this long. Without a limit,
+// fairness could close a wait cycle through other files or through the application's own synchronization.
+constexpr Duration kFairnessTimeout = 2s;
+
+}  // namespace
+
+HeldRange LockService::File::describe_request(Incarnation client, const TokenMessage& request) const {
+  const auto id = owner_ids.find({client, request.owner});
+  return {id == owner_ids.end() ? 0 : id->second, request.mode, request.range};
+}
+
+void LockService::File::add_lock(Incarnation client, const TokenMessage& request) {
+  const auto& [key, id] = *owner_ids.try_emplace({client, request.owner}, next_owner_id++).first;
+  owners[id] = {key, request.process_id};
+  table.raise_mode(id, request.range, request.mode);
+}
+
+void LockService::File::release_lock(OwnerKey owner, Range range, TokenMode retained_mode) {
+  const auto id = owner_ids.find(owner);
+  if (id == owner_ids.end()) return;
+  table.lower_mode(id->second, range, retained_mode);
+  if (table.has_holder(id->second)) return;
+  owners.erase(id->second);
+  owner_ids.erase(id);
+}
+
+LockService::LockService(const Environment& environment, Membership& membership, RpcServer& server)
+    : environment_(environment),
+      shards_(environment, membership, server, StreamEndpoint::kLockServer, *this),
+      tasks_(environment.tasks) {}
+
+std::vector<WaiterDescription> LockService::list_waiters() const {
+  std::vector<WaiterDescription> descriptions;
+  for (const auto& [key, file] : files_) {
+    for (const Waiter& waiter : file.waiters) {
+      if (descriptions.size() == kMaxListedWaiterCount) break;
+      descriptions.push_back({.requester = waiter.client,
+                              .request = waiter.request,
+                              .wait_time = environment_.runtime.get_time() - waiter.arrival_time});
+      const HeldRange required = file.describe_request(waiter.client, waiter.request);
+      for (const HolderId id : file.table.list_conflicting_holders(required, kMaxListedHolderCount)) {
+        descriptions.back().holders.push_back(file.owners.at(id).key.first);
+      }
+    }
+  }
+  std::ranges::move(shards_.list_deferred_requests(), std::back_inserter(descriptions));
+  for (WaiterDescription& description : descriptions) description.is_lock = true;
+  return descriptions;
+}
+
+void LockService::handle_message(Incarnation client, const TokenMessage& message) {
+  const FileKey key{message.inode, message.family};
+  File& file = files_[key];
+  const auto is_cancelled = [&](const Waiter& waiter) {
+    return waiter.client == client && waiter.request.request_id == message.request_id;
+  };
+  switch (message.type) {
+    case MessageType::kClaim:
+      file.add_lock(client, message);
+      break;
+    case MessageType::kAcquire:
+      add_request(file, client, message);
+      break;
+    case MessageType::kRelease:
+      file.release_lock({client, message.owner}, message.range, message.mode);
+      break;
+    case MessageType::kCancel:
+      if (std::erase_if(file.waiters, is_cancelled) == 0) break;
+      [[fallthrough]];
+    case MessageType::kBarrier:
+      shards_.send(client, message.make_reply(MessageType::kDeny));
+      break;
+    case MessageType::kFindConflict:
+      send_conflict(file, client, message);
+      break;
+    default:
+      break;
+  }
+  serve_waiters(key);
+}
+
+void LockService::handle_view_change() {
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    auto& [key, file] = *entry++;
+    std::erase_if(file.waiters, [&](const Waiter& waiter) { return !shards_.is_active(waiter.client); });
+    for (auto id = file.owner_ids.begin(); id != file.owner_ids.end();) {
+      const OwnerKey owner = (id++)->first;
+      if (shards_.is_released(owner.first, {})) file.release_lock(owner, kWholeRange, TokenMode::kNone);
+    }
+    serve_waiters(key);
+  }
+}
+
+// As POSIX specifies, a request that does not wait fails only because of a lock, never because of a waiter.
+void LockService::add_request(File& file, Incarnation client, const TokenMessage& request) {
+  if (request.policy == AcquirePolicy::kWait) {
+    file.waiters.push_back({client, request, environment_.runtime.get_time(), std::nullopt});
+  } else if (file.table.find_conflict(file.describe_request(client, request))) {
+    shards_.send(client, request.make_reply(MessageType::kDeny));
+  } else {
+    grant_request(file, client, request);
+  }
+}
+
+void LockService::grant_request(File& file, Incarnation client, const TokenMessage& request) {
+  file.add_lock(client, request);
+  shards_.send_grant(client, request, request.range);
+}
+
+void LockService::send_conflict(const File& file, Incarnation client, const TokenMessage& request) {
+  TokenMessage reply = request.make_reply(MessageType::kConflict);
+  if (const auto conflict = file.table.find_conflict(file.describe_request(client, request))) {
+    const Owner& owner = file.owners.at(conflict->holder);
+    reply.mode = conflict->mode;
+    reply.range = conflict->range;
+    reply.owner = owner.key.second;
+    reply.process_id = owner.key.first == client ? owner.process_id : 0;
+  }
+  shards_.send(client, std::move(reply));
+}
+
+void LockService::serve_waiters(FileKey key) {
+  File& file = files_.at(key);
+  const TimePoint now = environment_.runtime.get_time();
+  RangeSet awaited;
+  RangeSet awaited_for_writing;
+  std::erase_if(file.waiters, [&](Waiter& waiter) {
+    const HeldRange required = file.describe_request(waiter.client, waiter.request);
+    if (file.table.find_conflict(required)) {
+      waiter.overtake_time.reset();
+    } else {
+      if (!waiter.overtake_time) waiter.overtake_time = now + kFairnessTimeout;
+      // An owner of locks on the file does not yield, because the earlier waiters may be waiting for it.
+      const bool yields =
+          required.holder == 0 && now < *waiter.overtake_time &&
+          (required.mode == TokenMode::kWrite ? awaited : awaited_for_writing).overlaps(required.range);
+      if (!yields) {
+        grant_request(file, waiter.client, waiter.request);
+        return true;
+      }
+      if (!std::exchange(file.has_timer, true)) tasks_.spawn(serve_waiters_later(key));
+    }
+    awaited.insert(required.range);
+    if (required.mode == TokenMode::kWrite) awaited_for_writing.insert(required.range);
+    return false;
+  });
+  if (file.owners.empty() && file.waiters.empty() && !file.has_timer) files_.erase(key);
+}
+
+Task<> LockService::serve_waiters_later(FileKey key) {
+  co_await environment_.runtime.sleep_for(kFairnessTimeout);
+  files_.at(key).has_timer = false;
+  serve_waiters(key);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "token/range_table.h"
+#include "token/shard_server.h"
+
+namespace gyrefs {
+
+// The lock half of a TokenServer. kAcquire only raises an owner's mode and kRelease only lowers it, so a
+// client never holds more than its server knows.
+class LockService : ShardServer::Handler {
+ public:
+  LockService(const Environment& environment, Membership& membership, RpcServer& server);
+
+  std::vector<WaiterDescription> list_waiters() const;
+
+ private:
+  using FileKey = std::pair<InodeId, LockFamily>;
+  using OwnerKey = std::pair<Incarnation, uint64_t>;
+
+  struct Owner {
+    OwnerKey key;
+    uint32_t process_id = 0;
+  };
+
+  struct Waiter {
+    Incarnation client;
+    TokenMessage request;
+    TimePoint arrival_time;
+    // Set while only earlier waiters block the request.
+    std::optional<TimePoint> overtake_time;
+  };
+
+  struct File {
+    // An owner without locks has the id 0.
+    HeldRange describe_request(Incarnation client, const TokenMessage& request) const;
+    void add_lock(Incarnation client, const TokenMessage& request);
+    void release_lock(OwnerKey owner, Range range, TokenMode retained_mode);
+
+    RangeTable table;
+    std::map<OwnerKey, HolderId> owner_ids;
+    std::map<HolderId, Owner> owners;
+    HolderId next_owner_id = 1;
+    std::list<Waiter> waiters;
+    bool has_timer = false;
+  };
+
+  void handle_message(Incarnation client, const TokenMessage& message) override;
+  void handle_view_change() override;
+  MemberState get_release_state(TokenKind) const override { return MemberState::kRecovered; }
+
+  void add_request(File& file, Incarnation client, const TokenMessage& request);
+  void grant_request(File& file, Incarnation client, const TokenMessage& request);
+  void send_conflict(const File& file, Incarnation client, const TokenMessage& request);
+  // Grants what can be granted, and deletes the file's entry if it is unused.
+  void serve_waiters(FileKey key);
+  Task<> serve_waiters_later(FileKey key);
+
+  Environment environment_;
+  ShardServer shards_;
+  std::map<FileKey, File> files_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,127 @@
+#include "token/range_table.h"
+
+namespace gyrefs {
+namespace {
+
+// Returns the maximal ranges of `ranges` that overlap or adjoin `window`.
+std::vector<Range> get_adjoining_ranges(const RangeSet& ranges, Range window) {
+  std::vector<Range> result;
+  for (auto found = ranges.find_next_range(std::max<uint64_t>(window.begin, 1) - 1);
+       found && found->begin <= window.end; found = ranges.find_next_range(found->end)) {
+    result.push_back(*found);
+  }
+  return result;
+}
+
+}  // namespace
+
+void RangeTable::Layer::insert(HolderId holder, Range range) {
+  RangeSet& ranges = ranges_by_holder_[holder];
+  for (const Range& merged : get_adjoining_ranges(ranges, range)) index_.erase(merged, holder);
+  ranges.insert(range);
+  index_.insert(*ranges.find_range(range.begin), holder);
+}
+
+void RangeTable::Layer::erase(HolderId holder, Range range) {
+  const auto entry = ranges_by_holder_.find(holder);
+  if (entry == ranges_by_holder_.end() || !entry->second.overlaps(range)) return;
+  RangeSet& ranges = entry->second;
+  for (const Range& previous : get_adjoining_ranges(ranges, range)) index_.erase(previous, holder);
+  ranges.erase(range);
+  for (const Range& remainder : get_adjoining_ranges(ranges, range)) index_.insert(remainder, holder);
+  if (ranges.is_empty()) ranges_by_holder_.erase(entry);
+}
+
+const RangeSet& RangeTable::Layer::get_ranges(HolderId holder) const {
+  static const RangeSet kNoRanges;
+  const auto entry = ranges_by_holder_.find(holder);
+  return entry == ranges_by_holder_.end() ? kNoRanges : entry->second;
+}
+
+void RangeTable::raise_mode(HolderId holder, Range range, TokenMode mode) {
+  if (mode == TokenMode::kRead) {
+    for (const Range& gap : writes_.get_ranges(holder).get_gaps(range)) reads_.insert(holder, gap);
+    return;
+  }
+  const uint64_t previous_end = writes_.get_ranges(holder).get_end();
+  reads_.erase(holder, range);
+  writes_.insert(holder, range);
+  update_write_end(holder, previous_end);
+}
+
+void RangeTable::lower_mode(HolderId holder, Range range, TokenMode mode) {
+  if (mode == TokenMode::kWrite) return;
+  if (mode == TokenMode::kRead) {
+    for (const Range& written : writes_.get_ranges(holder).get_ranges(range)) reads_.insert(holder, written);
+  } else {
+    reads_.erase(holder, range);
+  }
+  const uint64_t previous_end = writes_.get_ranges(holder).get_end();
+  writes_.erase(holder, range);
+  update_write_end(holder, previous_end);
+}
+
+void RangeTable::update_write_end(HolderId holder, uint64_t previous_end) {
+  const uint64_t end = writes_.get_ranges(holder).get_end();
+  if (end == previous_end) return;
+  write_ends_.erase({previous_end, holder});
+  if (end > 0) write_ends_.emplace(end, holder);
+}
+
+bool RangeTable::has_holder(HolderId holder) const {
+  return !writes_.get_ranges(holder).is_empty() || !reads_.get_ranges(holder).is_empty();
+}
+
+std::vector<Range> RangeTable::get_ranges_above(HolderId holder, Range window, TokenMode mode) const {
+  std::vector<Range> ranges = writes_.get_ranges(holder).get_ranges(window);
+  if (mode == TokenMode::kNone) {
+    std::ranges::copy(reads_.get_ranges(holder).get_ranges(window), std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
+bool RangeTable::visit_conflicts(const HeldRange& request,
+                                 absl::FunctionRef<bool(const HeldRange&)> predicate) const {
+  const auto search_layer = [&](const Layer& layer, TokenMode mode) {
+    return are_conflicting(mode, request.mode) &&
+           layer.get_index().find_overlap(request.range, [&](Range range, HolderId holder) {
+             return holder != request.holder && predicate({holder, mode, range});
+           });
+  };
+  return search_layer(writes_, TokenMode::kWrite) || search_layer(reads_, TokenMode::kRead);
+}
+
+std::optional<HeldRange> RangeTable::find_conflict(const HeldRange& request) const {
+  std::optional<HeldRange> result;
+  visit_conflicts(request, [&](const HeldRange& conflict) {
+    result = conflict;
+    return true;
+  });
+  return result;
+}
+
+std::set<HolderId> RangeTable::list_conflicting_holders(const HeldRange& request, size_t limit) const {
+  std::set<HolderId> holders;
+  visit_conflicts(request, [&](const HeldRange& conflict) {
+    holders.insert(conflict.holder);
+    return holders.size() >= limit;
+  });
+  return holders;
+}
+
+Range RangeTable::widen_range(const HeldRange& request) const {
+  const Range range = writes_.get_index().widen_range(request.range, kWholeRange, request.holder);
+  if (request.mode == TokenMode::kRead) return range;
+  return reads_.get_index().widen_range(request.range, range, request.holder);
+}
+
+std::vector<TokenWriter> RangeTable::list_writers(uint64_t offset) const {
+  std::vector<TokenWriter> writers;
+  for (const auto& [end, holder] : write_ends_) {
+    if (end <= offset) break;
+    writers.push_back({static_cast<Incarnation>(holder), end});
+  }
+  return writers;
+}
+
+}  // namespace gyrefs

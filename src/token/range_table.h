@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/range_set.h"
+#include "token/interval_index.h"
+#include "token/token.h"
+
+namespace gyrefs {
+
+// Identifies a holder within one RangeTable. Never zero.
+using HolderId = uint64_t;
+
+struct HeldRange {
+  HolderId holder = 0;
+  TokenMode mode = TokenMode::kNone;
+  Range range;
+};
+
+// The read and write ranges of all holders of one token or one lock. An operation takes logarithmic time for
+// each range that it changes or returns.
+class RangeTable {
+ public:
+  // Makes `holder` hold at least `mode` on `range`.
+  void raise_mode(HolderId holder, Range range, TokenMode mode);
+  // Makes `holder` hold at most `mode` on `range`.
+  void lower_mode(HolderId holder, Range range, TokenMode mode);
+
+  bool has_holder(HolderId holder) const;
+  // Returns the parts of `window` that `holder` holds in a mode above `mode`.
+  std::vector<Range> get_ranges_above(HolderId holder, Range window, TokenMode mode) const;
+
+  // Returns one maximal range of another holder that conflicts with `request`.
+  std::optional<HeldRange> find_conflict(const HeldRange& request) const;
+  // Returns the other holders that conflict with `request`, at most `limit` of them.
+  std::set<HolderId> list_conflicting_holders(const HeldRange& request, size_t limit = SIZE_MAX) const;
+  // Returns the maximal range around request.range that has no conflict.
+  Range widen_range(const HeldRange& request) const;
+  // Returns the holders of write ranges that end above `offset`, in descending order of their ends.
+  std::vector<TokenWriter> list_writers(uint64_t offset) const;
+
+ private:
+  // The ranges that are held in exactly one mode, by holder and by offset.
+  class Layer {
+   public:
+    void insert(HolderId holder, Range range);
+    void erase(HolderId holder, Range range);
+    const RangeSet& get_ranges(HolderId holder) const;
+    const IntervalIndex& get_index() const { return index_; }
+
+   private:
+    std::map<HolderId, RangeSet> ranges_by_holder_;
+    IntervalIndex index_;
+  };
+
+  bool visit_conflicts(const HeldRange& request, absl::FunctionRef<bool(const HeldRange&)> predicate) const;
+  void update_write_end(HolderId holder, uint64_t previous_end);
+
+  Layer reads_;
+  Layer writes_;
+  std::set<std::pair<uint64_t, HolderId>, std::greater<>> write_ends_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,133 @@
+#include "token/shard_server.h"
+
+#include "base/check.h"
+
+namespace gyrefs {
+namespace {
+
+bool is_request(MessageType type) {
+  return type == MessageType::kAcquire || type == MessageType::kListWriters ||
+         type == MessageType::kFindConflict || type == MessageType::kBarrier;
+}
+
+}  // namespace
+
+ShardServer::ShardServer(const Environment& environment, Membership& membership, RpcServer& server,
+                         StreamEndpoint endpoint, Handler& handler)
+    : environment_(environment),
+      membership_(membership),
+      handler_(handler),
+      shards_(membership.get_view().token_shards.size()),
+      streams_(environment, membership, server, endpoint,
+               std::bind_front(&ShardServer::receive_message, this)),
+      tasks_(environment.tasks) {
+  GYREFS_CHECK(!shards_.empty());
+  tasks_.spawn(watch_view());
+}
+
+void ShardServer::send_grant(Incarnation client, const TokenMessage& request, Range range) {
+  TokenMessage grant = request.make_reply(MessageType::kGrant);
+  grant.mode = request.mode;
+  grant.range = range;
+  grant.processed_count = streams_.get_received_count(client);
+  send(client, std::move(grant));
+}
+
+bool ShardServer::is_released(Incarnation client, TokenKind kind) const {
+  if (environment_.has_injected_bug("release_dead_tokens_early")) return !is_active(client);
+  return membership_.get_view().get_state(client) >= handler_.get_release_state(kind);
+}
+
+std::vector<WaiterDescription> ShardServer::list_deferred_requests() const {
+  std::vector<WaiterDescription> waiters;
+  for (const Shard& shard : shards_) {
+    std::vector<Incarnation> members(shard.unreported_members.begin(), shard.unreported_members.end());
+    members.resize(std::min(members.size(), kMaxListedHolderCount));
+    for (const DeferredRequest& request : shard.deferred_requests) {
+      if (waiters.size() == kMaxListedWaiterCount) return waiters;
+      if (request.message.type != MessageType::kAcquire) continue;
+      waiters.push_back({.requester = request.client,
+                         .request = request.message,
+                         .wait_time = environment_.runtime.get_time() - request.arrival_time,
+                         .holders = members});
+    }
+  }
+  return waiters;
+}
+
+Task<> ShardServer::watch_view() {
+  while (true) {
+    streams_.remove_inactive_peers();
+    handler_.handle_view_change();
+    for (uint32_t index = 0; index < shards_.size(); ++index) {
+      const bool is_local =
+          membership_.get_view().token_shards.at(index).server == membership_.get_incarnation();
+      if (is_local && !shards_[index].is_assigned) start_rebuild(index);
+      advance_rebuild(shards_[index]);
+    }
+    co_await membership_.get_view_condition().wait();
+  }
+}
+
+// A member that joins after this view knows the assignment from its first view, so it holds nothing.
+void ShardServer::start_rebuild(uint32_t shard_index) {
+  environment_.count_event("probe_token_shard_rebuild");
+  const ClusterView& view = membership_.get_view();
+  shards_[shard_index].is_assigned = true;
+  for (const auto& [incarnation, member] : view.members) {
+    shards_[shard_index].unreported_members.insert(incarnation);
+    send(incarnation, {.type = MessageType::kSynchronize,
+                       .shard_index = shard_index,
+                       .shard_epoch = view.token_shards[shard_index].epoch});
+  }
+}
+
+void ShardServer::advance_rebuild(Shard& shard) {
+  if (!shard.is_assigned) return;
+  MemberState state = MemberState::kRecovered;
+  for (const Incarnation member : shard.unreported_members) {
+    const MemberState member_state = membership_.get_view().get_state(member);
+    if (member_state != MemberState::kActive && environment_.has_injected_bug("skip_rebuild_gate")) continue;
+    state = std::min(state, member_state);
+    if (state == MemberState::kActive) break;
+  }
+  if (std::exchange(shard.rebuild_state, state) == state) return;
+  if (state == MemberState::kRecovered) {
+    shard.unreported_members.clear();
+  } else {
+    environment_.count_event("probe_token_rebuild_waits_for_recovery");
+  }
+  std::erase_if(shard.deferred_requests, [&](const DeferredRequest& request) {
+    if (!is_active(request.client)) return true;
+    if (!can_serve(shard, request.message)) return false;
+    handler_.handle_message(request.client, request.message);
+    return true;
+  });
+}
+
+bool ShardServer::can_serve(const Shard& shard, const TokenMessage& request) const {
+  return shard.rebuild_state >= handler_.get_release_state(request.kind);
+}
+
+void ShardServer::receive_message(Incarnation client, const TokenMessage& message) {
+  if (message.type == MessageType::kSynchronized) {
+    if (message.shard_index >= shards_.size()) return;
+    shards_[message.shard_index].unreported_members.erase(client);
+    advance_rebuild(shards_[message.shard_index]);
+    return;
+  }
+  Shard& shard = shards_[get_shard_index(message.inode, shards_.size())];
+  const auto is_cancelled = [&](const DeferredRequest& request) {
+    return request.client == client && request.message.request_id == message.request_id;
+  };
+  if (is_request(message.type) && !can_serve(shard, message)) {
+    shard.deferred_requests.push_back({client, message, environment_.runtime.get_time()});
+  } else if (message.type == MessageType::kCancel &&
+             std::erase_if(shard.deferred_requests, is_cancelled) > 0) {
+    send(client, message.make_reply(MessageType::kDeny));
+  } else {
+    handler_.handle_message(client, message);
+  }
+}
+
+}  // namespace gyrefs

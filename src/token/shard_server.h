@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "token/message_streams.h"
+#include "token/waiter_list.h"
+
+namespace gyrefs {
+
+// Rebuilds the shards that this incarnation is assigned, and defers each request until no member can hold an
+// unknown token that conflicts with it (I13). Claims and releases are delivered at once.
+class ShardServer {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    virtual void handle_message(Incarnation client, const TokenMessage& message) = 0;
+    virtual void handle_view_change() = 0;
+    // Returns the state in which a dead member loses its tokens of `kind`, or its locks.
+    virtual MemberState get_release_state(TokenKind kind) const = 0;
+  };
+
+  ShardServer(const Environment& environment, Membership& membership, RpcServer& server,
+              StreamEndpoint endpoint, Handler& handler);
+
+  void send(Incarnation client, TokenMessage message) { streams_.send(client, std::move(message)); }
+  void send_grant(Incarnation client, const TokenMessage& request, Range range);
+  bool is_active(Incarnation client) const { return streams_.is_active(client); }
+  // True if `client` is dead and its recovery has reached the release of `kind` (I12).
+  bool is_released(Incarnation client, TokenKind kind) const;
+  std::vector<WaiterDescription> list_deferred_requests() const;
+
+ private:
+  struct DeferredRequest {
+    Incarnation client;
+    TokenMessage message;
+    TimePoint arrival_time;
+  };
+
+  struct Shard {
+    bool is_assigned = false;
+    std::set<Incarnation> unreported_members;
+    // The lowest state among unreported_members, once the shard is assigned.
+    MemberState rebuild_state = MemberState::kActive;
+    std::list<DeferredRequest> deferred_requests;
+  };
+
+  Task<> watch_view();
+  void start_rebuild(uint32_t shard_index);
+  void advance_rebuild(Shard& shard);
+  bool can_serve(const Shard& shard, const TokenMessage& request) const;
+  void receive_message(Incarnation client, const TokenMessage& message);
+
+  Environment environment_;
+  Membership& membership_;
+  Handler& handler_;
+  std::vector<Shard> shards_;
+  MessageStreams streams_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,75 @@
+#include "token/token_message.h"
+
+#include "proto/token.pb.h"
+
+namespace gyrefs {
+namespace {
+
+template <typename Enum>
+bool decode_enum(uint32_t value, Enum last, Enum& result) {
+  result = static_cast<Enum>(value);
+  return value <= static_cast<uint32_t>(last);
+}
+
+}  // namespace
+
+TokenMessage TokenMessage::make_reply(MessageType reply_type) const {
+  return {.type = reply_type,
+          .inode = inode,
+          .kind = kind,
+          .request_id = request_id,
+          .family = family,
+          .owner = owner};
+}
+
+void encode_message(const TokenMessage& message, proto::TokenStreamMessage& encoded) {
+  encoded.set_type(static_cast<uint32_t>(message.type));
+  encoded.set_inode(message.inode);
+  encoded.set_kind(static_cast<uint32_t>(message.kind));
+  encoded.set_mode(static_cast<uint32_t>(message.mode));
+  encoded.set_begin(message.range.begin);
+  encoded.set_end(message.range.end);
+  encoded.set_request_id(message.request_id);
+  encoded.set_policy(static_cast<uint32_t>(message.policy));
+  encoded.set_processed_count(message.processed_count);
+  encoded.set_holder(message.holder);
+  for (const TokenWriter& writer : message.writers) {
+    proto::TokenWriterEntry& entry = *encoded.add_writers();
+    entry.set_holder(writer.holder);
+    entry.set_end(writer.end);
+  }
+  encoded.set_family(static_cast<uint32_t>(message.family));
+  encoded.set_owner(message.owner);
+  encoded.set_process_id(message.process_id);
+  encoded.set_shard_index(message.shard_index);
+  encoded.set_shard_epoch(message.shard_epoch);
+}
+
+Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
+  TokenMessage message{.inode = encoded.inode(),
+                       .range = {encoded.begin(), encoded.end()},
+                       .request_id = encoded.request_id(),
+                       .processed_count = encoded.processed_count(),
+                       .holder = encoded.holder(),
+                       .owner = encoded.owner(),
+                       .process_id = encoded.process_id(),
+                       .shard_index = encoded.shard_index(),
+                       .shard_epoch = encoded.shard_epoch()};
+  if (!decode_enum(encoded.type(), MessageType::kConflict, message.type) ||
+      !decode_enum(encoded.kind(), TokenKind::kMetanode, message.kind) ||
+      !decode_enum(encoded.mode(), TokenMode::kWrite, message.mode) ||
+      !decode_enum(encoded.policy(), AcquirePolicy::kLocate, message.policy) ||
+      !decode_enum(encoded.family(), LockFamily::kFlock, message.family)) {
+    return make_error(EINVAL, "token message has an unknown type, kind, mode, policy or family");
+  }
+  const bool raises_mode = message.type == MessageType::kAcquire || message.type == MessageType::kClaim;
+  if (raises_mode && (message.mode == TokenMode::kNone || message.range.is_empty())) {
+    return make_error(EINVAL, "token request or claim has mode kNone or an empty range");
+  }
+  for (const proto::TokenWriterEntry& entry : encoded.writers()) {
+    message.writers.push_back({entry.holder(), entry.end()});
+  }
+  return message;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <vector>
+
+#include "base/range.h"
+#include "base/result.h"
+#include "token/token.h"
+
+namespace gyrefs {
+namespace proto {
+class TokenStreamMessage;
+}
+
+enum class MessageType : uint8_t {
+  // From a client.
+  kClaim,         // The sender holds `range` in `mode` from an earlier server.
+  kSynchronized,  // All claims for `shard_index` have been sent.
+  kAcquire,       // Answered with kGrant, kDeny or kLocated.
+  kCancel,        // Asks for kDeny if request `request_id` still waits.
+  kRelease,       // The sender holds at most `mode` on `range`.
+  kRefuseRevoke,  // Answers kRevokeIfUnpinned: the token is pinned.
+  kStillWaiting,  // Answers kProbe: the sender waits for another process.
+  kListWriters,   // Answered with kWriters. The offset is `range.begin`.
+  kFindConflict,  // Answered with kConflict.
+  kBarrier,       // Answered with kDeny, which shows that earlier releases have taken effect.
+
+  // From a server.
+  kSynchronize,  // The sender serves `shard_index` since `shard_epoch`.
+  kGrant,
+  kDeny,
+  kLocated,           // The metanode is `holder`.
+  kRevoke,            // Asks for the kRelease of `range` to `mode`.
+  kRevokeIfUnpinned,  // Like kRevoke, but may be refused.
+  kProbe,             // A revoke of the token is overdue.
+  kWriters,
+  kConflict,  // The conflicting lock, or `mode` kNone.
+};
+
+// What kAcquire does about conflicts. Locks use kWait and kIfUncontended.
+enum class AcquirePolicy : uint8_t { kWait, kIfUncontended, kIfUnpinned, kLocate };
+
+// A message of the token protocol or of the lock protocol.
+struct TokenMessage {
+  TokenKey get_key() const { return {inode, kind}; }
+  // Returns a message with the same token or lock owner and the same request_id.
+  TokenMessage make_reply(MessageType reply_type) const;
+
+  MessageType type{};
+  InodeId inode = 0;
+  TokenKind kind{};
+  TokenMode mode = TokenMode::kNone;
+  Range range;
+  uint64_t request_id = 0;
+  AcquirePolicy policy{};
+  // kGrant: how many of the client's messages the server had processed.
+  uint64_t processed_count = 0;
+  Incarnation holder = kNoIncarnation;
+  std::vector<TokenWriter> writers;
+
+  LockFamily family{};
+  uint64_t owner = 0;
+  uint32_t process_id = 0;
+
+  uint32_t shard_index = 0;
+  Epoch shard_epoch = 0;
+};
+
+void encode_message(const TokenMessage& message, proto::TokenStreamMessage& encoded);
+// Fails with EINVAL if a field is out of range.
+Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded);
+
+// Returns a hash whose every bit depends on every bit of `value` (the SplitMix64 finalizer).
+constexpr uint64_t mix_bits(uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+constexpr size_t get_shard_index(InodeId inode, size_t shard_count) { return mix_bits(inode) % shard_count; }
+
+}  // namespace gyrefs

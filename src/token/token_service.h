@@ -1,0 +1,40 @@
+#pragma once
+
+#include "token/token_queue.h"
+
+namespace gyrefs {
+
+// The token half of a TokenServer: one TokenQueue for each key in use, the release of dead members' tokens,
+// and the detection of stalled holders.
+class TokenService : ShardServer::Handler {
+ public:
+  TokenService(const Environment& environment, Membership& membership, RpcServer& server);
+
+  std::vector<WaiterDescription> list_waiters() const;
+
+ private:
+  void handle_message(Incarnation client, const TokenMessage& message) override;
+  void handle_view_change() override;
+  MemberState get_release_state(TokenKind kind) const override;
+
+  void release_dead_holders();
+  // Runs `update` on the queue of `key`, which is created and deleted as needed.
+  void update_queue(TokenKey key, absl::FunctionRef<void(TokenQueue&)> update);
+  Task<> run_periodic_checks();
+  void check_stalled_holders();
+
+  Environment environment_;
+  Membership& membership_;
+  ShardServer shards_;
+  TokenQueueContext context_;
+  std::map<TokenKey, TokenQueue> queues_;
+  std::set<TokenKey> keys_with_waiters_;
+  // Queues that are kept only because their file is still contended.
+  std::set<TokenKey> unused_keys_;
+  // The holders that have answered a probe since the last check.
+  std::set<Incarnation> waiting_holders_;
+  bool is_checking_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

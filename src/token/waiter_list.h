@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/membership.h"
+#include "token/token_message.h"
+
+namespace gyrefs {
+
+// A token or lock request that waits at a token server.
+struct WaiterDescription {
+  Incarnation requester = kNoIncarnation;
+  // The inode, the kind (for a lock: the family and the owner), the mode and the range.
+  TokenMessage request;
+  bool is_lock = false;
+  Duration wait_time{};
+  // The conflicting holders. During the rebuild of a shard: the members whose tokens are still unknown.
+  std::vector<Incarnation> holders;
+};
+
+// A token server lists at most this many waiters for tokens, and as many for locks, for each of the two
+// causes: a conflict and a rebuild.
+constexpr size_t kMaxListedWaiterCount = 1024;
+constexpr size_t kMaxListedHolderCount = 16;
+
+// Returns the waiters of all token servers in `view`, in descending order of their wait times. The caller
+// need not be a member. Fails if a token server does not answer.
+Task<Result<std::vector<WaiterDescription>>> list_token_waiters(RpcClient& client, ClusterView view);
+
+}  // namespace gyrefs
