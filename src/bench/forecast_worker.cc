@@ -1,0 +1,173 @@
+#include "bench/forecast_worker.h"
+
+#include <fcntl.h>
+#include <spdlog/fmt/fmt.h>
+
+#include <thread>
+
+namespace gyrefs::bench {
+namespace {
+
+constexpr uint64_t kTerrainChunkSize = 4 * kMiB;
+
+Status make_wrong_result(const std::filesystem::path& path, std::string_view cause) {
+  return make_error(kWrongResult, fmt::format("{}: {}", path.string(), cause));
+}
+
+}  // namespace
+
+ForecastWorker::ForecastWorker(Worker& worker, const ForecastWorkload& workload)
+    : worker_(worker),
+      rank_(worker.get_rank()),
+      workload_(workload),
+      layout_(workload, worker.get_mount()),
+      regions_(layout_.get_regions(rank_)),
+      buffer_(std::max(layout_.get_largest_write_size(), kTerrainChunkSize)) {}
+
+Status ForecastWorker::create_directory() {
+  return rank_ == 0 ? make_directory(layout_.get_directory()) : Status();
+}
+
+Status ForecastWorker::write_terrain() {
+  ASSIGN_OR_RETURN(File file, File::open(layout_.get_terrain_path(), O_WRONLY | O_CREAT));
+  const DataPattern pattern = layout_.get_terrain_pattern();
+  const uint64_t stride = workload_.rank_count * kTerrainChunkSize;
+  for (uint64_t offset = rank_ * kTerrainChunkSize; offset < workload_.terrain_size; offset += stride) {
+    const Range range{offset, std::min(offset + kTerrainChunkSize, workload_.terrain_size)};
+    RETURN_IF_ERROR(write_range("terrain_write", file, pattern, range));
+    worker_.add_progress(range.get_length());
+  }
+  RETURN_IF_ERROR(file.sync());
+  return file.close();
+}
+
+Status ForecastWorker::read_terrain() {
+  ASSIGN_OR_RETURN(File file, File::open(layout_.get_terrain_path(), O_RDONLY));
+  const DataPattern pattern = layout_.get_terrain_pattern();
+  for (uint64_t offset = 0; offset < workload_.terrain_size; offset += kTerrainChunkSize) {
+    const Range range{offset, std::min(offset + kTerrainChunkSize, workload_.terrain_size)};
+    RETURN_IF_ERROR(verify_range("terrain_read", file, pattern, range));
+  }
+  return file.close();
+}
+
+Status ForecastWorker::write_checkpoint() {
+  const auto open_for_writing = [&](const std::filesystem::path& path, int flags) {
+    return worker_.measure_latency("open", [&] { return File::open(path, O_WRONLY | O_CREAT | flags); });
+  };
+  ASSIGN_OR_RETURN(File checkpoint, open_for_writing(layout_.get_checkpoint_path(rank_), 0));
+  ASSIGN_OR_RETURN(File log, open_for_writing(layout_.get_log_path(), O_APPEND));
+  if (rank_ == layout_.get_straggler_rank()) {
+    std::this_thread::sleep_for(std::chrono::microseconds(workload_.straggler_delay_us));
+  }
+  const DataPattern pattern = layout_.get_region_pattern(rank_);
+  for (uint64_t step = 0; step < regions_.size(); ++step) {
+    RETURN_IF_ERROR(write_range("write", checkpoint, pattern, regions_[step]));
+    if (rank_ == 0) {
+      RETURN_IF_ERROR(write_range("header_write", checkpoint, layout_.get_header_pattern(step),
+                                  layout_.get_header_range()));
+    }
+    const std::string record = format_record(layout_.get_log_format(), {rank_, step, regions_[step].end});
+    RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log.append(record); }));
+    worker_.add_progress(regions_[step].get_length());
+  }
+  for (File* file : {&checkpoint, &log}) {
+    RETURN_IF_ERROR(worker_.measure_latency("fsync", [&] { return file->sync(); }));
+    RETURN_IF_ERROR(worker_.measure_latency("close", [&] { return file->close(); }));
+  }
+  return {};
+}
+
+Status ForecastWorker::monitor_checkpoint() {
+  const std::chrono::microseconds interval(workload_.monitor_interval_us);
+  const std::filesystem::path path = layout_.get_checkpoint_path(0);
+  while (true) {
+    ASSIGN_OR_RETURN(const uint64_t log_size, get_file_size(layout_.get_log_path()));
+    if (log_size > 0 || worker_.wait_for_stop_request(interval)) break;
+  }
+  ASSIGN_OR_RETURN(LogReader log, open_log_reader());
+  uint64_t previous_size = 0;
+  do {
+    RETURN_IF_ERROR(worker_.measure_latency("monitor_tail", [&] { return log.read_new_records(); }));
+    ASSIGN_OR_RETURN(const uint64_t size,
+                     worker_.measure_latency("monitor_stat", [&] { return get_file_size(path); }));
+    if (size < previous_size) {
+      return make_wrong_result(path, fmt::format("the size went back from {} to {}", previous_size, size));
+    }
+    const std::vector<uint64_t>& end_offsets = log.get_end_offsets();
+    const uint64_t written_size =
+        workload_.has_file_per_rank ? end_offsets[0] : std::ranges::max(end_offsets);
+    if (size < written_size) {
+      return make_wrong_result(path,
+                               fmt::format("the size is {} after a write up to {}", size, written_size));
+    }
+    previous_size = size;
+  } while (!worker_.wait_for_stop_request(interval));
+  return log.verify_complete(std::vector(workload_.rank_count, layout_.get_step_count()));
+}
+
+Status ForecastWorker::verify_checkpoint() {
+  const uint64_t writer_rank = (rank_ + workload_.verifier_distance) % workload_.rank_count;
+  ASSIGN_OR_RETURN(File file, File::open(layout_.get_checkpoint_path(writer_rank), O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
+  if (const uint64_t expected_size = layout_.get_file_size(writer_rank); size != expected_size) {
+    return make_wrong_result(file.get_path(),
+                             fmt::format("the size is {}, expected {}", size, expected_size));
+  }
+  const DataPattern pattern = layout_.get_region_pattern(writer_rank);
+  for (const Range& region : layout_.get_regions(writer_rank)) {
+    RETURN_IF_ERROR(verify_range("read", file, pattern, region));
+  }
+  if (writer_rank == 0) {
+    const DataPattern header_pattern = layout_.get_header_pattern(layout_.get_step_count() - 1);
+    RETURN_IF_ERROR(verify_range("read", file, header_pattern, layout_.get_header_range()));
+  }
+  // Two mounts read the log, so that each record is read on a mount other than its writer's.
+  if (writer_rank == 0 || rank_ == 0) {
+    ASSIGN_OR_RETURN(LogReader log, open_log_reader());
+    RETURN_IF_ERROR(log.verify_complete(std::vector(workload_.rank_count, layout_.get_step_count())));
+  }
+  return file.close();
+}
+
+Status ForecastWorker::remove_checkpoint() {
+  if (rank_ == 0) RETURN_IF_ERROR(remove_path(layout_.get_log_path()));
+  return rank_ == 0 || workload_.has_file_per_rank ? remove_path(layout_.get_checkpoint_path(rank_))
+                                                   : Status();
+}
+
+Status ForecastWorker::remove_directory() {
+  if (rank_ != 0) return {};
+  RETURN_IF_ERROR(remove_path(layout_.get_terrain_path()));
+  return remove_path(layout_.get_directory());
+}
+
+Status ForecastWorker::write_range(const char* operation_name, const File& file, const DataPattern& pattern,
+                                   Range range) {
+  const auto data = std::span(buffer_).first(range.get_length());
+  pattern.fill(range.begin, data);
+  return worker_.measure_latency(operation_name, [&] { return file.write(range.begin, data); });
+}
+
+Status ForecastWorker::verify_range(const char* operation_name, const File& file, const DataPattern& pattern,
+                                    Range range) {
+  const auto data = std::span(buffer_).first(range.get_length());
+  ASSIGN_OR_RETURN(const size_t size,
+                   worker_.measure_latency(operation_name, [&] { return file.read(range.begin, data); }));
+  if (size < data.size()) {
+    return make_wrong_result(file.get_path(),
+                             fmt::format("unexpected end of file at offset {}", range.begin + size));
+  }
+  if (const std::optional<uint64_t> offset = pattern.find_mismatch(range.begin, data)) {
+    return make_wrong_result(file.get_path(), fmt::format("wrong byte at offset {}", *offset));
+  }
+  worker_.add_progress(size);
+  return {};
+}
+
+Result<LogReader> ForecastWorker::open_log_reader() const {
+  ASSIGN_OR_RETURN(File file, File::open(layout_.get_log_path(), O_RDONLY));
+  return LogReader(std::move(file), layout_.get_log_format());
+}
+
+}  // namespace gyrefs::bench
