@@ -1,1 +1,10 @@
-add_gyrefs_library(cli gyrefs_fuse gyrefs_manager)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(tomlplusplus REQUIRED)
+add_gyrefs_library(cli gyrefs_bench gyrefs_fuse gyrefs_manager absl::cleanup absl::time CLI11::CLI11
+                   nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+
+add_executable(gyrefs main.cc)
+target_compile_definitions(gyrefs PRIVATE GYREFS_VERSION="${PROJECT_VERSION}")
+target_link_libraries(gyrefs PRIVATE gyrefs_cli)
+install(TARGETS gyrefs)

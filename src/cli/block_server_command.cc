@@ -1,0 +1,49 @@
+#include "cli/command.h"
+#include "cli/config_file.h"
+#include "cli/process_context.h"
+#include "cli/readiness.h"
+#include "cluster/block_server_role.h"
+#include "runtime/linux/linux_disk.h"
+
+namespace gyrefs {
+namespace {
+
+struct BlockServerOptions {
+  std::string config_path;
+  std::string name;
+};
+
+Task<> store_status(Task<Status> task, Status& status) { status = co_await task; }
+
+Status serve_disk(const BlockServerOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
+  ASSIGN_OR_RETURN(const DiskId disk_id, find_block_server(config, options.name));
+  const BlockServerConfig& server_config = config.block_servers[disk_id];
+  ProcessContext context(config, options.name);
+  const Environment& environment = context.get_environment();
+  ASSIGN_OR_RETURN(const auto disk,
+                   open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
+  ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, server_config.address));
+  const auto announce_service = [&] {
+    environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
+    notify_readiness();
+  };
+  Status status;
+  context.run_until_terminated(
+      store_status(run_block_server(environment, *server, *disk, disk_id, announce_service), status));
+  context.cancel_tasks();
+  if (status.ok()) environment.logger.info("Stopped");
+  return status;
+}
+
+}  // namespace
+
+void add_block_server_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("block-server", "Run one block server in the foreground");
+  const auto options = std::make_shared<BlockServerOptions>();
+  add_config_argument(command, options->config_path);
+  command.add_option("NAME", options->name, "The name of a [[block_server]] in CONFIG")->required();
+  set_action(command, [options] { return serve_disk(*options); });
+}
+
+}  // namespace gyrefs

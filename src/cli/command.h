@@ -1,0 +1,32 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace gyrefs {
+
+// Each adds one subcommand of `gyrefs`.
+void add_format_command(CLI::App& parent);
+void add_block_server_command(CLI::App& parent);
+void add_manager_command(CLI::App& parent);
+void add_mount_command(CLI::App& parent);
+void add_cluster_command(CLI::App& parent);
+void add_stats_command(CLI::App& parent);
+void add_bench_command(CLI::App& parent);
+
+// Runs `action` if `command` is selected. After a failure, the program prints its message and exits with 1.
+void set_action(CLI::App& command, std::function<Status()> action);
+
+// Adds the positional argument CONFIG.
+void add_config_argument(CLI::App& command, std::string& config_path);
+
+// Converts an option value such as "4GiB" to bytes.
+CLI::Validator make_size_transform();
+// Converts an option value such as "10s" to microseconds.
+CLI::Validator make_microseconds_transform();
+
+}  // namespace gyrefs

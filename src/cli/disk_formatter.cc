@@ -1,0 +1,122 @@
+#include "cli/disk_formatter.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/fmt/fmt.h>
+
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "block/block_server.h"
+#include "cli/process_context.h"
+#include "cli/value_parser.h"
+#include "runtime/linux/linux_disk.h"
+
+namespace gyrefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Discards writes, so that format_disk only runs its checks.
+class DryRunDisk final : public Disk {
+ public:
+  explicit DryRunDisk(Disk& disk) : disk_(disk) {}
+
+  uint64_t get_size() const override { return disk_.get_size(); }
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override { return disk_.read(offset, size); }
+  Task<Status> write(uint64_t, Buffer) override { co_return Status(); }
+  Task<Status> sync() override { co_return Status(); }
+
+ private:
+  Disk& disk_;
+};
+
+// A function of the name alone, so that the disks can be formatted on separate machines.
+uint64_t derive_cluster_id(const std::string& cluster_name) {
+  const std::string reversed_name(cluster_name.rbegin(), cluster_name.rend());
+  return uint64_t{compute_crc32c(cluster_name.data(), cluster_name.size())} << 32 |
+         compute_crc32c(reversed_name.data(), reversed_name.size());
+}
+
+class DiskFormatter {
+ public:
+  DiskFormatter(const Config& config, bool overwrite)
+      : config_(config), overwrite_(overwrite), context_(config, "format") {}
+
+  // Keeps an existing disk open, and therefore locked, unless its file must be created again.
+  Status check_disk(DiskId disk_id) {
+    const BlockServerConfig& server = config_.block_servers[disk_id];
+    const fs::path path = server.disk_path;
+    if (!fs::exists(fs::symlink_status(path))) {
+      const bool is_device_path =
+          server.disk_path.starts_with("/dev/") && !server.disk_path.starts_with("/dev/shm/");
+      return is_device_path
+                 ? make_error(ENODEV, fmt::format("the device {} does not exist", server.disk_path))
+                 : Status();
+    }
+    if (fs::is_regular_file(path) && fs::is_empty(path)) return {};
+    ASSIGN_OR_RETURN(auto disk, open_disk(context_.get_runtime(), path, config_.use_direct_io));
+    if (disk->get_size() < server.disk_size) {
+      if (fs::is_regular_file(path) && overwrite_) return {};
+      return make_error(EEXIST, fmt::format("{} exists and is smaller than disk_size, {}{}", server.disk_path,
+                                            format_size(server.disk_size),
+                                            fs::is_regular_file(path) ? "; --force replaces it" : ""));
+    }
+    DryRunDisk dry_run_disk(*disk);
+    RETURN_IF_ERROR(run_format(dry_run_disk, disk_id));
+    disks_[disk_id] = std::move(disk);
+    return {};
+  }
+
+  Status create_missing_file(DiskId disk_id) {
+    if (disks_.contains(disk_id)) return {};
+    const BlockServerConfig& server = config_.block_servers[disk_id];
+    const fs::path path = fs::weakly_canonical(server.disk_path);
+    fs::create_directories(path.parent_path());
+    if (fs::is_regular_file(path)) fs::remove(path);
+    RETURN_IF_ERROR(create_disk_file(path, server.disk_size));
+    created_paths_.push_back(path);
+    ASSIGN_OR_RETURN(disks_[disk_id], open_disk(context_.get_runtime(), path, config_.use_direct_io));
+    return {};
+  }
+
+  Status write_format(DiskId disk_id) { return run_format(*disks_.at(disk_id), disk_id); }
+
+  void remove_created_files() const {
+    std::error_code ignored_error;
+    for (const fs::path& path : created_paths_) fs::remove(path, ignored_error);
+  }
+
+ private:
+  Status run_format(Disk& disk, DiskId disk_id) {
+    Status status = context_.get_runtime().run(format_disk(
+        context_.get_environment(), disk, disk_id, derive_cluster_id(config_.cluster_name), overwrite_));
+    if (status.ok()) return status;
+    const int error_number = get_error_number(status);
+    return make_error(error_number, fmt::format("{}: {}{}", config_.block_servers[disk_id].disk_path,
+                                                std::string(status.message()),
+                                                error_number == EEXIST ? "; --force overwrites it" : ""));
+  }
+
+  const Config& config_;
+  bool overwrite_;
+  ProcessContext context_;
+  std::map<DiskId, std::unique_ptr<Disk>> disks_;
+  std::vector<fs::path> created_paths_;
+};
+
+}  // namespace
+
+Status format_disks(const Config& config, std::optional<DiskId> only_disk_id, bool overwrite) {
+  DiskFormatter formatter(config, overwrite);
+  absl::Cleanup remove_created_files = [&] { formatter.remove_created_files(); };
+  for (const auto step :
+       {&DiskFormatter::check_disk, &DiskFormatter::create_missing_file, &DiskFormatter::write_format}) {
+    for (DiskId disk_id = 0; disk_id < config.block_servers.size(); ++disk_id) {
+      if (only_disk_id.value_or(disk_id) == disk_id) RETURN_IF_ERROR((formatter.*step)(disk_id));
+    }
+  }
+  std::move(remove_created_files).Cancel();
+  return {};
+}
+
+}  // namespace gyrefs

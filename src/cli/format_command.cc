@@ -1,0 +1,39 @@
+#include <spdlog/fmt/fmt.h>
+
+#include "cli/command.h"
+#include "cli/config_file.h"
+#include "cli/disk_formatter.h"
+
+namespace gyrefs {
+namespace {
+
+struct FormatOptions {
+  std::string config_path;
+  std::optional<std::string> name;
+  bool overwrite = false;
+};
+
+Status run_format(const FormatOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
+  std::optional<DiskId> disk_id;
+  if (options.name) {
+    ASSIGN_OR_RETURN(disk_id, find_block_server(config, *options.name));
+  }
+  RETURN_IF_ERROR(format_disks(config, disk_id, options.overwrite));
+  fmt::print("Formatted {} of the {} disks of cluster {}\n", disk_id ? 1 : config.block_servers.size(),
+             config.block_servers.size(), config.cluster_name);
+  return {};
+}
+
+}  // namespace
+
+void add_format_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("format", "Prepare the disks of a new cluster");
+  const auto options = std::make_shared<FormatOptions>();
+  add_config_argument(command, options->config_path);
+  command.add_option("NAME", options->name, "The name of a [[block_server]] in CONFIG; all by default");
+  command.add_flag("--force", options->overwrite, "Overwrite disks that hold data");
+  set_action(command, [options] { return run_format(*options); });
+}
+
+}  // namespace gyrefs

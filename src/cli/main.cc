@@ -1,0 +1,49 @@
+#include <sys/resource.h>
+
+#include <cstdio>
+
+#include "cli/command.h"
+
+namespace {
+
+// A block server holds connections to every node, which exceeds the usual soft limit of 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("GyreFS, a cluster file system for shared checkpoint files", "gyrefs");
+  app.set_version_flag("--version", "gyrefs " GYREFS_VERSION);
+  app.require_subcommand(1);
+  gyrefs::add_format_command(app);
+  gyrefs::add_block_server_command(app);
+  gyrefs::add_manager_command(app);
+  gyrefs::add_mount_command(app);
+  gyrefs::add_cluster_command(app);
+  gyrefs::add_stats_command(app);
+  gyrefs::add_bench_command(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    constexpr int kUsageExitCode = 2;
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  raise_descriptor_limit();
+  try {
+    return run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "gyrefs: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,40 @@
+#include "cli/command.h"
+#include "cli/config_file.h"
+#include "cli/process_context.h"
+#include "cli/readiness.h"
+#include "manager/manager_role.h"
+
+namespace gyrefs {
+namespace {
+
+struct ManagerOptions {
+  std::string config_path;
+  std::string name;
+};
+
+Status serve_manager(const ManagerOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
+  ASSIGN_OR_RETURN(const size_t index, find_manager(config, options.name));
+  ProcessContext context(config, options.name);
+  const Environment& environment = context.get_environment();
+  ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, config.managers[index].address));
+  Event& termination_event = context.get_termination_event();
+  environment.logger.info("Listening on {}", server->get_address().to_string());
+  notify_readiness();
+  context.get_runtime().run(run_manager(environment, *server, options.name, termination_event));
+  context.cancel_tasks();
+  environment.logger.info("Stopped");
+  return {};
+}
+
+}  // namespace
+
+void add_manager_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("manager", "Run one manager in the foreground");
+  const auto options = std::make_shared<ManagerOptions>();
+  add_config_argument(command, options->config_path);
+  command.add_option("NAME", options->name, "The name of a [[manager]] in CONFIG")->required();
+  set_action(command, [options] { return serve_manager(*options); });
+}
+
+}  // namespace gyrefs
