@@ -1,0 +1,72 @@
+"""Fixtures that start real clusters, check them after the test, and always remove them."""
+
+import ctypes
+import functools
+import re
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import SANITIZER_REPORT, Cluster, list_mount_points, run_gyrefs  # noqa: E402
+
+PR_SET_CHILD_SUBREAPER = 36
+PRINTED_LOG_LINE_COUNT = 15
+
+
+def pytest_configure():
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0
+
+
+@functools.cache
+def has_fsck_command():
+    return re.search(r"^ +fsck ", run_gyrefs("--help").stdout, re.MULTILINE) is not None
+
+
+def print_logs(cluster):
+    """Pytest shows this output only for a failed test."""
+    for name, log in cluster.read_logs().items():
+        lines = log.splitlines()
+        print(f"--- {name}", *(lines if SANITIZER_REPORT.search(log) else lines[-PRINTED_LOG_LINE_COUNT:]),
+              sep="\n")
+
+
+def check_and_remove_cluster(cluster):
+    try:
+        if cluster.config_path.exists() and cluster.expects_clean_fsck and has_fsck_command():
+            result = cluster.fsck()
+            assert result.returncode == 0, f"fsck failed: {result.stdout}{result.stderr}"
+    finally:
+        cluster.run_command("down", check=False)
+        print_logs(cluster)
+        reporting_processes = [name for name, log in cluster.read_logs().items()
+                               if SANITIZER_REPORT.search(log)]
+        assert list_mount_points(cluster.directory) == []
+        shutil.rmtree(cluster.directory, ignore_errors=True)
+    assert cluster.pids == {}
+    assert cluster.unexpected_exits == []
+    assert reporting_processes == [], "these processes logged a sanitizer report"
+
+
+@pytest.fixture
+def make_cluster(request, tmp_path_factory):
+    """Returns a function that creates a Cluster and, unless `start` is false, calls its `up`.
+
+    After the test, fsck must be clean, and every daemon that the test did not kill must exit with 0.
+    """
+
+    def create_cluster(directory_name="cluster", start=True, disk_size="256MiB", **options):
+        cluster = Cluster(tmp_path_factory.mktemp("gyrefs") / directory_name)
+        request.addfinalizer(lambda: check_and_remove_cluster(cluster))
+        if start:
+            cluster.up(disk_size=disk_size, **options)
+        return cluster
+
+    return create_cluster
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """A running cluster with the default settings and small disks: 4 nodes, 6 block servers, 3 managers."""
+    return make_cluster()

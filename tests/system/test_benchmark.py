@@ -1,0 +1,108 @@
+"""`gyrefs bench` on a local directory, where the right results are known."""
+
+import json
+import os
+import socket
+import subprocess
+
+import pytest
+from harness import (MIB, get_error_message, make_command, open_descriptor, run_benchmark, run_concurrently,
+                     run_gyrefs, wait_until)
+
+pytestmark = pytest.mark.sanitizer
+
+SMALL_CYCLE = ["--size=24MiB", "--terrain-size=5MiB", "--min-region-size=100KiB", "--max-region-size=1MiB"]
+
+
+def flip_byte(path, offset):
+    with open_descriptor(path) as descriptor:
+        os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1]), offset)
+
+
+@pytest.mark.parametrize("options", [
+    [], ["--ranks-per-mount=3"], ["--file-per-rank"], ["--alignment=1MiB"], ["--no-monitor"],
+    ["--min-region-size=47008", "--max-region-size=47008"],
+], ids=" ".join)
+def test_forecast_verifies_and_removes_its_files(tmp_path, options):
+    defaults = [option for option in SMALL_CYCLE if option.split("=")[0] not in " ".join(options)]
+    report = run_benchmark("forecast", tmp_path, tmp_path, *defaults, *options)
+    assert report["verified"]
+    assert report["checkpoint_bytes"] >= 24 * MIB
+    assert report["checkpoint_mb_per_second"] == pytest.approx(
+        report["checkpoint_bytes"] / report["checkpoint_seconds"] / 1e6)
+    assert report["latencies"]["write"]["count"] == report["step_count"] * report["workload"]["rank_count"]
+    assert ("monitor_stat" in report["latencies"]) == ("--no-monitor" not in options)
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("name, offset, message", [
+    ("terrain", 5 * MIB - 1, f"wrong byte at offset {5 * MIB - 1}"),
+    ("checkpoint", 0, "wrong byte at offset 0"),
+    ("checkpoint", 20_000_001, "wrong byte at offset 20000001"),
+    ("progress.log", 130, "damaged record at offset 128"),
+])
+def test_forecast_detects_one_wrong_byte(tmp_path, name, offset, message):
+    arguments = ["forecast", tmp_path, tmp_path, tmp_path, *SMALL_CYCLE, "--seed=5"]
+    assert not run_benchmark(*arguments, "--phases=prepare,checkpoint")["verified"]
+    assert run_benchmark(*arguments, "--phases=terrain,verify")["verified"]
+    flip_byte(tmp_path / "forecast-5" / name, offset)
+    assert f"{name}: {message}" in get_error_message("bench", *arguments, "--phases=terrain,verify,cleanup")
+    assert (tmp_path / "forecast-5" / name).exists()
+
+
+def test_forecast_fails_on_unrelated_directories(tmp_path_factory):
+    directories = [tmp_path_factory.mktemp("unrelated") for _ in range(2)]
+    assert "rank 1: open" in get_error_message("bench", "forecast", *directories, *SMALL_CYCLE)
+
+
+def test_forecast_uses_a_fresh_seed(tmp_path):
+    seeds = {run_benchmark("forecast", tmp_path, *SMALL_CYCLE)["workload"]["seed"] for _ in range(2)}
+    assert len(seeds) == 2
+
+
+def test_forecast_runs_as_several_invocations(tmp_path):
+    # A bound socket that does not listen reserves the port, and SO_REUSEADDR shares it with the coordinator.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        arguments = ["forecast", tmp_path, tmp_path, "--rank-count=6",
+                     f"--coordinator=127.0.0.1:{reservation.getsockname()[1]}"]
+        *_, report = run_concurrently([
+            lambda: run_gyrefs("bench", *arguments, "--first-rank=4"),
+            lambda: run_gyrefs("bench", *arguments, "--first-rank=2"),
+            lambda: run_benchmark(*arguments, *SMALL_CYCLE),
+        ])
+    assert report["verified"]
+    assert report["latencies"]["write"]["count"] == 6 * report["step_count"]
+
+
+@pytest.mark.parametrize("options, message", [
+    (["--size=1XB"], "is not a size"),
+    (["--min-region-size=9MiB"], "exceeds the maximum"),
+    (["--phases=write"], "--phases"),
+    (["--rank-count=4"], "--coordinator is required"),
+    (["--first-rank=1"], "--rank-count must be at least 2"),
+    (["/nonexistent"], "open /nonexistent"),
+])
+def test_forecast_refuses_invalid_options(tmp_path, options, message):
+    assert message in get_error_message("bench", "forecast", tmp_path, *options)
+
+
+def test_append_counts_and_verifies_records(tmp_path):
+    report = run_benchmark("append", tmp_path, tmp_path, "--duration=100ms", "--record-size=1000")
+    assert report["verified"]
+    assert report["record_count"] == report["latencies"]["append"]["count"] > 0
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_append_detects_a_damaged_record(tmp_path):
+    log_path = tmp_path / "append-5.log"
+    command = make_command("bench", "append", tmp_path, "--duration=2s", "--seed=5", "--json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as benchmark:
+        wait_until(lambda: log_path.exists() and log_path.stat().st_size > 0)
+        flip_byte(log_path, 3)
+        report = json.load(benchmark.stdout)
+    assert benchmark.returncode == 1
+    assert not report["verified"]
+    assert "damaged record at offset 0" in report["wrong_results"][0]
+    log_path.unlink()
