@@ -23,6 +23,16 @@ class BlockClient {
                                     bool use_cache = true);
   // Returns once no earlier write of this client can reach `disk`. Waits for as long as the disk is down.
   Task<> drain_writes(DiskId disk);
+
+ private:
+  template <typename Request>
+  Task<Status> call_server(DiskId disk, const Request& request, CallOptions options);
+  // Returns an error once the block server reports that its disk hangs.
+  Task<Status> wait_until_hung(DiskId disk);
+  Peer get_peer(DiskId disk) const { return {environment_.config.block_servers.at(disk).address}; }
+
+  Environment environment_;
+  RpcClient& rpc_;
 };
 
 }  // namespace gyrefs

@@ -33,8 +33,16 @@ class BlockServer {
   // True on the first start after format_disk.
   bool is_first_boot() const;
   bool is_caught_up() const;
-  // Returns the cause once the disk has failed a write or sync. The process must then exit.
+  // Returns the cause once the disk has failed a write or sync, or its peers have shown that it belongs to
+  // another cluster of the same name. The process must then exit.
   Task<Status> wait_for_failure();
+
+ private:
+  struct Components;
+
+  explicit BlockServer(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace gyrefs

@@ -5,6 +5,8 @@
 
 namespace gyrefs {
 
+class QuorumClient;
+
 // Returns the 2f + 1 block servers, in distinct failure groups, that hold the blocks of (space, owner).
 std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64_t owner);
 
@@ -22,11 +24,15 @@ class VersionedClient final : public VersionedStore {
 
   // Paxos phase 1: a majority durably promises to refuse versions of `key` below `ballot`, and the result is
   // its newest value. Fails with EBUSY if a replica has a higher promise, which is stored in
-  // `highest_ballot`.
+  // `highest_ballot`; an accepted version counts as a promise. Only reserve and write_reserved obey
+  // promises, so `read` of a reserved key may return a value that was proposed but not chosen.
   Task<Result<VersionedValue>> reserve(BlockKey key, Version ballot, Version& highest_ballot);
   // Paxos phase 2: like write, but fails with EBUSY, in doubt, if a replica has promised or accepted a
   // higher version.
   Task<Status> write_reserved(BlockKey key, Version version, std::string value);
+
+ private:
+  std::unique_ptr<QuorumClient> quorum_;
 };
 
 }  // namespace gyrefs

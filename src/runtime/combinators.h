@@ -55,6 +55,19 @@ Task<std::optional<T>> run_with_timeout(Runtime& runtime, Duration timeout, Task
   co_return std::move(result);
 }
 
+// Returns the result of the task that finishes first, and cancels the other. `first` wins a tie.
+template <typename T>
+Task<T> run_until_first(Runtime& runtime, Task<T> first, Task<T> second) {
+  std::optional<T> first_result;
+  std::optional<T> second_result;
+  Condition finished;
+  TaskGroup group(runtime);
+  group.spawn(internal::store_result(std::move(first), first_result, &finished));
+  group.spawn(internal::store_result(std::move(second), second_result, &finished));
+  co_await finished.wait();
+  co_return std::move(first_result ? first_result : second_result).value();
+}
+
 // Returns work(), computed on a worker thread. `work` captures by value, because it continues if the
 // caller is cancelled.
 template <typename Work, typename T = std::invoke_result_t<Work>>

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "block/fence_table.h"
+#include "block/metadata_store.h"
+
+namespace gyrefs {
+
+// The fence table and the lease of a block server.
+class AccessControl {
+ public:
+  // How long a request waits for a lease, or for catch-up, before it is refused.
+  static constexpr Duration kAdmissionTimeout = 1s;
+  static const StoreKey kFenceTableKey;
+
+  // While it exists, apply_fence_table does not return for a table that fences its caller.
+  class AcceptedWrite : public ListHook {
+   public:
+    AcceptedWrite(AccessControl& access, Incarnation caller) : access_(access), caller_(caller) {
+      access.accepted_writes_.push_back(*this);
+    }
+    ~AcceptedWrite() { access_.write_finished_.notify_all(); }
+    Incarnation get_caller() const { return caller_; }
+
+   private:
+    AccessControl& access_;
+    Incarnation caller_;
+  };
+
+  AccessControl(const Environment& environment, MetadataStore& store)
+      : environment_(environment), store_(store) {}
+
+  Task<> load_fence_table();
+  void store_fence_table();
+  Task<> apply_fence_table(FenceTable table);
+  Epoch get_fence_epoch() const { return applied_epoch_; }
+  void extend_lease(TimePoint deadline);
+
+  // Waits briefly if the server has no lease and `caller` is not fenced.
+  Task<> wait_for_lease(Incarnation caller);
+  // Called without a suspension before a write is submitted, and again before any reply.
+  Status check_access(Incarnation caller) const;
+
+ private:
+  bool has_lease() const { return environment_.runtime.get_time() < lease_deadline_; }
+
+  Environment environment_;
+  MetadataStore& store_;
+  FenceTable table_;
+  // The epoch of the last table that is durable and drained.
+  Epoch applied_epoch_ = 0;
+  TimePoint lease_deadline_ = TimePoint::min();
+  Condition lease_extended_;
+  IntrusiveList<AcceptedWrite> accepted_writes_;
+  Condition write_finished_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,94 @@
+#include "block/data_service.h"
+
+#include "block/block_client.h"
+
+namespace gyrefs {
+
+DataService::DataService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
+                         const DiskLayout& layout, AccessControl& access)
+    : environment_(environment),
+      disk_(disk),
+      layout_(layout),
+      access_(access),
+      cache_(environment, disk),
+      tasks_(environment.tasks),
+      service_(environment, server) {
+  service_.add_method(this, &DataService::write_sectors);
+  service_.add_method(this, &DataService::read_sectors);
+  service_.add_method(this, &DataService::probe_disk);
+  tasks_.spawn(run_syncs());
+}
+
+Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
+  if (sector_count == 0 || sector_count > BlockClient::kMaxRequestSectors ||
+      first_sector > layout_.data_sector_count || sector_count > layout_.data_sector_count - first_sector) {
+    return make_error(EINVAL, fmt::format("invalid request for {} sectors at {} in a data area of {} sectors",
+                                          sector_count, first_sector, layout_.data_sector_count));
+  }
+  const uint64_t offset = layout_.data_offset + first_sector * kSectorSize;
+  return Range{offset, offset + sector_count * kSectorSize};
+}
+
+Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteSectorsRequest& request,
+                                                             CallContext& context) {
+  const uint64_t size = context.payload.size();
+  if (size % kSectorSize != 0) {
+    co_return make_error(EINVAL, fmt::format("payload size {} is not a multiple of the sector size", size));
+  }
+  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), size / kSectorSize));
+  co_await access_.wait_for_lease(context.caller);
+  Semaphore::Permit permit = co_await write_budget_.acquire(size);
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  // If the process pauses here, the write lands after the lease. No other client can reuse these sectors
+  // before the next lease, and the fence table that precedes that lease waits for this write.
+  const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
+  const Status status = co_await disk_.write(range.begin, std::move(context.payload));
+  permit.reset();
+  cache_.invalidate(range);
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await wait_for_sync());
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  co_return proto::SectorsReply();
+}
+
+Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSectorsRequest& request,
+                                                            CallContext& context) {
+  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), request.sector_count()));
+  co_await access_.wait_for_lease(context.caller);
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  if (request.use_cache()) {
+    CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(range));
+  } else {
+    CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
+    context.reply_payload = {std::move(sectors)};
+  }
+  co_return proto::SectorsReply();
+}
+
+Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,
+                                                            CallContext& /*context*/) {
+  proto::ProbeDiskReply reply;
+  reply.set_is_hung(disk_.is_hung());
+  co_return reply;
+}
+
+Task<Status> DataService::wait_for_sync() {
+  if (!next_sync_) next_sync_ = std::make_shared<Event>();
+  const std::shared_ptr<Event> finished = next_sync_;
+  sync_requested_.notify_all();
+  co_await finished->wait();
+  co_return disk_.get_failure();
+}
+
+Task<> DataService::run_syncs() {
+  while (true) {
+    while (!next_sync_) co_await sync_requested_.wait();
+    const std::shared_ptr<Event> finished = std::exchange(next_sync_, nullptr);
+    // The waiters get a failure from the disk, which retains it.
+    (co_await disk_.sync()).IgnoreError();
+    environment_.count_event("data_area_sync_count");
+    finished->set();
+  }
+}
+
+}  // namespace gyrefs

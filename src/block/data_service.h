@@ -1,0 +1,44 @@
+#pragma once
+
+#include "block/access_control.h"
+#include "block/monitored_disk.h"
+#include "block/sector_cache.h"
+#include "rpc/rpc_server.h"
+
+namespace gyrefs {
+
+// Serves the data area to BlockClient.
+class DataService {
+ public:
+  DataService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
+              const DiskLayout& layout, AccessControl& access);
+
+ private:
+  // Bounds the device queue in front of a commit of the metadata log.
+  static constexpr uint64_t kMaxWriteBytesInFlight = 16 * kMiB;
+
+  Task<Result<proto::SectorsReply>> write_sectors(const proto::WriteSectorsRequest& request,
+                                                  CallContext& context);
+  Task<Result<proto::SectorsReply>> read_sectors(const proto::ReadSectorsRequest& request,
+                                                 CallContext& context);
+  Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
+                                                 CallContext& context);
+  Result<Range> get_byte_range(uint64_t first_sector, uint64_t sector_count) const;
+  // Waits for a sync that starts after the call. Concurrent callers share it.
+  Task<Status> wait_for_sync();
+  Task<> run_syncs();
+
+  Environment environment_;
+  MonitoredDisk& disk_;
+  DiskLayout layout_;
+  AccessControl& access_;
+  SectorCache cache_;
+  Semaphore write_budget_{kMaxWriteBytesInFlight};
+  // Set when the next sync has finished. Null while no write waits for one.
+  std::shared_ptr<Event> next_sync_;
+  Condition sync_requested_;
+  TaskGroup tasks_;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

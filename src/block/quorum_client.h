@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "block/placement.h"
+#include "proto/block.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace gyrefs {
+
+// Sends a request to every replica of a set, and retries until a majority has answered.
+class QuorumClient {
+ public:
+  using Request = proto::VersionedRequest;
+  using Reply = proto::VersionedReply;
+
+  QuorumClient(const Environment& environment, RpcClient& rpc);
+
+  // Returns the replies of a majority, none from a superseded boot, or else the first refusal alone. The
+  // requests in flight to the other replicas continue, but are not retried.
+  Task<std::vector<Reply>> call_majority(std::shared_ptr<const Request> request);
+  static bool is_refusal(const Reply& reply) {
+    return reply.outcome() == Reply::SUPERSEDED || reply.outcome() == Reply::STALE_GENERATION;
+  }
+
+  const Placement& get_placement() const { return placement_; }
+  size_t get_majority() const { return environment_.config.fault_tolerance + 1; }
+  // Returns the highest generation that a replica of the set has reported.
+  uint64_t get_generation(ReplicaSetId replica_set) { return generations_[replica_set]; }
+  bool is_nearly_full() const { return !full_servers_.empty(); }
+
+ private:
+  // Bounds the memory that requests to a slow or paused server retain.
+  static constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
+
+  struct Operation {
+    struct Slot {
+      DiskId disk = 0;
+      bool is_in_flight = false;
+      std::optional<Reply> reply;
+    };
+
+    std::shared_ptr<const Request> request;
+    std::vector<Slot> slots;
+    Condition changed;
+  };
+
+  Task<> retry_replica(std::shared_ptr<Operation> operation, size_t slot_index);
+  Task<> send_request(std::shared_ptr<Operation> operation, size_t slot_index, Semaphore::Permit permit);
+  Task<Result<Reply>> call_server(DiskId disk, const Request& request);
+  void discard_superseded_replies(Operation& operation);
+  // Polls the full servers, because callers that see is_nearly_full may send them nothing more.
+  Task<> poll_full_servers();
+
+  Environment environment_;
+  RpcClient& rpc_;
+  Placement placement_;
+  std::map<ReplicaSetId, uint64_t> generations_;
+  std::map<DiskId, Semaphore> budgets_;
+  // Each nearly full server, with one of its replica sets.
+  std::map<DiskId, ReplicaSetId> full_servers_;
+  Condition server_filled_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs
