@@ -55,6 +55,10 @@ class ExtentStore {
   Task<> release_regions_of(Incarnation owner, std::string snapshot, std::vector<Extent> logged_extents);
 
   Task<SpaceUsage> get_usage();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace gyrefs

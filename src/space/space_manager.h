@@ -17,6 +17,12 @@ class SpaceManager {
   static Task<Result<std::unique_ptr<SpaceManager>>> open(Environment environment, Membership& membership,
                                                           RpcServer& server, ObjectStore& objects);
   ~SpaceManager();
+
+ private:
+  struct Components;
+  explicit SpaceManager(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace gyrefs

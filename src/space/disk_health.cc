@@ -1,0 +1,81 @@
+#include "space/disk_health.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 1s;
+constexpr Duration kReadAvoidanceDuration = 2s;
+constexpr Duration kSlowDiskDuration = 10s;
+// An outlier adds one to the score and any other write subtracts one.
+constexpr uint32_t kSlowDiskScore = 8;
+constexpr Duration kMinHedgeDelay = 30ms;
+constexpr Duration kMaxHedgeDelay = 1s;
+
+}  // namespace
+
+DiskHealth::DiskHealth(const Environment& environment, Membership& membership, BlockClient& blocks)
+    : environment_(environment),
+      membership_(membership),
+      blocks_(blocks),
+      disks_(environment.config.block_servers.size()),
+      tasks_(environment.tasks) {}
+
+void DiskHealth::record_write_failure(DiskId disk) {
+  if (!std::exchange(disks_[disk].has_failed, true)) tasks_.spawn(clear_failure_after_drain(disk));
+}
+
+bool DiskHealth::record_write_latency(DiskId disk, bool is_outlier) {
+  uint32_t& score = disks_[disk].outlier_score;
+  if (!is_outlier) {
+    if (score > 0) --score;
+    return false;
+  }
+  if (++score < kSlowDiskScore) return false;
+  score = 0;
+  const TimePoint now = environment_.runtime.get_time();
+  if (now < disks_[disk].slow_until) return false;
+  disks_[disk].slow_until = now + kSlowDiskDuration;
+  environment_.count_event("probe_space_slow_disk_avoided");
+  return true;
+}
+
+std::vector<DiskId> DiskHealth::get_failed_disks() const {
+  std::vector<DiskId> disks;
+  for (DiskId disk = 0; disk < disks_.size(); ++disk) {
+    if (has_failed(disk)) disks.push_back(disk);
+  }
+  return disks;
+}
+
+std::vector<DiskId> DiskHealth::get_slow_disks() const {
+  std::vector<DiskId> disks;
+  for (DiskId disk = 0; disk < disks_.size(); ++disk) {
+    if (environment_.runtime.get_time() < disks_[disk].slow_until) disks.push_back(disk);
+  }
+  return disks;
+}
+
+void DiskHealth::record_read_failure(DiskId disk) {
+  disks_[disk].unreadable_until = environment_.runtime.get_time() + kReadAvoidanceDuration;
+}
+
+void DiskHealth::record_read_latency(Duration latency) {
+  mean_read_latency_ += (latency - mean_read_latency_) / 16;
+}
+
+bool DiskHealth::should_avoid_reading(DiskId disk) const {
+  return !membership_.get_view().disks[disk].is_up || has_failed(disk) ||
+         environment_.runtime.get_time() < disks_[disk].unreadable_until;
+}
+
+Duration DiskHealth::get_hedge_delay() const {
+  return std::clamp(4 * mean_read_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+Task<> DiskHealth::clear_failure_after_drain(DiskId disk) {
+  co_await blocks_.drain_writes(disk);
+  co_await environment_.runtime.sleep_for(kWriteRetryDelay);
+  disks_[disk].has_failed = false;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+
+#include "block/block_client.h"
+#include "cluster/membership.h"
+
+namespace gyrefs {
+
+// This node's own observations of the disks, which precede those in the cluster view.
+class DiskHealth {
+ public:
+  DiskHealth(const Environment& environment, Membership& membership, BlockClient& blocks);
+
+  // The disk counts as failed until shortly after this node's writes to it have drained.
+  void record_write_failure(DiskId disk);
+  bool has_failed(DiskId disk) const { return disks_[disk].has_failed; }
+  // Records whether `disk` took much longer than the other disks of one write.
+  // Returns true if that makes it a slow disk.
+  bool record_write_latency(DiskId disk, bool is_outlier);
+  std::vector<DiskId> get_failed_disks() const;
+  std::vector<DiskId> get_slow_disks() const;
+
+  // A read of `disk` failed, or reconstruction overtook it.
+  void record_read_failure(DiskId disk);
+  void record_read_latency(Duration latency);
+  bool should_avoid_reading(DiskId disk) const;
+  // Returns the time after which a read requests other shards as well.
+  Duration get_hedge_delay() const;
+
+ private:
+  struct Observations {
+    bool has_failed = false;
+    uint32_t outlier_score = 0;
+    TimePoint slow_until = TimePoint::min();
+    TimePoint unreadable_until = TimePoint::min();
+  };
+
+  Task<> clear_failure_after_drain(DiskId disk);
+
+  Environment environment_;
+  Membership& membership_;
+  BlockClient& blocks_;
+  std::vector<Observations> disks_;
+  Duration mean_read_latency_{};
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

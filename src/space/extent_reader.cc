@@ -1,0 +1,75 @@
+#include "space/extent_reader.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "space/hedged_read.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+// The cached layout is tried again if the space manager takes longer, since a disk may have come back.
+constexpr Duration kRefetchTimeout = 1s;
+// One attempt can see a shard before its repair and another one after a later failure.
+constexpr int kLossConfirmationCount = 3;
+constexpr size_t kMaxUnsentReportCount = 64;
+
+}  // namespace
+
+ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager, BlockClient& blocks,
+                           DiskHealth& health, LayoutCache& layouts)
+    : environment_(environment),
+      manager_(manager),
+      blocks_(blocks),
+      health_(health),
+      layouts_(layouts),
+      tasks_(environment.tasks) {}
+
+Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
+  const Range bytes = round_to_sectors(get_byte_range(extent));
+  CO_ASSIGN_OR_RETURN(RegionLayout layout, co_await layouts_.get(extent));
+  if (bytes.end > layout.get_size()) {
+    co_return make_error(EIO, absl::StrCat("offset ", bytes.end, " is outside of region ", extent.region));
+  }
+  int loss_count = 0;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
+    const DecodedBytes result =
+        co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
+    permit.reset();
+    if (!result.data.is_empty()) {
+      if (result.has_invalid_sector) report_corruption(extent);
+      co_return result.data;
+    }
+    environment_.count_event("probe_space_read_retried");
+    auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
+    if (!fetched) continue;
+    CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
+    loss_count = result.is_lost && current_layout == layout ? loss_count + 1 : 0;
+    if (loss_count == kLossConfirmationCount) {
+      report_corruption(extent);
+      co_return make_error(EIO, absl::StrCat("too few valid shards for ", extent.length, " bytes at offset ",
+                                             extent.offset, " of region ", extent.region));
+    }
+    layout = std::move(current_layout);
+    if (!is_first_attempt) co_await environment_.runtime.sleep_for(kRetryDelay);
+  }
+}
+
+void ExtentReader::report_corruption(const Extent& extent) {
+  environment_.count_event("probe_space_invalid_sector_read");
+  if (unsent_report_count_ == kMaxUnsentReportCount) return;
+  ++unsent_report_count_;
+  tasks_.spawn(send_corruption_report(extent));
+}
+
+Task<> ExtentReader::send_corruption_report(Extent extent) {
+  proto::SpaceCorruptionRequest request;
+  *request.mutable_extent() = encode_extent(extent);
+  co_await manager_.call(std::move(request));
+  // The sector also looks invalid if its shard has moved.
+  (co_await layouts_.fetch(extent)).IgnoreError();
+  --unsent_report_count_;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,143 @@
+#include "space/placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gyrefs {
+
+size_t get_rotation_length(const Config& config) {
+  constexpr size_t kMaxRotationLength = 4;
+  return std::min(kMaxRotationLength, divide_rounding_up(config.block_servers.size(),
+                                                         config.max_data_shards + config.fault_tolerance));
+}
+
+Placement::Placement(const Config& config, const ClusterView& view, RegionTable& table)
+    : config_(config), view_(view), table_(table) {
+  std::map<std::string, std::vector<DiskId>> disks_by_group;
+  for (DiskId disk = 0; disk < config.block_servers.size(); ++disk) {
+    disks_by_group[config.block_servers[disk].failure_group].push_back(disk);
+  }
+  for (auto& [name, disks] : disks_by_group) groups_.push_back(std::move(disks));
+}
+
+DiskMask Placement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
+  DiskMask disks(config_.block_servers.size());
+  for (DiskId disk = 0; disk < disks.size(); ++disk) {
+    disks[disk] = view_.disks[disk].is_up && std::ranges::find(excluded_disks, disk) == excluded_disks.end();
+  }
+  return disks;
+}
+
+bool Placement::has_enough_groups(const DiskMask& disks) const {
+  const auto has_disk = [&](const std::vector<DiskId>& group) {
+    return std::ranges::any_of(group, [&](DiskId disk) { return disks[disk]; });
+  };
+  return std::ranges::count_if(groups_, has_disk) > config_.fault_tolerance;
+}
+
+uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {
+  std::vector<uint64_t> group_sectors;
+  for (const std::vector<DiskId>& group : groups_) {
+    uint64_t sum = 0;
+    for (const DiskId disk : group) sum += sector_counts[disk];
+    if (sum > 0) group_sectors.push_back(sum);
+  }
+  std::ranges::sort(group_sectors, std::greater());
+  uint64_t data_sector_count = 0;
+  // Each iteration fills the widest stripe. Only groups that are in every row have sectors left afterwards.
+  while (group_sectors.size() > config_.fault_tolerance) {
+    const size_t width = std::min(get_max_width(), group_sectors.size());
+    uint64_t shared_sectors = std::reduce(group_sectors.begin(), group_sectors.end());
+    size_t large_count = 0;
+    while (large_count + 1 < width && group_sectors[large_count] > shared_sectors / (width - large_count)) {
+      shared_sectors -= group_sectors[large_count++];
+    }
+    const uint64_t row_count = shared_sectors / (width - large_count);
+    data_sector_count += row_count * (width - config_.fault_tolerance);
+    group_sectors.resize(large_count);
+    for (uint64_t& sectors : group_sectors) sectors -= std::min(sectors, row_count);
+  }
+  return data_sector_count * kSectorPayloadSize;
+}
+
+uint64_t Placement::count_available_bytes(const DiskMask& disks) const {
+  std::vector<uint64_t> sector_counts(disks.size());
+  for (DiskId disk = 0; disk < disks.size(); ++disk) {
+    if (disks[disk]) sector_counts[disk] = table_.get_disk_space(disk).get_available_count();
+  }
+  return count_usable_bytes(sector_counts);
+}
+
+std::optional<RegionLayout> Placement::place_region(const DiskMask& disks, uint64_t size) const {
+  std::vector<DiskId> stripe = rank_disks(disks);
+  if (stripe.size() <= config_.fault_tolerance) return std::nullopt;
+  stripe.resize(std::min(stripe.size(), get_max_width()));
+  // Reads use only the data shards, so every disk should hold its share of them.
+  const size_t rotation = table_.get_regions().empty() ? 0 : table_.get_regions().rbegin()->first;
+  std::ranges::sort(stripe);
+  std::ranges::rotate(stripe, stripe.begin() + rotation % stripe.size());
+
+  RegionLayout layout{.data_shard_count = static_cast<uint32_t>(stripe.size() - config_.fault_tolerance)};
+  layout.row_count = divide_rounding_up(size, layout.get_row_size());
+  for (const DiskId disk : stripe) {
+    const Range run = table_.get_disk_space(disk).find_run(layout.row_count);
+    layout.row_count = std::min(layout.row_count, run.get_length());
+  }
+  for (const DiskId disk : stripe) {
+    const Range run = table_.get_disk_space(disk).find_run(layout.row_count);
+    layout.shards.push_back({disk, static_cast<int64_t>(run.begin), view_.disks[disk].boot_id});
+  }
+  return layout;
+}
+
+std::optional<Shard> Placement::place_shard(const RegionLayout& layout, size_t shard_index,
+                                            Range rows) const {
+  DiskMask disks = get_usable_disks({});
+  for (const std::vector<DiskId>& group : groups_) {
+    const bool has_other_shard = std::ranges::any_of(group, [&](DiskId disk) {
+      return disk != layout.shards[shard_index].disk && layout.uses_disk(disk);
+    });
+    for (const DiskId disk : group) {
+      const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
+      if (has_other_shard || run.get_length() < rows.get_length()) disks[disk] = false;
+    }
+  }
+  const std::vector<DiskId> candidates = rank_disks(disks);
+  if (candidates.empty()) return std::nullopt;
+  const DiskId disk = candidates.front();
+  const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
+  return Shard{disk, static_cast<int64_t>(run.begin - rows.begin), view_.disks[disk].boot_id};
+}
+
+std::vector<DiskId> Placement::rank_disks(const DiskMask& disks) const {
+  // Available sectors per open region: disks receive load in proportion to their free space.
+  const auto get_score = [](uint64_t sector_count, uint64_t open_shard_count) {
+    return static_cast<double>(sector_count) / static_cast<double>(open_shard_count + 1);
+  };
+  std::vector<std::pair<double, DiskId>> candidates;
+  for (const std::vector<DiskId>& group : groups_) {
+    std::pair<double, DiskId> best{0, 0};
+    uint64_t group_sector_count = 0;
+    uint64_t group_shard_count = 0;
+    for (const DiskId disk : group) {
+      if (!disks[disk]) continue;
+      const uint64_t sector_count = table_.get_disk_space(disk).get_available_count();
+      best = std::max(best, {get_score(sector_count, table_.get_open_shard_count(disk)), disk});
+      group_sector_count += sector_count;
+      group_shard_count += table_.get_open_shard_count(disk);
+    }
+    if (group_sector_count > 0) {
+      candidates.emplace_back(get_score(group_sector_count, group_shard_count), best.second);
+    }
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::vector<DiskId> ranking(candidates.size());
+  std::ranges::transform(candidates, ranking.begin(), [](const auto& candidate) { return candidate.second; });
+  return ranking;
+}
+
+size_t Placement::get_max_width() const {
+  return std::min<size_t>(config_.max_data_shards + config_.fault_tolerance, kMaxShardCount);
+}
+
+}  // namespace gyrefs

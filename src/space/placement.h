@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "space/region_table.h"
+
+namespace gyrefs {
+
+// Indexed by DiskId.
+using DiskMask = std::vector<bool>;
+
+// Returns the number of regions on different disks among which a node alternates its writes.
+size_t get_rotation_length(const Config& config);
+
+// Chooses disks and sectors. It changes nothing.
+class Placement {
+ public:
+  Placement(const Config& config, const ClusterView& view, RegionTable& table);
+
+  // Returns the disks that are up and not in `excluded_disks`.
+  DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
+  // Returns true if `disks` span the failure groups of the narrowest stripe.
+  bool has_enough_groups(const DiskMask& disks) const;
+  // Returns the file data that fits into the given number of sectors of each disk.
+  uint64_t count_usable_bytes(const std::vector<uint64_t>& sector_counts) const;
+  // Returns the file data that fits into the available sectors of `disks`.
+  uint64_t count_available_bytes(const DiskMask& disks) const;
+
+  // Returns the widest stripe on `disks`, with `size` bytes or as many as its contiguous sectors hold.
+  std::optional<RegionLayout> place_region(const DiskMask& disks, uint64_t size) const;
+  // Returns a new position for `rows` of a shard, in a failure group without another shard of `layout`.
+  std::optional<Shard> place_shard(const RegionLayout& layout, size_t shard_index, Range rows) const;
+
+ private:
+  // Returns the best disk with available sectors of each failure group, best group first.
+  std::vector<DiskId> rank_disks(const DiskMask& disks) const;
+  size_t get_max_width() const;
+
+  const Config& config_;
+  const ClusterView& view_;
+  RegionTable& table_;
+  std::vector<std::vector<DiskId>> groups_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,58 @@
+#include "space/region_layout.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+namespace gyrefs {
+
+bool RegionLayout::uses_disk(DiskId disk) const {
+  return std::ranges::find(shards, disk, &Shard::disk) != shards.end();
+}
+
+proto::SpaceExtent encode_extent(const Extent& extent) {
+  proto::SpaceExtent message;
+  message.set_region(extent.region);
+  message.set_offset(extent.offset);
+  message.set_length(extent.length);
+  return message;
+}
+
+Extent decode_extent(const proto::SpaceExtent& message) {
+  return {message.region(), message.offset(), message.length()};
+}
+
+proto::SpaceLayout encode_layout(const RegionLayout& layout) {
+  proto::SpaceLayout message;
+  message.set_region(layout.id);
+  message.set_row_count(layout.row_count);
+  message.set_data_shard_count(layout.data_shard_count);
+  message.set_checksum_seed(layout.checksum_seed);
+  for (const Shard& shard : layout.shards) {
+    proto::SpaceShard& encoded = *message.add_shards();
+    encoded.set_disk(shard.disk);
+    encoded.set_base_sector(shard.base_sector);
+    encoded.set_verified_boot_id(shard.verified_boot_id);
+  }
+  return message;
+}
+
+Result<RegionLayout> decode_layout(const Config& config, const proto::SpaceLayout& message) {
+  RegionLayout layout{
+      message.region(), message.row_count(), message.data_shard_count(), message.checksum_seed(), {}};
+  for (const proto::SpaceShard& shard : message.shards()) {
+    if (shard.disk() >= config.block_servers.size()) {
+      return make_error(EIO, absl::StrCat("region ", layout.id, " names the unknown disk ", shard.disk()));
+    }
+    layout.shards.push_back({shard.disk(), shard.base_sector(), shard.verified_boot_id()});
+  }
+  if (layout.row_count == 0 || layout.row_count > kMaxRowCount || layout.data_shard_count == 0 ||
+      layout.data_shard_count > layout.shards.size() || layout.shards.size() > kMaxShardCount) {
+    return make_error(EIO, absl::StrCat("region ", layout.id, " has an invalid layout: row_count ",
+                                        layout.row_count, ", data_shard_count ", layout.data_shard_count,
+                                        ", shard count ", layout.shards.size()));
+  }
+  return layout;
+}
+
+}  // namespace gyrefs

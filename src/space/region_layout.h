@@ -1,0 +1,68 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "base/config.h"
+#include "base/range.h"
+#include "base/result.h"
+#include "proto/space.pb.h"
+#include "space/extent.h"
+
+namespace gyrefs {
+
+constexpr uint64_t kSectorTrailerSize = 16;
+constexpr uint64_t kSectorPayloadSize = kSectorSize - kSectorTrailerSize;
+constexpr size_t kMaxShardCount = 64;
+constexpr uint64_t kMaxRowCount = uint64_t{1} << 24;
+
+// A set of shard indexes of one region.
+using ShardSet = std::bitset<kMaxShardCount>;
+
+struct Shard {
+  DiskId disk = 0;
+  // Row r is in sector base_sector + r. May be negative for a moved shard whose first rows were dead.
+  int64_t base_sector = 0;
+  // The boot of the block server in which the shard was created or last verified.
+  uint64_t verified_boot_id = 0;
+
+  Range get_sectors(Range rows) const { return {base_sector + rows.begin, base_sector + rows.end}; }
+  bool operator==(const Shard&) const = default;
+};
+
+// The position of a region's rows. A row has one sector in each shard; the data shards come first.
+struct RegionLayout {
+  RegionId id = 0;
+  uint64_t row_count = 0;
+  uint32_t data_shard_count = 0;
+  // Random, so that sectors from before a reformat fail verification although region ids restart.
+  uint32_t checksum_seed = 0;
+  std::vector<Shard> shards;
+
+  uint64_t get_row_size() const { return data_shard_count * kSectorPayloadSize; }
+  uint64_t get_size() const { return row_count * get_row_size(); }
+  // Returns the rows that hold any of `bytes`.
+  Range get_rows(Range bytes) const {
+    return {bytes.begin / get_row_size(), divide_rounding_up(bytes.end, get_row_size())};
+  }
+  Range get_bytes(Range rows) const { return {rows.begin * get_row_size(), rows.end * get_row_size()}; }
+  ShardSet get_all_shards() const { return ~ShardSet() >> (kMaxShardCount - shards.size()); }
+  bool uses_disk(DiskId disk) const;
+  bool operator==(const RegionLayout&) const = default;
+};
+
+inline Range get_byte_range(const Extent& extent) { return {extent.offset, extent.offset + extent.length}; }
+inline Extent make_extent(RegionId region, Range bytes) { return {region, bytes.begin, bytes.get_length()}; }
+// Extends `bytes` of a region to whole sector payloads.
+inline Range round_to_sectors(Range bytes) {
+  return {bytes.begin / kSectorPayloadSize * kSectorPayloadSize,
+          divide_rounding_up(bytes.end, kSectorPayloadSize) * kSectorPayloadSize};
+}
+
+proto::SpaceExtent encode_extent(const Extent& extent);
+Extent decode_extent(const proto::SpaceExtent& message);
+proto::SpaceLayout encode_layout(const RegionLayout& layout);
+// Fails with EIO if a count is out of range or a disk is not in `config`.
+Result<RegionLayout> decode_layout(const Config& config, const proto::SpaceLayout& message);
+
+}  // namespace gyrefs

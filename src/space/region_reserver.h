@@ -1,0 +1,54 @@
+#pragma once
+
+#include "space/disk_health.h"
+#include "space/layout_cache.h"
+#include "space/region_pool.h"
+
+namespace gyrefs {
+
+// Keeps a node's RegionPool supplied with regions on healthy disks.
+class RegionReserver {
+ public:
+  RegionReserver(const Environment& environment, Membership& membership, SpaceClient& manager,
+                 DiskHealth& health, RegionPool& pool, LayoutCache& layouts);
+
+  // Succeeds once the pool has `minimum_bytes`; a reservation that this needs asks for `expected_bytes`.
+  // Fails with ENOSPC as ExtentStore::write does.
+  Task<Status> ensure_space(uint64_t minimum_bytes, uint64_t expected_bytes, bool wait_for_space);
+  // Starts a reservation if the pool is running low.
+  void reserve_ahead();
+  // Waits for the reservation in progress, if any.
+  Task<> wait_for_reservation();
+
+ private:
+  // One request, retried until it is answered.
+  struct Reservation {
+    TimePoint start_time;
+    uint64_t required_bytes = 0;
+    // The manager had nothing for a request with required bytes.
+    bool is_refused = false;
+    bool lacks_disks = false;
+    Event finished;
+  };
+
+  std::shared_ptr<Reservation> start_reservation();
+  Task<> run_reservation(std::shared_ptr<Reservation> reservation);
+  uint64_t accept_regions(const proto::SpaceReserveReply& reply);
+  Task<bool> is_full_after_reclamation(uint64_t required_bytes);
+  Task<> retire_regions_on_down_disks();
+
+  Environment environment_;
+  Membership& membership_;
+  SpaceClient& manager_;
+  DiskHealth& health_;
+  RegionPool& pool_;
+  LayoutCache& layouts_;
+  std::shared_ptr<Reservation> reservation_;
+  uint64_t attempt_count_ = 0;
+  RegionId last_region_ = 0;
+  uint64_t last_grant_size_ = 0;
+  TimePoint last_grant_time_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

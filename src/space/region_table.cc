@@ -1,0 +1,180 @@
+#include "space/region_table.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/key_encoding.h"
+#include "block/block_client.h"
+
+namespace gyrefs {
+
+Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environment, Membership& membership,
+                                                             ObjectStore& objects) {
+  CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kRegionTableObject));
+  CO_ASSIGN_OR_RETURN(RegionTableContents contents, co_await load_region_table(environment.config, *object));
+  auto table = std::make_unique<RegionTable>(environment, membership, objects, *object);
+  table->next_region_ = contents.next_region;
+  for (auto& [id, region] : contents.regions) CO_RETURN_IF_ERROR(table->insert_region(std::move(region)));
+  for (const Quarantine& quarantine : contents.quarantines) {
+    table->quarantines_.insert(quarantine);
+    table->disks_[quarantine.disk].pin(quarantine.sectors);
+  }
+  CO_RETURN_IF_ERROR(co_await table->commit());
+  co_return table;
+}
+
+RegionTable::RegionTable(const Environment& environment, Membership& membership, ObjectStore& objects,
+                         Object& object)
+    : environment_(environment),
+      membership_(membership),
+      objects_(objects),
+      object_(object),
+      open_shard_counts_(environment.config.block_servers.size()) {
+  for (const BlockServerConfig& server : environment.config.block_servers) {
+    disks_.emplace_back(get_data_sector_count(server.disk_size));
+  }
+}
+
+const Region* RegionTable::find_region(RegionId id) const {
+  const auto found = regions_.find(id);
+  return found == regions_.end() ? nullptr : &found->second;
+}
+
+std::vector<RegionId> RegionTable::get_regions_of(Incarnation owner, RegionId last_region) const {
+  std::vector<RegionId> ids;
+  for (auto entry = open_regions_.upper_bound({owner, last_region});
+       entry != open_regions_.end() && entry->first == owner; ++entry) {
+    ids.push_back(entry->second);
+  }
+  return ids;
+}
+
+const Region& RegionTable::create_region(RegionLayout layout, Incarnation owner) {
+  const RegionId id = next_region_++;
+  layout.id = id;
+  layout.checksum_seed = environment_.runtime.get_random_number();
+  Region region{std::move(layout), owner, {}};
+  region.live_bytes.insert({0, region.layout.get_size()});
+  store_region(region);
+  put_entry(make_live_range_key(id, region.layout.get_size()), encode_key_number(0));
+  GYREFS_CHECK(insert_region(std::move(region)).ok());
+  return regions_.at(id);
+}
+
+void RegionTable::free_bytes(RegionId id, Range bytes) {
+  const auto found = regions_.find(id);
+  if (found == regions_.end()) return;
+  Region& region = found->second;
+  for (const Range& freed : region.live_bytes.get_ranges(bytes)) {
+    const Range live = *region.live_bytes.find_range(freed.begin);
+    if (live.begin < freed.begin)
+      put_entry(make_live_range_key(id, freed.begin), encode_key_number(live.begin));
+    if (freed.end < live.end) {
+      put_entry(make_live_range_key(id, live.end), encode_key_number(freed.end));
+    } else {
+      erase_entry(make_live_range_key(id, live.end));
+    }
+    region.live_bytes.erase(freed);
+    const Range rows = region.layout.get_rows(freed);
+    for (const Range& dead_rows : region.get_live_rows(rows).get_gaps(rows)) {
+      for (const Shard& shard : region.layout.shards) disks_[shard.disk].vacate(shard.get_sectors(dead_rows));
+    }
+  }
+  delete_region_if_dead(region);
+}
+
+void RegionTable::keep_bytes(RegionId id, const RangeSet& kept_bytes) {
+  for (const Range& dropped : kept_bytes.get_gaps(kWholeRange)) free_bytes(id, dropped);
+}
+
+void RegionTable::close_region(RegionId id) {
+  Region& region = regions_.at(id);
+  open_regions_.erase({region.owner, id});
+  for (const Shard& shard : region.layout.shards) --open_shard_counts_[shard.disk];
+  region.owner = kNoIncarnation;
+  store_region(region);
+  delete_region_if_dead(region);
+}
+
+void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& shard) {
+  Region& region = regions_.at(id);
+  Shard& stored = region.layout.shards[shard_index];
+  for (const Range& rows : region.get_live_rows().get_ranges()) {
+    disks_[stored.disk].vacate(stored.get_sectors(rows));
+    GYREFS_CHECK(disks_[shard.disk].occupy(shard.get_sectors(rows)));
+  }
+  stored = shard;
+  store_region(region);
+}
+
+void RegionTable::add_quarantine(const Quarantine& quarantine) {
+  if (!quarantines_.insert(quarantine).second) return;
+  disks_[quarantine.disk].pin(quarantine.sectors);
+  put_entry(make_quarantine_key(quarantine), {});
+}
+
+void RegionTable::remove_quarantines(const Quarantine& first, const Quarantine& last) {
+  for (auto entry = quarantines_.lower_bound(first); entry != quarantines_.end() && *entry < last;) {
+    disks_[entry->disk].unpin(entry->sectors);
+    erase_entry(make_quarantine_key(*entry));
+    entry = quarantines_.erase(entry);
+  }
+}
+
+Task<Status> RegionTable::commit() {
+  if (!changed_entries_.empty()) co_await objects_.wait_for_space();
+  {
+    const Mutex::Permit permit = co_await object_.lock();
+    if (failure_.ok() && (!changed_entries_.empty() || !object_.exists())) {
+      Transaction transaction;
+      transaction.set_header(object_, encode_table_header(next_region_));
+      for (auto& [key, value] : std::exchange(changed_entries_, {})) {
+        if (value) {
+          transaction.put(object_, key, std::move(*value));
+        } else {
+          transaction.erase(object_, key);
+        }
+      }
+      failure_ = co_await objects_.apply(std::move(transaction));
+      if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
+    }
+  }
+  if (!environment_.has_injected_bug("space_skip_durability")) co_await object_.wait_until_durable();
+  co_await membership_.wait_for_lease();
+  co_return failure_;
+}
+
+Status RegionTable::insert_region(Region region) {
+  const RegionId id = region.layout.id;
+  const std::vector<Range> live_rows = region.get_live_rows().get_ranges();
+  for (const Shard& shard : region.layout.shards) {
+    for (const Range& rows : live_rows) {
+      if (!disks_[shard.disk].occupy(shard.get_sectors(rows))) {
+        return make_error(
+            EIO, absl::StrCat("region ", id, " claims occupied or nonexistent sectors of disk ", shard.disk));
+      }
+    }
+    if (region.is_open()) ++open_shard_counts_[shard.disk];
+  }
+  if (region.is_open()) open_regions_.emplace(region.owner, id);
+  regions_.emplace(id, std::move(region));
+  return {};
+}
+
+void RegionTable::store_region(const Region& region) {
+  put_entry(make_region_key(region.layout.id), encode_region_record(region));
+}
+
+void RegionTable::delete_region_if_dead(const Region& region) {
+  if (region.is_open() || !region.live_bytes.is_empty()) return;
+  const RegionId id = region.layout.id;
+  erase_entry(make_region_key(id));
+  regions_.erase(id);
+}
+
+void RegionTable::put_entry(std::string key, std::string value) {
+  changed_entries_[std::move(key)] = std::move(value);
+}
+
+void RegionTable::erase_entry(std::string key) { changed_entries_[std::move(key)] = std::nullopt; }
+
+}  // namespace gyrefs

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/membership.h"
+#include "space/disk_space.h"
+#include "space/region_table_format.h"
+
+namespace gyrefs {
+
+// The region table in memory, with the space of each disk derived from it.
+//
+// A change takes effect in memory at once, and joins the next transaction. Transactions become durable in
+// order, so sectors that one change vacates and a later one occupies are written only after both are durable.
+class RegionTable {
+ public:
+  // Fails with EIO if the table is malformed or two rows claim one sector.
+  static Task<Result<std::unique_ptr<RegionTable>>> open(Environment environment, Membership& membership,
+                                                         ObjectStore& objects);
+  RegionTable(const Environment& environment, Membership& membership, ObjectStore& objects, Object& object);
+
+  const std::map<RegionId, Region>& get_regions() const { return regions_; }
+  // The result is valid until the next change.
+  const Region* find_region(RegionId id) const;
+  // Returns the ids of the open regions, in ascending order of owner and id.
+  const std::set<std::pair<Incarnation, RegionId>>& get_open_regions() const { return open_regions_; }
+  // Returns the open regions of `owner` whose id is above `last_region`.
+  std::vector<RegionId> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
+  const std::set<Quarantine>& get_quarantines() const { return quarantines_; }
+  DiskSpace& get_disk_space(DiskId disk) { return disks_[disk]; }
+  // Returns the number of open regions with a shard on `disk`.
+  uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
+
+  // Assigns the id and the checksum seed. The sectors of `layout` are available.
+  const Region& create_region(RegionLayout layout, Incarnation owner);
+  // Ignores dead bytes and unknown regions. Deletes a closed region without live bytes.
+  void free_bytes(RegionId id, Range bytes);
+  // Frees all bytes of the open region `id` except `kept_bytes`.
+  void keep_bytes(RegionId id, const RangeSet& kept_bytes);
+  void close_region(RegionId id);
+  // Replaces a shard of a closed region. If the position differs, its live rows are unoccupied.
+  void replace_shard(RegionId id, size_t shard_index, const Shard& shard);
+  void add_quarantine(const Quarantine& quarantine);
+  // Removes the quarantines q with first <= q < last.
+  void remove_quarantines(const Quarantine& first, const Quarantine& last);
+
+  // Returns once all earlier changes are durable, with a valid lease. A failure is permanent.
+  Task<Status> commit();
+
+ private:
+  Status insert_region(Region region);
+  void store_region(const Region& region);
+  void delete_region_if_dead(const Region& region);
+  void put_entry(std::string key, std::string value);
+  void erase_entry(std::string key);
+
+  Environment environment_;
+  Membership& membership_;
+  ObjectStore& objects_;
+  Object& object_;
+
+  RegionId next_region_ = 1;
+  std::map<RegionId, Region> regions_;
+  std::set<std::pair<Incarnation, RegionId>> open_regions_;
+  std::set<Quarantine> quarantines_;
+  std::vector<DiskSpace> disks_;
+  std::vector<uint64_t> open_shard_counts_;
+
+  // The changes that are not applied to the object yet. nullopt erases the key.
+  std::map<std::string, std::optional<std::string>> changed_entries_;
+  Status failure_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,135 @@
+#include "space/region_table_format.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+
+#include "base/key_encoding.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr char kQuarantinePrefix = 'q';
+constexpr char kRegionPrefix = 'r';
+constexpr size_t kNumberSize = sizeof(uint64_t);
+constexpr size_t kScanEntryCount = 4096;
+
+std::string make_key(char prefix, std::initializer_list<uint64_t> numbers) {
+  std::string key(1, prefix);
+  for (const uint64_t number : numbers) key += encode_key_number(number);
+  return key;
+}
+
+bool has_key_format(const std::string& key, char prefix, size_t number_count) {
+  return key.size() == 1 + number_count * kNumberSize && key[0] == prefix;
+}
+
+uint64_t get_key_number(const std::string& key, size_t index) {
+  return decode_key_number(key, 1 + index * kNumberSize);
+}
+
+bool parse_region(const Config& config, const ObjectEntry& entry, RegionTableContents& table) {
+  proto::SpaceRegionRecord record;
+  if (!record.ParseFromString(entry.value)) return false;
+  Result<RegionLayout> layout = decode_layout(config, record.layout());
+  const RegionId id = get_key_number(entry.key, 0);
+  if (!layout.ok() || layout->id != id || id >= table.next_region) return false;
+  table.regions[id] = {*std::move(layout), record.owner(), {}};
+  return true;
+}
+
+bool parse_live_range(const ObjectEntry& entry, RegionTableContents& table) {
+  const auto found = table.regions.find(get_key_number(entry.key, 0));
+  if (found == table.regions.end() || entry.value.size() != kNumberSize) return false;
+  Region& region = found->second;
+  const Range bytes{decode_key_number(entry.value, 0), get_key_number(entry.key, 1)};
+  const bool is_separate = region.live_bytes.is_empty() || region.live_bytes.get_end() < bytes.begin;
+  if (bytes.is_empty() || bytes.end > region.layout.get_size() || !is_separate) return false;
+  region.live_bytes.insert(bytes);
+  return true;
+}
+
+bool parse_quarantine(const Config& config, const std::string& key, RegionTableContents& table) {
+  if (get_key_number(key, 2) >= config.block_servers.size()) return false;
+  table.quarantines.push_back({static_cast<Incarnation>(get_key_number(key, 0)),
+                               get_key_number(key, 1),
+                               static_cast<DiskId>(get_key_number(key, 2)),
+                               {get_key_number(key, 3), get_key_number(key, 4)}});
+  return true;
+}
+
+bool parse_entry(const Config& config, const ObjectEntry& entry, RegionTableContents& table) {
+  if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(config, entry, table);
+  if (has_key_format(entry.key, kRegionPrefix, 2)) return parse_live_range(entry, table);
+  return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(config, entry.key, table);
+}
+
+Status parse_entries(const Config& config, std::span<const ObjectEntry> entries, RegionTableContents& table) {
+  for (const ObjectEntry& entry : entries) {
+    if (!parse_entry(config, entry, table)) {
+      return make_error(EIO,
+                        absl::StrCat("malformed region table entry ", absl::BytesToHexString(entry.key)));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+RangeSet Region::get_live_rows(Range rows) const {
+  RangeSet live_rows;
+  for (const Range& bytes : live_bytes.get_ranges(layout.get_bytes(rows))) {
+    live_rows.insert(layout.get_rows(bytes));
+  }
+  return live_rows;
+}
+
+std::string encode_table_header(RegionId next_region) {
+  proto::SpaceTableHeader header;
+  header.set_next_region(next_region);
+  return header.SerializeAsString();
+}
+
+std::string make_region_key(RegionId region) { return make_key(kRegionPrefix, {region}); }
+
+std::string encode_region_record(const Region& region) {
+  proto::SpaceRegionRecord record;
+  *record.mutable_layout() = encode_layout(region.layout);
+  record.set_owner(region.owner);
+  return record.SerializeAsString();
+}
+
+std::string make_live_range_key(RegionId region, uint64_t end) {
+  return make_key(kRegionPrefix, {region, end});
+}
+
+std::string make_quarantine_key(const Quarantine& quarantine) {
+  return make_key(kQuarantinePrefix, {quarantine.writer, quarantine.region, quarantine.disk,
+                                      quarantine.sectors.begin, quarantine.sectors.end});
+}
+
+Result<RegionTableContents> parse_region_table(const Config& config, const std::string& header,
+                                               std::span<const ObjectEntry> entries) {
+  proto::SpaceTableHeader message;
+  if (!message.ParseFromString(header) || message.next_region() == 0) {
+    return make_error(EIO, "malformed region table header");
+  }
+  RegionTableContents table{.next_region = message.next_region()};
+  RETURN_IF_ERROR(parse_entries(config, entries, table));
+  return table;
+}
+
+Task<Result<RegionTableContents>> load_region_table(const Config& config, Object& object) {
+  const Mutex::Permit permit = co_await object.lock();
+  if (!object.exists()) co_return RegionTableContents{};
+  CO_ASSIGN_OR_RETURN(RegionTableContents table, parse_region_table(config, object.get_header(), {}));
+  const std::string end_key(Object::kMaxKeySize, '\xff');
+  for (std::string begin_key;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectEntry> entries,
+                        co_await object.scan(begin_key, end_key, kScanEntryCount));
+    CO_RETURN_IF_ERROR(parse_entries(config, entries, table));
+    if (entries.size() < kScanEntryCount) co_return table;
+    begin_key = entries.back().key + '\0';
+  }
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "base/range_set.h"
+#include "space/region_layout.h"
+#include "storage/object_store.h"
+
+// The contents of the object kRegionTableObject, and their encoding.
+namespace gyrefs {
+
+struct Region {
+  RegionLayout layout;
+  // The incarnation that may write the region, or kNoIncarnation once it is closed.
+  Incarnation owner = kNoIncarnation;
+  // The bytes that are neither freed nor dropped by a release. Those of an open region may be unwritten.
+  // A row occupies its sectors if and only if it has a live byte.
+  RangeSet live_bytes;
+
+  bool is_open() const { return owner != kNoIncarnation; }
+  // Returns the parts of `rows` that have live bytes.
+  RangeSet get_live_rows(Range rows) const;
+  RangeSet get_live_rows() const { return get_live_rows({0, layout.row_count}); }
+};
+
+// Sectors that a failed write of `writer` to `region` may still reach (I3).
+struct Quarantine {
+  Incarnation writer = kNoIncarnation;
+  RegionId region = 0;
+  DiskId disk = 0;
+  Range sectors{};
+
+  auto operator<=>(const Quarantine&) const = default;
+};
+
+struct RegionTableContents {
+  RegionId next_region = 1;
+  std::map<RegionId, Region> regions;
+  std::vector<Quarantine> quarantines;
+};
+
+std::string encode_table_header(RegionId next_region);
+std::string make_region_key(RegionId region);
+std::string encode_region_record(const Region& region);
+// The value is encode_key_number of the range's begin.
+std::string make_live_range_key(RegionId region, uint64_t end);
+// The value is empty.
+std::string make_quarantine_key(const Quarantine& quarantine);
+
+// `entries` are in ascending order. Fails with EIO if one is malformed or inconsistent with its region.
+Result<RegionTableContents> parse_region_table(const Config& config, const std::string& header,
+                                               std::span<const ObjectEntry> entries);
+// Reads and parses all of `object`. An object that does not exist is an empty table.
+Task<Result<RegionTableContents>> load_region_table(const Config& config, Object& object);
+
+}  // namespace gyrefs

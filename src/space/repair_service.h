@@ -1,0 +1,51 @@
+#pragma once
+
+#include "space/placement.h"
+#include "space/row_repairer.h"
+
+namespace gyrefs {
+
+// Decides what to repair: shards on restarted disks, shards on disks that stay down, rows that readers
+// report, and everything on a scrub request.
+class RepairService {
+ public:
+  RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
+                const Placement& placement);
+
+  // Sets the fields about redundancy.
+  void fill_status(proto::SpaceStatusReply& status);
+
+ private:
+  Task<Result<proto::SpaceEmptyReply>> handle_corruption(const proto::SpaceCorruptionRequest& request,
+                                                         CallContext& context);
+  Task<Result<proto::SpaceScrubReply>> handle_scrub(const proto::SpaceScrubRequest& request,
+                                                    CallContext& context);
+
+  Task<> watch_disks();
+  Task<> run_passes();
+  // Visits each degraded region once. Returns true if there was none.
+  Task<bool> run_pass();
+  Task<> verify_restarted_shards(RegionLayout layout);
+  Task<> move_shard(RegionId id, size_t shard_index);
+  Task<> repair_reported_rows();
+  Task<> request_closure(std::set<Incarnation> owners);
+  bool is_degraded(const Region& region) const;
+  // Returns the shards whose disk is up and has restarted since their verification.
+  ShardSet get_restarted_shards(const RegionLayout& layout) const;
+
+  Environment environment_;
+  Membership& membership_;
+  RegionTable& table_;
+  const Placement& placement_;
+  RowRepairer repairer_;
+  // By disk: when this leader first saw it down, or TimePoint::max() while it is up.
+  std::vector<TimePoint> down_times_;
+  uint64_t disk_change_count_ = 0;
+  Condition disks_changed_;
+  std::set<Extent> reported_extents_;
+  Condition extent_reported_;
+  RpcService service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

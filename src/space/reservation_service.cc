@@ -1,0 +1,240 @@
+#include "space/reservation_service.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "runtime/combinators.h"
+#include "space/space_client.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kMinRotatedRegionSize = 1 * kMiB;
+constexpr uint64_t kMaxRegionSize = 256 * kMiB;
+constexpr size_t kMaxRegionsPerReply = 32;
+// With less than this fraction of the capacity available, nothing is reserved ahead of need.
+constexpr uint64_t kLowSpaceDivisor = 64;
+// With less than this fraction of the capacity free, ENOSPC does not wait for it to become available.
+constexpr uint64_t kNegligibleSpaceDivisor = 256;
+constexpr Duration kReclaimRetryDelay = 500ms;
+
+std::map<RegionId, RangeSet> group_by_region(
+    const google::protobuf::RepeatedPtrField<proto::SpaceExtent>& extents) {
+  std::map<RegionId, RangeSet> bytes;
+  for (const proto::SpaceExtent& extent : extents) {
+    bytes[extent.region()].insert(get_byte_range(decode_extent(extent)));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+ReservationService::ReservationService(const Environment& environment, Membership& membership,
+                                       RpcServer& server, RegionTable& table, const Placement& placement)
+    : environment_(environment),
+      membership_(membership),
+      table_(table),
+      placement_(placement),
+      reclamation_([this] { return reclaim_from_members(); }),
+      service_(environment, server) {
+  std::vector<uint64_t> sector_counts(environment.config.block_servers.size());
+  for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
+    sector_counts[disk] = table.get_disk_space(disk).get_sector_count();
+  }
+  total_bytes_ = placement.count_usable_bytes(sector_counts);
+  service_.add_method(this, &ReservationService::handle_reserve);
+  service_.add_method(this, &ReservationService::handle_release);
+  service_.add_method(this, &ReservationService::handle_drained);
+  service_.add_method(this, &ReservationService::handle_release_owner);
+  service_.add_method(this, &ReservationService::handle_reclaim);
+  service_.add_method(this, &ReservationService::handle_progress);
+  service_.add_method(this, &ReservationService::handle_usage);
+}
+
+proto::SpaceUsageReply ReservationService::compute_usage() const {
+  std::vector<uint64_t> sector_counts(environment_.config.block_servers.size());
+  for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
+    sector_counts[disk] = table_.get_disk_space(disk).get_unoccupied_count();
+  }
+  for (const auto& [owner, id] : table_.get_open_regions()) {
+    const Region& region = *table_.find_region(id);
+    const auto used = used_row_counts_.find(id);
+    const Range unused_rows{used == used_row_counts_.end() ? 0 : used->second, region.layout.row_count};
+    const uint64_t row_count = region.get_live_rows(unused_rows).get_total_length();
+    for (const Shard& shard : region.layout.shards) sector_counts[shard.disk] += row_count;
+  }
+  proto::SpaceUsageReply usage;
+  usage.set_total_bytes(total_bytes_);
+  usage.set_free_bytes(std::min(total_bytes_, placement_.count_usable_bytes(sector_counts)));
+  return usage;
+}
+
+Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
+    const proto::SpaceReserveRequest& request, CallContext& context) {
+  const Incarnation owner = context.caller;
+  if (membership_.get_view().get_state(owner) != MemberState::kActive || owner == kNoIncarnation ||
+      request.attempt() <= last_attempts_[owner]) {
+    co_return make_error(ESTALE, absl::StrCat("attempt ", request.attempt(), " of ", owner, " is obsolete"));
+  }
+  last_attempts_[owner] = request.attempt();
+
+  const auto list_granted_regions = [&] { return table_.get_regions_of(owner, request.last_region()); };
+  std::vector<DiskId> excluded_disks(request.failed_disks().begin(), request.failed_disks().end());
+  const DiskMask usable_disks = placement_.get_usable_disks(excluded_disks);
+  excluded_disks.insert(excluded_disks.end(), request.slow_disks().begin(), request.slow_disks().end());
+  if (!list_granted_regions().empty()) environment_.count_event("probe_space_reserve_repeated");
+  for (const DiskMask& disks : {placement_.get_usable_disks(excluded_disks), usable_disks}) {
+    if (list_granted_regions().empty()) create_regions(request, owner, disks);
+  }
+
+  proto::SpaceReserveReply reply;
+  for (const RegionId id : list_granted_regions()) {
+    *reply.add_layouts() = encode_layout(table_.find_region(id)->layout);
+  }
+  reply.set_lacks_disks(!placement_.has_enough_groups(usable_disks));
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return reply;
+}
+
+void ReservationService::create_regions(const proto::SpaceReserveRequest& request, Incarnation owner,
+                                        const DiskMask& disks) {
+  const uint64_t available_bytes = placement_.count_available_bytes(disks);
+  if (request.required_bytes() == 0 && available_bytes < total_bytes_ / kLowSpaceDivisor) return;
+  const uint64_t share = available_bytes / (2 * (table_.get_open_regions().size() + 2));
+  uint64_t remaining_bytes = std::max(request.required_bytes(), std::min(request.desired_bytes(), share));
+  const uint64_t region_size =
+      std::clamp(divide_rounding_up(remaining_bytes, get_rotation_length(environment_.config)),
+                 kMinRotatedRegionSize, kMaxRegionSize);
+  for (size_t count = 0; count < kMaxRegionsPerReply && remaining_bytes > 0; ++count) {
+    std::optional<RegionLayout> layout =
+        placement_.place_region(disks, std::min(region_size, remaining_bytes));
+    if (!layout) return;
+    remaining_bytes -= std::min(remaining_bytes, layout->get_size());
+    table_.create_region(*std::move(layout), owner);
+  }
+}
+
+auto ReservationService::handle_release(const proto::SpaceReleaseRequest& request, CallContext& context)
+    -> Task<EmptyResult> {
+  const RegionId id = request.region();
+  const Region* region = table_.find_region(id);
+  if (region == nullptr || !region->is_open() || region->owner != context.caller) {
+    co_return co_await commit_table();
+  }
+  for (const proto::SpaceRowsInDoubt& rows : request.rows_in_doubt()) {
+    if (rows.shard() >= region->layout.shards.size() || rows.first_row() >= rows.end_row() ||
+        rows.end_row() > region->layout.row_count) {
+      co_return make_error(EINVAL, absl::StrCat("rows_in_doubt is outside of region ", id));
+    }
+    const Shard& shard = region->layout.shards[rows.shard()];
+    table_.add_quarantine(
+        {context.caller, id, shard.disk, shard.get_sectors({rows.first_row(), rows.end_row()})});
+  }
+  used_row_counts_[id] = region->layout.row_count;
+  table_.keep_bytes(id, group_by_region(request.kept_extents())[id]);
+  if (request.is_final()) close_region(id);
+  co_return co_await commit_table();
+}
+
+auto ReservationService::handle_drained(const proto::SpaceDrainedRequest& request, CallContext& context)
+    -> Task<EmptyResult> {
+  table_.remove_quarantines({context.caller, request.region(), request.disk()},
+                            {context.caller, request.region(), request.disk() + 1});
+  return commit_table();
+}
+
+auto ReservationService::handle_release_owner(const proto::SpaceReleaseOwnerRequest& request,
+                                              CallContext& /*context*/) -> Task<EmptyResult> {
+  const Incarnation owner = request.owner();
+  if (membership_.get_view().get_state(owner) < MemberState::kFenced) {
+    co_return make_error(EAGAIN, absl::StrCat("owner ", owner, " is not fenced"));
+  }
+  std::map<RegionId, RangeSet> kept_bytes = group_by_region(request.kept_extents());
+  for (const RegionId id : table_.get_regions_of(owner)) {
+    environment_.count_event("probe_space_dead_owner_region_released");
+    table_.keep_bytes(id, kept_bytes[id]);
+    close_region(id);
+  }
+  table_.remove_quarantines({owner}, {owner + 1});
+  last_attempts_.erase(owner);
+  co_return co_await commit_table();
+}
+
+Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
+    const proto::SpaceReclaimRequest& request, CallContext& context) {
+  co_await reclamation_.run();
+  proto::SpaceReclaimReply reply;
+  // The factor covers stripes that turn out narrower than count_available_bytes assumes.
+  const uint64_t required_bytes = 2 * request.required_bytes();
+  const DiskMask disks =
+      placement_.get_usable_disks({request.failed_disks().begin(), request.failed_disks().end()});
+  if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
+  // Recovery may free space. It runs on the leader, whose own writes therefore do not wait for it.
+  const bool awaits_recovery =
+      context.caller != membership_.get_incarnation() && (has_unreachable_node_ || has_unrecovered_member());
+  reply.set_is_full(!awaits_recovery &&
+                    compute_usage().free_bytes() < required_bytes + total_bytes_ / kNegligibleSpaceDivisor);
+  if (!reply.is_full()) {
+    environment_.count_event("probe_space_enospc_deferred");
+    co_await environment_.runtime.sleep_for(kReclaimRetryDelay);
+  }
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return reply;
+}
+
+auto ReservationService::handle_progress(const proto::SpaceProgressRequest& request, CallContext& context)
+    -> Task<EmptyResult> {
+  record_progress(request, context.caller);
+  co_return proto::SpaceEmptyReply();
+}
+
+Task<Result<proto::SpaceUsageReply>> ReservationService::handle_usage(const proto::SpaceUsageRequest& request,
+                                                                      CallContext& context) {
+  record_progress(request.progress(), context.caller);
+  const proto::SpaceUsageReply usage = compute_usage();
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return usage;
+}
+
+void ReservationService::close_region(RegionId id) {
+  table_.close_region(id);
+  used_row_counts_.erase(id);
+}
+
+void ReservationService::record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner) {
+  for (int index = 0; index < std::min(progress.regions_size(), progress.used_row_counts_size()); ++index) {
+    if (!table_.get_open_regions().contains({owner, progress.regions(index)})) continue;
+    uint64_t& row_count = used_row_counts_[progress.regions(index)];
+    row_count = std::max(row_count, std::min(progress.used_row_counts(index), kMaxRowCount));
+  }
+}
+
+auto ReservationService::commit_table() -> Task<EmptyResult> {
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return proto::SpaceEmptyReply();
+}
+
+Task<> ReservationService::reclaim_from_members() {
+  environment_.count_event("probe_space_reclamation");
+  std::vector<Task<bool>> calls;
+  for (const auto& [incarnation, member] : membership_.get_view().members) {
+    if (member.state == MemberState::kActive) calls.push_back(reclaim_from_member(incarnation, member.role));
+  }
+  const std::vector<bool> results = co_await collect_all(environment_.runtime, std::move(calls));
+  has_unreachable_node_ = std::ranges::count(results, false) > 0;
+}
+
+Task<bool> ReservationService::reclaim_from_member(Incarnation member, MemberRole role) {
+  const Status status = co_await request_region_return(membership_, member, true);
+  // A manager has an ExtentStore only while it needs one.
+  if (get_error_number(status) != ECONNRESET || role != MemberRole::kNode) co_return true;
+  membership_.report_unreachable(member);
+  co_return false;
+}
+
+bool ReservationService::has_unrecovered_member() const {
+  return std::ranges::any_of(membership_.get_view().members, [](const auto& entry) {
+    return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
+  });
+}
+
+}  // namespace gyrefs

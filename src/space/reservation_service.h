@@ -1,0 +1,54 @@
+#pragma once
+
+#include "space/coalesced_task.h"
+#include "space/placement.h"
+
+namespace gyrefs {
+
+// The requests that concern open regions and free space: reserve, release, reclaim and usage.
+class ReservationService {
+ public:
+  ReservationService(const Environment& environment, Membership& membership, RpcServer& server,
+                     RegionTable& table, const Placement& placement);
+
+  proto::SpaceUsageReply compute_usage() const;
+
+ private:
+  using EmptyResult = Result<proto::SpaceEmptyReply>;
+
+  Task<Result<proto::SpaceReserveReply>> handle_reserve(const proto::SpaceReserveRequest& request,
+                                                        CallContext& context);
+  Task<EmptyResult> handle_release(const proto::SpaceReleaseRequest& request, CallContext& context);
+  Task<EmptyResult> handle_drained(const proto::SpaceDrainedRequest& request, CallContext& context);
+  Task<EmptyResult> handle_release_owner(const proto::SpaceReleaseOwnerRequest& request,
+                                         CallContext& context);
+  Task<Result<proto::SpaceReclaimReply>> handle_reclaim(const proto::SpaceReclaimRequest& request,
+                                                        CallContext& context);
+  Task<EmptyResult> handle_progress(const proto::SpaceProgressRequest& request, CallContext& context);
+  Task<Result<proto::SpaceUsageReply>> handle_usage(const proto::SpaceUsageRequest& request,
+                                                    CallContext& context);
+
+  void create_regions(const proto::SpaceReserveRequest& request, Incarnation owner, const DiskMask& disks);
+  void close_region(RegionId id);
+  void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
+  Task<EmptyResult> commit_table();
+  Task<> reclaim_from_members();
+  // Returns false if `member` is an unreachable node.
+  Task<bool> reclaim_from_member(Incarnation member, MemberRole role);
+  bool has_unrecovered_member() const;
+
+  Environment environment_;
+  Membership& membership_;
+  RegionTable& table_;
+  const Placement& placement_;
+  uint64_t total_bytes_ = 0;
+  // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.
+  std::map<Incarnation, uint64_t> last_attempts_;
+  // The rows of each open region that its owner last reported as allocated. Only for compute_usage.
+  std::map<RegionId, uint64_t> used_row_counts_;
+  bool has_unreachable_node_ = false;
+  CoalescedTask reclamation_;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

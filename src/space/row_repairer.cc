@@ -1,0 +1,134 @@
+#include "space/row_repairer.h"
+
+namespace gyrefs {
+namespace {
+
+Task<> read_shard(BlockClient& blocks, RowBatch& batch, size_t shard_index) {
+  const Shard& shard = batch.layout.shards[shard_index];
+  const Range sectors = shard.get_sectors(batch.rows);
+  Result<Buffer> data = co_await blocks.read_sectors(shard.disk, sectors.begin, sectors.get_length(), false);
+  if (data.ok()) batch.shards[shard_index] = *std::move(data);
+}
+
+}  // namespace
+
+Task<> read_shards(Runtime& runtime, BlockClient& blocks, RowBatch& batch, ShardSet shards) {
+  std::vector<Task<>> reads;
+  for (size_t index = 0; index < batch.shards.size(); ++index) {
+    if (shards[index]) reads.push_back(read_shard(blocks, batch, index));
+  }
+  return run_all(runtime, std::move(reads));
+}
+
+RowRepairer::RowRepairer(const Environment& environment, Membership& membership, RegionTable& table)
+    : environment_(environment),
+      membership_(membership),
+      table_(table),
+      blocks_(environment, membership.get_rpc_client()),
+      tasks_(environment.tasks) {}
+
+Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet suspects,
+                                            std::optional<std::pair<size_t, Shard>> move_target) {
+  Runtime& runtime = environment_.runtime;
+  RepairResult result;
+  while (const Region* region = table_.find_region(id)) {
+    // The layout is read for each batch, because a shard that has moved no longer owns its old sectors.
+    RegionLayout layout = region->layout;
+    if (move_target) layout.shards[move_target->first] = move_target->second;
+    const std::optional<Range> next_bytes = region->live_bytes.find_next_range(layout.get_bytes(rows).begin);
+    if (!next_bytes) break;
+    rows.begin = std::max(rows.begin, layout.get_rows(*next_bytes).begin);
+    if (rows.is_empty()) break;
+    const Range window = rows.intersect({rows.begin, rows.begin + kRowsPerBatch});
+    const Range batch_rows = *region->get_live_rows(window).find_next_range(0);
+    rows.begin = batch_rows.end;
+
+    const TimePoint start_time = runtime.get_time();
+    co_await repair_batch({layout, batch_rows, BufferList(layout.shards.size())}, suspects, result);
+    // While nodes are writing, repair uses the disks for at most half of the time.
+    if (!table_.get_open_regions().empty()) co_await runtime.sleep_for(runtime.get_time() - start_time);
+  }
+  co_return result;
+}
+
+uint64_t RowRepairer::count_lost_bytes() {
+  std::erase_if(lost_rows_, [&](const auto& entry) { return table_.find_region(entry.first) == nullptr; });
+  uint64_t lost_bytes = 0;
+  for (const auto& [id, lost_rows] : lost_rows_) {
+    const Region& region = *table_.find_region(id);
+    for (const Range& rows : lost_rows.get_ranges()) {
+      for (const Range& bytes : region.live_bytes.get_ranges(region.layout.get_bytes(rows))) {
+        lost_bytes += bytes.get_length();
+      }
+    }
+  }
+  return lost_bytes;
+}
+
+Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result) {
+  Runtime& runtime = environment_.runtime;
+  const RegionLayout& layout = batch.layout;
+  const uint64_t size = batch.rows.get_length() * kSectorSize * layout.shards.size();
+  ShardSet up_shards;
+  for (size_t index = 0; const Shard& shard : layout.shards) {
+    up_shards[index++] = membership_.get_view().disks[shard.disk].is_up;
+    table_.get_disk_space(shard.disk).pin(shard.get_sectors(batch.rows));
+  }
+  co_await read_shards(runtime, blocks_, batch, suspects & up_shards);
+  result.unfinished_shards |= suspects & ~batch.get_present_shards();
+  result.verified_sector_count += batch.get_present_shards().count() * batch.rows.get_length();
+  const auto invalid_rows = co_await run_codec(runtime, size, [batch] { return find_invalid_rows(batch); });
+
+  ShardSet failed_shards;
+  if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || lost_rows_.contains(layout.id)) {
+    co_await read_shards(runtime, blocks_, batch, ~suspects & up_shards);
+    const RebuiltRows rebuilt = co_await run_codec(runtime, size, [batch] { return rebuild_rows(batch); });
+    failed_shards = co_await write_rebuilt_rows(batch, rebuilt, result);
+    result.unfinished_shards |= suspects & (rebuilt.unrecovered_rows.is_empty() ? failed_shards : suspects);
+    RangeSet& lost_rows = lost_rows_[layout.id];
+    lost_rows.erase(batch.rows);
+    for (const Range& rows : rebuilt.lost_rows.get_ranges()) lost_rows.insert(rows);
+    if (lost_rows.is_empty()) lost_rows_.erase(layout.id);
+  }
+  for (size_t index = 0; const Shard& shard : layout.shards) {
+    if (failed_shards[index++]) {
+      tasks_.spawn(unpin_after_drain(shard.disk, shard.get_sectors(batch.rows)));
+    } else {
+      table_.get_disk_space(shard.disk).unpin(shard.get_sectors(batch.rows));
+    }
+  }
+}
+
+Task<ShardSet> RowRepairer::write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt,
+                                               RepairResult& result) {
+  std::vector<Task<Status>> writes;
+  std::vector<std::pair<size_t, uint64_t>> shards_and_row_counts;
+  for (size_t index = 0; index < batch.shards.size(); ++index) {
+    const Shard& shard = batch.layout.shards[index];
+    for (const Range& rows : rebuilt.rebuilt_rows[index].get_ranges()) {
+      const Buffer sectors = rebuilt.shards[index].get_slice((rows.begin - batch.rows.begin) * kSectorSize,
+                                                             rows.get_length() * kSectorSize);
+      writes.push_back(blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin, sectors));
+      shards_and_row_counts.emplace_back(index, rows.get_length());
+    }
+  }
+  const std::vector<Status> statuses = co_await collect_all(environment_.runtime, std::move(writes));
+  ShardSet failed_shards;
+  for (size_t index = 0; const auto& [shard_index, row_count] : shards_and_row_counts) {
+    if (statuses[index++].ok()) {
+      result.repaired_sector_count += row_count;
+      environment_.count_event("probe_space_sectors_rebuilt");
+    } else {
+      failed_shards.set(shard_index);
+    }
+  }
+  co_return failed_shards;
+}
+
+Task<> RowRepairer::unpin_after_drain(DiskId disk, Range sectors) {
+  environment_.count_event("probe_space_repair_write_failed");
+  co_await blocks_.drain_writes(disk);
+  table_.get_disk_space(disk).unpin(sectors);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "block/block_client.h"
+#include "space/region_table.h"
+#include "space/row_codec.h"
+
+namespace gyrefs {
+
+// The rows that repair and fsck read at once.
+constexpr uint64_t kRowsPerBatch = 256;
+
+// Reads the `shards` of batch.rows from the disks, bypassing their caches. Unreadable shards stay absent.
+Task<> read_shards(Runtime& runtime, BlockClient& blocks, RowBatch& batch, ShardSet shards);
+
+struct RepairResult {
+  uint64_t verified_sector_count = 0;
+  uint64_t repaired_sector_count = 0;
+  // The suspect shards that were unreachable, or that still have an invalid sector.
+  ShardSet unfinished_shards;
+};
+
+// Verifies live rows and rewrites their invalid sectors, one batch at a time.
+//
+// A sector's contents follow from its identity, so concurrent repairs of one row write the same bytes. The
+// sectors of a batch are pinned until no write to them can be in flight (I3).
+class RowRepairer {
+ public:
+  RowRepairer(const Environment& environment, Membership& membership, RegionTable& table);
+
+  // Processes the live ones of the written `rows`, if one of the `suspects` has an invalid sector in them.
+  // `move_target` is a shard index with the pinned position to use instead of the one in the table.
+  Task<RepairResult> repair_rows(RegionId id, Range rows, ShardSet suspects,
+                                 std::optional<std::pair<size_t, Shard>> move_target = std::nullopt);
+  // Returns the live bytes in rows that were unrecoverable at the last attempt.
+  uint64_t count_lost_bytes();
+
+ private:
+  Task<> repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result);
+  // Returns the shards with a failed write.
+  Task<ShardSet> write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt, RepairResult& result);
+  Task<> unpin_after_drain(DiskId disk, Range sectors);
+
+  Environment environment_;
+  Membership& membership_;
+  RegionTable& table_;
+  BlockClient blocks_;
+  std::map<RegionId, RangeSet> lost_rows_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,79 @@
+#include "space/space_checker.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "space/row_repairer.h"
+
+namespace gyrefs {
+namespace {
+
+std::string describe_rows(RegionId region, Range rows, const std::string& problem) {
+  return absl::StrCat("region ", region, ", rows [", rows.begin, ", ", rows.end, "): ", problem);
+}
+
+std::vector<std::string> check_batch(const RowBatch& batch) {
+  const RegionId id = batch.layout.id;
+  std::vector<std::string> problems;
+  const std::vector<RangeSet> invalid_rows = find_invalid_rows(batch);
+  for (size_t index = 0; index < batch.shards.size(); ++index) {
+    const std::string shard = absl::StrCat("shard ", index, " on disk ", batch.layout.shards[index].disk);
+    if (batch.shards[index].is_empty())
+      problems.push_back(describe_rows(id, batch.rows, shard + " is unreadable"));
+    for (const Range& rows : invalid_rows[index].get_ranges()) {
+      problems.push_back(describe_rows(id, rows, shard + " has a wrong checksum or identity"));
+    }
+  }
+  for (const Range& rows : find_parity_mismatches(batch).get_ranges()) {
+    problems.push_back(describe_rows(id, rows, "the parity does not match the data"));
+  }
+  return problems;
+}
+
+}  // namespace
+
+std::vector<std::string> check_region_table(const Config& config, const RegionTableContents& table) {
+  std::vector<std::string> problems;
+  std::vector<RangeSet> claimed_sectors(config.block_servers.size());
+  for (const auto& [id, region] : table.regions) {
+    if (!region.is_open() && region.live_bytes.is_empty()) {
+      problems.push_back(absl::StrCat("region ", id, " is closed and has no live bytes"));
+    }
+    const std::vector<Range> live_rows = region.get_live_rows().get_ranges();
+    std::set<std::string> groups;
+    for (const Shard& shard : region.layout.shards) {
+      const BlockServerConfig& server = config.block_servers[shard.disk];
+      if (!groups.insert(server.failure_group).second) {
+        problems.push_back(
+            absl::StrCat("region ", id, " has two shards in failure group ", server.failure_group));
+      }
+      for (const Range& rows : live_rows) {
+        const Range sectors = shard.get_sectors(rows);
+        if (sectors.is_empty() || sectors.end > get_data_sector_count(server.disk_size)) {
+          problems.push_back(describe_rows(id, rows, absl::StrCat("outside of disk ", shard.disk)));
+        } else if (claimed_sectors[shard.disk].overlaps(sectors)) {
+          problems.push_back(describe_rows(
+              id, rows, absl::StrCat("another region claims their sectors on disk ", shard.disk)));
+        }
+        claimed_sectors[shard.disk].insert(sectors);
+      }
+    }
+  }
+  return problems;
+}
+
+Task<std::vector<std::string>> check_region_data(Runtime& runtime, BlockClient& blocks, Region region) {
+  const RegionLayout& layout = region.layout;
+  std::vector<std::string> problems;
+  for (Range rows : region.get_live_rows().get_ranges()) {
+    for (; !rows.is_empty(); rows.begin += kRowsPerBatch) {
+      RowBatch batch{layout, rows.intersect({rows.begin, rows.begin + kRowsPerBatch}),
+                     BufferList(layout.shards.size())};
+      co_await read_shards(runtime, blocks, batch, layout.get_all_shards());
+      const auto found = co_await run_on_worker(runtime, [batch] { return check_batch(batch); });
+      problems.insert(problems.end(), found.begin(), found.end());
+    }
+  }
+  co_return problems;
+}
+
+}  // namespace gyrefs

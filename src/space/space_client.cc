@@ -1,0 +1,19 @@
+#include "space/space_client.h"
+
+namespace gyrefs {
+
+Task<Status> request_region_return(Membership& membership, Incarnation member, bool is_short_of_space) {
+  constexpr Duration kReturnTimeout = 2s;
+  const ClusterView& view = membership.get_view();
+  const auto found = view.members.find(member);
+  if (found == view.members.end() || found->second.state != MemberState::kActive) {
+    co_return make_error(ECONNRESET, "the member is not active");
+  }
+  proto::SpaceReturnRequest request;
+  request.set_is_short_of_space(is_short_of_space);
+  const auto reply = co_await membership.get_rpc_client().call<proto::SpaceEmptyReply>(
+      {found->second.address, member}, request, {.timeout = kReturnTimeout});
+  co_return reply.status();
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+
+#include "cluster/membership.h"
+#include "proto/space.pb.h"
+
+namespace gyrefs {
+
+// Calls the SpaceManager at ClusterView::leader. Tools use it for SpaceStatusRequest and SpaceScrubRequest.
+//
+// It does not use Membership::call_member: a new leader refuses these requests until it has opened the region
+// table, which is no reason to report it as unreachable.
+class SpaceClient {
+ public:
+  SpaceClient(const Environment& environment, Membership& membership)
+      : runtime_(environment.runtime), membership_(membership) {}
+
+  // One attempt. After a failure it returns with a delay, or once the view changes.
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> call_once(const Request& request) {
+    const ClusterView& view = membership_.get_view();
+    const Incarnation leader = view.leader;
+    Result<Reply> reply = make_error(ECONNRESET, "the cluster has no leader");
+    if (const auto member = view.members.find(leader); member != view.members.end()) {
+      reply = co_await membership_.get_rpc_client().call<Reply>({member->second.address, leader}, request);
+    }
+    retry_delay_ =
+        reply.ok() || view.leader != leader ? kMinRetryDelay : std::min(2 * retry_delay_, kMaxRetryDelay);
+    if (!reply.ok() && view.leader == leader) {
+      co_await membership_.get_view_condition().wait_until(runtime_.get_time() + retry_delay_);
+    }
+    co_return reply;
+  }
+
+  // Retries the idempotent `request` until a leader answers it.
+  template <typename Reply = proto::SpaceEmptyReply, typename Request>
+  Task<Reply> call(Request request) {
+    for (;;) {
+      Result<Reply> reply = co_await call_once<Reply>(request);
+      if (reply.ok()) co_return *std::move(reply);
+    }
+  }
+
+ private:
+  static constexpr Duration kMinRetryDelay = 10ms;
+  static constexpr Duration kMaxRetryDelay = 400ms;
+
+  Runtime& runtime_;
+  Membership& membership_;
+  Duration retry_delay_ = kMinRetryDelay;
+};
+
+// Asks the active member `member` to release its regions. One attempt of bounded duration.
+Task<Status> request_region_return(Membership& membership, Incarnation member, bool is_short_of_space);
+
+}  // namespace gyrefs

@@ -1,0 +1,97 @@
+#include "space/space_manager.h"
+
+#include "space/repair_service.h"
+#include "space/reservation_service.h"
+
+namespace gyrefs {
+
+struct SpaceManager::Components {
+  Components(const Environment& parent, Membership& leader, RpcServer& server,
+             std::unique_ptr<RegionTable> region_table)
+      : tasks(parent.tasks),
+        environment(parent.with_tasks(tasks)),
+        membership(leader),
+        table(std::move(region_table)),
+        placement(environment.config, membership.get_view(), *table),
+        reservations(environment, membership, server, *table, placement),
+        repairs(environment, membership, server, *table, placement),
+        service(environment, server) {
+    service.add_method(this, &Components::handle_free);
+    service.add_method(this, &Components::handle_lookup);
+    service.add_method(this, &Components::handle_status);
+  }
+  ~Components() { tasks.cancel(); }
+
+  Task<Result<proto::SpaceEmptyReply>> handle_free(const proto::SpaceFreeRequest& request,
+                                                   CallContext& /*context*/) {
+    for (const proto::SpaceExtent& extent : request.extents()) {
+      table->free_bytes(extent.region(), get_byte_range(decode_extent(extent)));
+    }
+    CO_RETURN_IF_ERROR(co_await table->commit());
+    co_return proto::SpaceEmptyReply();
+  }
+
+  Task<Result<proto::SpaceLookupReply>> handle_lookup(const proto::SpaceLookupRequest& request,
+                                                      CallContext& /*context*/) {
+    proto::SpaceLookupReply reply;
+    bool has_dead_extent = false;
+    for (const proto::SpaceExtent& extent : request.extents()) {
+      proto::SpaceLookupResult& result = *reply.add_results();
+      const Region* region = table->find_region(extent.region());
+      if (region != nullptr && region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
+        *result.mutable_layout() = encode_layout(region->layout);
+      } else {
+        has_dead_extent = true;
+      }
+    }
+    // A layout need not be durable, because the reader verifies each sector.
+    if (has_dead_extent) CO_RETURN_IF_ERROR(co_await table->commit());
+    co_await membership.wait_for_lease();
+    co_return reply;
+  }
+
+  Task<Result<proto::SpaceStatusReply>> handle_status(const proto::SpaceStatusRequest& /*request*/,
+                                                      CallContext& /*context*/) {
+    proto::SpaceStatusReply status;
+    for (DiskId disk = 0; disk < environment.config.block_servers.size(); ++disk) {
+      const DiskSpace& space = table->get_disk_space(disk);
+      proto::SpaceDiskStatus& disk_status = *status.add_disks();
+      disk_status.set_is_up(membership.get_view().disks[disk].is_up);
+      disk_status.set_capacity_bytes(space.get_sector_count() * kSectorSize);
+      disk_status.set_used_bytes((space.get_sector_count() - space.get_unoccupied_count()) * kSectorSize);
+    }
+    *status.mutable_usage() = reservations.compute_usage();
+    status.set_region_count(table->get_regions().size());
+    status.set_open_region_count(table->get_open_regions().size());
+    for (const Quarantine& quarantine : table->get_quarantines()) {
+      status.set_quarantined_bytes(status.quarantined_bytes() +
+                                   quarantine.sectors.get_length() * kSectorSize);
+    }
+    repairs.fill_status(status);
+    CO_RETURN_IF_ERROR(co_await table->commit());
+    co_return status;
+  }
+
+  TaskGroup tasks;
+  Environment environment;
+  Membership& membership;
+  std::unique_ptr<RegionTable> table;
+  Placement placement;
+  ReservationService reservations;
+  RepairService repairs;
+  RpcService service;
+};
+
+Task<Result<std::unique_ptr<SpaceManager>>> SpaceManager::open(Environment environment,
+                                                               Membership& membership, RpcServer& server,
+                                                               ObjectStore& objects) {
+  CO_ASSIGN_OR_RETURN(auto table, co_await RegionTable::open(environment, membership, objects));
+  co_return std::unique_ptr<SpaceManager>(
+      new SpaceManager(std::make_unique<Components>(environment, membership, server, std::move(table))));
+}
+
+SpaceManager::SpaceManager(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+SpaceManager::~SpaceManager() = default;
+
+}  // namespace gyrefs
