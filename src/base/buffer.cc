@@ -6,6 +6,13 @@
 #include "base/check.h"
 #include "base/types.h"
 
+// jemalloc's options. It recycles freed buffers of every size without page faults, and one background thread
+// returns them to the kernel within 4 s, even in an idle process. See journal/runtime.md.
+extern "C" {
+const char* malloc_conf =
+    "narenas:2,oversize_threshold:0,dirty_decay_ms:4000,background_thread:true,max_background_threads:1";
+}
+
 namespace gyrefs {
 
 Buffer Buffer::allocate(size_t size) {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 60s;
 constexpr size_t kMaxSessionCalls = 65536;
+// The server stops reading from a session whose unfinished requests are larger than this.
+constexpr size_t kMaxSessionRequestSize = 256 * kMiB;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
       break;
     }
     if (!dispatch_frame(*accepted, *std::move(frame))) break;
+    while (session.request_size > kMaxSessionRequestSize) co_await session.call_finished.wait();
   }
 }
 
@@ -102,7 +105,7 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
   }
   if (prefix->type != FrameType::kRequest && prefix->type != FrameType::kDrain) return false;
 
-  auto call = std::make_unique<ServerCall>(session, prefix->call_id, concatenate_buffers(frame.payload));
+  auto call = std::make_unique<ServerCall>(session, prefix->call_id, frame);
   if (session->call_count > kMaxSessionCalls) {
     call->send_error(make_error(ECONNRESET, "the client has too many calls in progress"));
   } else if (prefix->type == FrameType::kDrain) {

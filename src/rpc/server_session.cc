@@ -2,19 +2,22 @@
 
 namespace gyrefs {
 
-ServerCall::ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, Buffer payload)
+ServerCall::ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, const Frame& request)
     : session_(std::move(session)),
       connection_number_(session_->connection_number),
       call_id_(call_id),
-      context_{.caller = session_->caller, .payload = std::move(payload)} {
+      request_size_(request.header.size() + get_total_size(request.payload)),
+      context_{.caller = session_->caller, .payload = concatenate_buffers(request.payload)} {
   session_->calls.push_back(*this);
   ++session_->call_count;
+  session_->request_size += request_size_;
 }
 
 ServerCall::~ServerCall() {
   if (!has_replied_) send_error(make_error(ECONNRESET, "the service has shut down"));
   unlink();
   --session_->call_count;
+  session_->request_size -= request_size_;
   session_->call_finished.notify_all();
 }
 

@@ -7,7 +7,7 @@ namespace gyrefs {
 // A request in progress. Destruction without a reply fails the call with ECONNRESET.
 class ServerCall : public ListHook {
  public:
-  ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, Buffer payload);
+  ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, const Frame& request);
   ServerCall(const ServerCall&) = delete;
   ServerCall& operator=(const ServerCall&) = delete;
   ~ServerCall();
@@ -25,6 +25,7 @@ class ServerCall : public ListHook {
   std::shared_ptr<ServerSession> session_;
   uint64_t connection_number_;
   uint64_t call_id_;
+  size_t request_size_;
   CallContext context_;
   bool has_replied_ = false;
 };
@@ -38,6 +39,8 @@ struct ServerSession {
   // The unfinished calls, in arrival order.
   IntrusiveList<ServerCall> calls;
   size_t call_count = 0;
+  // The total size of their requests.
+  size_t request_size = 0;
   Condition call_finished;
 };
 

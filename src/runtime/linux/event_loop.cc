@@ -8,8 +8,21 @@
 #include "runtime/synchronization.h"
 
 namespace gyrefs {
+namespace {
 
-EventLoop::EventLoop(size_t worker_count) {
+// Other threads can post faster than the event loop runs their callbacks.
+constexpr int kMaxHandlersPerTurn = 256;
+// A yield that takes longer than this has let another thread run.
+constexpr Duration kMaxIdleYieldTime = 20us;
+// Spinning then stops for this multiple of the time lost, which bounds the loss on a busy machine.
+constexpr int kSpinBackoffFactor = 100;
+constexpr Duration kMaxSpinBackoff = 1s;
+
+TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+EventLoop::EventLoop(size_t worker_count, Duration spin_duration) : spin_duration_(spin_duration) {
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
@@ -30,6 +43,32 @@ void EventLoop::run_deferred() {
   while (!deferred_.empty()) {
     for (const auto& callback : std::exchange(deferred_, {})) callback();
   }
+}
+
+void EventLoop::run_handlers(bool may_block) {
+  if (may_block) wait_for_handler();
+  for (int index = 0; index < kMaxHandlersPerTurn && context_.poll_one() > 0; ++index) {
+  }
+}
+
+void EventLoop::wait_for_handler() {
+  const TimePoint start = get_steady_time();
+  if (was_wait_short_ && start >= spin_disabled_until_ && spin_for_handler(start)) return;
+  context_.run_one();
+  was_wait_short_ = get_steady_time() - start < spin_duration_;
+}
+
+bool EventLoop::spin_for_handler(TimePoint start) {
+  while (context_.poll_one() == 0) {
+    const TimePoint now = get_steady_time();
+    if (now - start >= spin_duration_) return false;
+    std::this_thread::yield();
+    if (const Duration yield_time = get_steady_time() - now; yield_time > kMaxIdleYieldTime) {
+      spin_disabled_until_ = now + std::min(kMaxSpinBackoff, yield_time * kSpinBackoffFactor);
+      return false;
+    }
+  }
+  return true;
 }
 
 Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/types.h"
 #include "runtime/task.h"
 
 namespace gyrefs {
@@ -19,7 +20,7 @@ using Descriptor = asio::posix::stream_descriptor;
 // The Asio contexts of a LinuxRuntime: one for its event loop, and one that its worker threads share.
 class EventLoop {
  public:
-  explicit EventLoop(size_t worker_count);
+  EventLoop(size_t worker_count, Duration spin_duration);
   ~EventLoop();
 
   asio::io_context& get_context() { return context_; }
@@ -28,9 +29,15 @@ class EventLoop {
   // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
   void run_deferred();
+  // Runs the ready handlers of the event loop's context. If `may_block` is set, first waits for one.
+  void run_handlers(bool may_block);
 
  private:
   using WorkGuard = asio::executor_work_guard<asio::io_context::executor_type>;
+
+  void wait_for_handler();
+  // Polls until spin_duration_ after `start`. Returns whether a handler ran.
+  bool spin_for_handler(TimePoint start);
 
   // First, because handlers in context_ may own descriptors of worker_context_.
   asio::io_context worker_context_;
@@ -39,6 +46,12 @@ class EventLoop {
   WorkGuard guard_{context_.get_executor()};
   std::vector<std::function<void()>> deferred_;
   std::vector<std::thread> workers_;
+
+  Duration spin_duration_;
+  // The last wait ended within spin_duration_, so the next one probably does too.
+  bool was_wait_short_ = false;
+  // Set when another thread needed the CPU.
+  TimePoint spin_disabled_until_;
 };
 
 // `descriptor` belongs to the event loop's context.

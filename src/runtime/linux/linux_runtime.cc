@@ -16,7 +16,6 @@ namespace {
 
 // A request passes through several coroutines. They all run before the loop submits I/O and polls.
 constexpr int kMaxRoundsPerTurn = 16;
-constexpr int kMaxHandlersPerTurn = 256;
 
 Duration read_clock(clockid_t clock) {
   timespec time{};
@@ -40,7 +39,8 @@ Task<int> wait_for_value(Event& event, const int& value) {
 }  // namespace
 
 struct LinuxRuntime::State {
-  State(Runtime& runtime, size_t worker_count) : loop(worker_count), network(runtime, loop) {
+  State(Runtime& runtime, size_t worker_count, Duration spin_duration)
+      : loop(worker_count, spin_duration), network(runtime, loop) {
     std::random_device device;
     std::seed_seq seed{device(), device(), device(), device()};
     generator.seed(seed);
@@ -66,7 +66,8 @@ struct LinuxRuntime::State {
   int signal_number = 0;
 };
 
-LinuxRuntime::LinuxRuntime(size_t worker_count) : state_(std::make_unique<State>(*this, worker_count)) {
+LinuxRuntime::LinuxRuntime(size_t worker_count, Duration spin_duration)
+    : state_(std::make_unique<State>(*this, worker_count, spin_duration)) {
   raise_descriptor_limit();
 }
 
@@ -75,7 +76,6 @@ LinuxRuntime::~LinuxRuntime() = default;
 void LinuxRuntime::run_to_completion(Task<> task) {
   TaskGroup group(*this);
   group.spawn(std::move(task));
-  asio::io_context& context = state_->loop.get_context();
   while (true) {
     int round_count = 0;
     do {
@@ -84,13 +84,9 @@ void LinuxRuntime::run_to_completion(Task<> task) {
     state_->loop.run_deferred();
     if (group.is_empty()) return;
     const TimePoint deadline = get_next_deadline();
-    if (const TimePoint now = get_time(); deadline > now) {
-      state_->set_timer(deadline, now);
-      context.run_one();
-    }
-    // Bounded, because other threads can post faster than this one runs their callbacks.
-    for (int index = 0; index < kMaxHandlersPerTurn && context.poll_one() > 0; ++index) {
-    }
+    const TimePoint now = get_time();
+    if (deadline > now) state_->set_timer(deadline, now);
+    state_->loop.run_handlers(deadline > now);
   }
 }
 

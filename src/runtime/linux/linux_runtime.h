@@ -13,10 +13,15 @@ namespace gyrefs {
 class LinuxRuntime final : public Runtime {
  public:
   static constexpr size_t kDefaultWorkerCount = 4;
+  static constexpr Duration kDefaultSpinDuration = 200us;
 
   // The workers run post_to_worker and the bulk lane. They block all signals. One more thread starts when a
   // host name is first resolved.
-  explicit LinuxRuntime(size_t worker_count = kDefaultWorkerCount);
+  //
+  // While events arrive less than `spin_duration` apart and no other thread needs the CPU, the event loop
+  // polls instead of sleeping. 0 disables that, which saves CPU time and costs a wakeup for each message.
+  explicit LinuxRuntime(size_t worker_count = kDefaultWorkerCount,
+                        Duration spin_duration = kDefaultSpinDuration);
   ~LinuxRuntime() override;
 
   // Runs the event loop until `task` finishes, and returns its result. May be called again.

@@ -167,6 +167,17 @@ TEST_F(RpcTest, DrainWaitsForHandlerOfBrokenConnection) {
   EXPECT_THAT(history.finished, ElementsAre("slow"));
 }
 
+TEST_F(RpcTest, BoundsPayloadsOfUnfinishedCalls) {
+  const Buffer payload = Buffer::allocate_zeroed(Frame::kMaxPartSize);
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_ERROR(ETIMEDOUT,
+                 run_call("large", 10s, {.lane = Lane::kBulk, .timeout = 1s, .payload = {payload}}));
+  }
+  EXPECT_EQ(history.started.size(), 4);
+  EXPECT_OK(simulator.run(client.drain(address, Lane::kBulk)));
+  EXPECT_EQ(history.finished.size(), 5);
+}
+
 TEST_F(RpcTest, IdleClientHasNoEvents) {
   ASSERT_OK(run_call("text"));
   simulator.run_for(2min);

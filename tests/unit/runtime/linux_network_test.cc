@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/frame_codec.h"
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/tcp_network.h"
+#include "simulator/assertions.h"
+
+namespace gyrefs {
+namespace {
+
+// Returns the same frame for the same `index`. Its payload has up to 3 buffers of at most `max_size` bytes.
+Frame make_frame(uint64_t index, size_t max_size) {
+  std::mt19937_64 generator(index);
+  const auto make_bytes = [&] {
+    std::string bytes(generator() % (max_size + 1) >> generator() % 16, '\0');
+    for (size_t offset = 0; offset < bytes.size(); offset += 7)
+      bytes[offset] = static_cast<char>(generator());
+    return bytes;
+  };
+  Frame frame{make_bytes()};
+  for (uint64_t count = generator() % 4; count > 0; --count) {
+    frame.payload.push_back(Buffer::copy_from(make_bytes()));
+  }
+  return frame;
+}
+
+bool are_frames_equal(const Frame& received, const Frame& sent) {
+  return received.header == sent.header && received.payload.size() <= 1 &&
+         concatenate_buffers(received.payload).get_view() == concatenate_buffers(sent.payload).get_view();
+}
+
+TEST(FrameCodecTest, ToleratesAnySplitOfTheStream) {
+  constexpr uint64_t kFrameCount = 500;
+  FrameEncoder encoder;
+  for (uint64_t index = 0; index < kFrameCount; ++index) encoder.add_frame(make_frame(index, 300));
+  FrameDecoder decoder;
+  std::list<Frame> frames;
+  std::mt19937_64 generator(1);
+  while (!encoder.is_empty()) {
+    iovec vector{};
+    ASSERT_EQ(encoder.fill_vectors({&vector, 1}), 1);
+    const size_t size = 1 + generator() % vector.iov_len;
+    ASSERT_TRUE(decoder.copy_from({static_cast<uint8_t*>(vector.iov_base), size}, frames));
+    encoder.consume(size);
+  }
+  ASSERT_EQ(frames.size(), kFrameCount);
+  for (uint64_t index = 0; const Frame& frame : frames) {
+    EXPECT_TRUE(are_frames_equal(frame, make_frame(index++, 300)));
+  }
+  EXPECT_FALSE(decoder.copy_from(std::vector<uint8_t>(sizeof(FrameSizes), 0xFF), frames));
+}
+
+enum class Transport : uint8_t { kControlLane, kBulkLane, kLocal };
+
+class LinuxNetworkTest : public testing::TestWithParam<Transport> {
+ protected:
+  void SetUp() override {
+    listener = runtime.get_network().listen({"localhost", 0}).value();
+    Network& network = GetParam() == Transport::kLocal ? runtime.get_network() : remote_network;
+    const Lane lane = GetParam() == Transport::kBulkLane ? Lane::kBulk : Lane::kControl;
+    client = runtime.run(network.connect({"localhost", listener->get_port()}, lane)).value();
+    server = runtime.run(listener->accept());
+  }
+
+  LinuxRuntime runtime;
+  // It does not know the listener, so it connects through the kernel.
+  TcpNetwork remote_network{runtime, runtime.get_event_loop()};
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Connection> client;
+  std::unique_ptr<Connection> server;
+};
+INSTANTIATE_TEST_SUITE_P(Transports, LinuxNetworkTest,
+                         testing::Values(Transport::kControlLane, Transport::kBulkLane, Transport::kLocal));
+
+TEST_P(LinuxNetworkTest, DeliversBacklogInOrderInBothDirections) {
+  constexpr uint64_t kFrameCount = 400;
+  for (uint64_t index = 0; index < kFrameCount; ++index) {
+    client->send(make_frame(index, kMiB));
+    server->send(make_frame(index, kMiB));
+  }
+  // The other direction meanwhile fills its receive queue.
+  EXPECT_TRUE(are_frames_equal(runtime.run(client->receive()).value(), make_frame(0, kMiB)));
+  for (Connection* connection : {server.get(), client.get()}) {
+    for (uint64_t index = connection == client.get() ? 1 : 0; index < kFrameCount; ++index) {
+      ASSERT_TRUE(are_frames_equal(runtime.run(connection->receive()).value(), make_frame(index, kMiB)));
+    }
+  }
+}
+
+TEST_P(LinuxNetworkTest, CancelledReceiveLosesNothingAndCloseEndsStream) {
+  EXPECT_FALSE(runtime.run(run_with_timeout(runtime, 1ms, server->receive())).has_value());
+  client->send({"last"});
+  client.reset();
+  EXPECT_EQ(runtime.run(server->receive()).value().header, "last");
+  EXPECT_FALSE(runtime.run(server->receive()).has_value());
+  server->send({"discarded"});
+  EXPECT_FALSE(runtime.run(server->receive()).has_value());
+}
+
+TEST_P(LinuxNetworkTest, ClosesDuringLargeTransfer) {
+  const Buffer payload = Buffer::allocate_zeroed(8 * kMiB);
+  for (int index = 0; index < 16; ++index) client->send({"large", {payload}});
+  ASSERT_TRUE(runtime.run(server->receive()).has_value());
+  server.reset();
+  EXPECT_FALSE(runtime.run(client->receive()).has_value());
+}
+
+TEST_P(LinuxNetworkTest, ReportsPortInUseAndRefusedConnection) {
+  const Address address{"localhost", listener->get_port()};
+  const Status status = remote_network.listen(address).status();
+  EXPECT_ERROR(EADDRINUSE, status);
+  EXPECT_THAT(status.ToString(), testing::HasSubstr(address.to_string()));
+  listener.reset();
+  EXPECT_FALSE(runtime.run(remote_network.connect(address, Lane::kControl)).ok());
+  EXPECT_OK(remote_network.listen(address));
+}
+
+}  // namespace
+}  // namespace gyrefs

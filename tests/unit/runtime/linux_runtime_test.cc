@@ -1,0 +1,106 @@
+#include "runtime/linux/linux_runtime.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "runtime/linux/linux_disk.h"
+#include "simulator/assertions.h"
+
+namespace gyrefs {
+namespace {
+
+TEST(LinuxRuntimeTest, RunsWorkOnAnotherThread) {
+  LinuxRuntime runtime;
+  EXPECT_NE(runtime.run(run_on_worker(runtime, [] { return std::this_thread::get_id(); })),
+            std::this_thread::get_id());
+}
+
+TEST(LinuxRuntimeTest, FiresEarlierTimerAfterLaterOneIsSet) {
+  LinuxRuntime runtime;
+  Event never_set;
+  const auto wait_twice = [&]() -> Task<bool> {
+    co_await run_on_worker(runtime, [] { return 0; });
+    co_await runtime.sleep_for(1ms);
+    co_return co_await never_set.wait_until(runtime.get_time() + 1ms);
+  };
+  EXPECT_EQ(runtime.run(run_with_timeout(runtime, 1h, wait_twice())), false);
+}
+
+TEST(LinuxRuntimeTest, ReportsTerminationSignal) {
+  LinuxRuntime runtime;
+  Task<int> signal_number = runtime.wait_for_termination_signal();
+  ASSERT_EQ(raise(SIGTERM), 0);
+  EXPECT_EQ(runtime.run(std::move(signal_number)), SIGTERM);
+}
+
+// The parameter is use_direct_io.
+class LinuxDiskTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint64_t kDiskSize = 16 * kMiB;
+
+  void SetUp() override {
+    ASSERT_OK(create_disk_file(path, kDiskSize));
+    disk = open_disk(runtime, path, GetParam()).value();
+  }
+  void TearDown() override { std::filesystem::remove(path); }
+
+  Task<> write_sector(uint64_t sector) {
+    EXPECT_OK(co_await disk->write(sector * kSectorSize, Buffer::copy_from(get_sector_contents(sector))));
+  }
+  static std::string get_sector_contents(uint64_t sector) {
+    std::string contents = std::to_string(sector);
+    contents.resize(kSectorSize, 'x');
+    return contents;
+  }
+
+  const std::string path = testing::TempDir() + "gyrefs_disk_test_" + std::to_string(getpid());
+  LinuxRuntime runtime;
+  std::unique_ptr<Disk> disk;
+};
+INSTANTIATE_TEST_SUITE_P(Modes, LinuxDiskTest, testing::Bool());
+
+TEST_P(LinuxDiskTest, KeepsMoreConcurrentWritesThanQueueEntries) {
+  std::vector<Task<>> writes;
+  std::string expected;
+  for (uint64_t sector = 0; sector < 1000; ++sector) {
+    writes.push_back(write_sector(sector));
+    expected += get_sector_contents(sector);
+  }
+  runtime.run(run_all(runtime, std::move(writes)));
+  ASSERT_OK(runtime.run(disk->sync()));
+  disk.reset();
+  disk = open_disk(runtime, path, GetParam()).value();
+  expected.resize(kDiskSize);
+  EXPECT_TRUE(runtime.run(disk->read(0, disk->get_size())).value().get_view() == expected);
+}
+
+TEST_P(LinuxDiskTest, CancelledWriteKeepsItsBuffer) {
+  const std::string expected(kDiskSize, 'a');
+  runtime.run(run_with_timeout(runtime, 0s, disk->write(0, Buffer::copy_from(expected))));
+  disk.reset();
+  disk = open_disk(runtime, path, GetParam()).value();
+  EXPECT_TRUE(runtime.run(disk->read(0, kDiskSize)).value().get_view() == expected);
+}
+
+TEST_P(LinuxDiskTest, RefusesBadRangeAndReportsTruncatedFile) {
+  EXPECT_ERROR(EINVAL, runtime.run(disk->read(1, kSectorSize)));
+  EXPECT_ERROR(EINVAL, runtime.run(disk->write(kDiskSize, Buffer::allocate_zeroed(kSectorSize))));
+  std::filesystem::resize_file(path, kSectorSize);
+  EXPECT_ERROR(EIO, runtime.run(disk->read(0, 2 * kSectorSize)));
+}
+
+TEST_P(LinuxDiskTest, RefusesUnusablePaths) {
+  EXPECT_ERROR(EBUSY, open_disk(runtime, path, GetParam()));
+  EXPECT_ERROR(EEXIST, create_disk_file(path, kMiB));
+  EXPECT_EQ(std::filesystem::file_size(path), kDiskSize);
+  EXPECT_ERROR(EINVAL, create_disk_file(path + ".missing", 100));
+  EXPECT_ERROR(EINVAL, open_disk(runtime, testing::TempDir(), GetParam()));
+  EXPECT_THAT(open_disk(runtime, path + ".missing", GetParam()).status().ToString(),
+              testing::HasSubstr(path + ".missing: No such file"));
+}
+
+}  // namespace
+}  // namespace gyrefs
