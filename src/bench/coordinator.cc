@@ -130,7 +130,7 @@ Result<std::vector<Json>> Coordinator::collect_replies(uint64_t begin_rank, uint
       progress[index] = reply->at("progress");
       if (!reply->contains("is_final")) continue;
       if (reply->contains("error")) {
-        const Status error = annotate_error(
+        Status error = annotate_error(
             rank, make_error(reply->at("error_number"), reply->at("error").get<std::string>()));
         if (get_error_number(error) != kWrongResult) return error;
         wrong_results_.emplace_back(error.message());

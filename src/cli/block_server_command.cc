@@ -13,8 +13,6 @@ struct BlockServerOptions {
   std::string name;
 };
 
-Task<> store_status(Task<Status> task, Status& status) { status = co_await task; }
-
 Status serve_disk(const BlockServerOptions& options) {
   ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   ASSIGN_OR_RETURN(const DiskId disk_id, find_block_server(config, options.name));
@@ -28,9 +26,8 @@ Status serve_disk(const BlockServerOptions& options) {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();
   };
-  Status status;
-  context.run_until_terminated(
-      store_status(run_block_server(environment, *server, *disk, disk_id, announce_service), status));
+  Status status =
+      context.run_until_terminated(run_block_server(environment, *server, *disk, disk_id, announce_service));
   context.cancel_tasks();
   if (status.ok()) environment.logger.info("Stopped");
   return status;

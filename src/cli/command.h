@@ -14,6 +14,7 @@ void add_format_command(CLI::App& parent);
 void add_block_server_command(CLI::App& parent);
 void add_manager_command(CLI::App& parent);
 void add_mount_command(CLI::App& parent);
+void add_fsck_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_stats_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);

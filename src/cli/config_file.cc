@@ -36,6 +36,7 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_size("block_server_cache_size", config.block_server_cache_size, {0, kTiB});
   reader.read_integer("inode_cache_count", config.inode_cache_count, {1, 100'000'000});
   reader.read_boolean("use_direct_io", config.use_direct_io);
+  reader.read_choice("token_policy", config.token_policy, {"adaptive", "classic"});
   if (config.logged_payload_limit > config.log_size / 2) {
     reader.reject("logged_payload_limit", "the value exceeds half of log_size");
   }

@@ -22,6 +22,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::add_block_server_command(app);
   gyrefs::add_manager_command(app);
   gyrefs::add_mount_command(app);
+  gyrefs::add_fsck_command(app);
   gyrefs::add_cluster_command(app);
   gyrefs::add_stats_command(app);
   gyrefs::add_bench_command(app);

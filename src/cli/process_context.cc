@@ -9,18 +9,14 @@
 namespace gyrefs {
 namespace {
 
-template <typename T>
-Task<> set_event_after(Task<T> task, Event& event) {
+Task<> set_event_after(Task<int> task, Event& event) {
   co_await task;
   event.set();
 }
 
-Task<> wait_for_either(Runtime& runtime, Task<> first, Task<> second) {
-  Event finished;
-  TaskGroup group(runtime);
-  group.spawn(set_event_after(std::move(first), finished));
-  group.spawn(set_event_after(std::move(second), finished));
-  co_await finished.wait();
+Task<Status> succeed_after(Task<> task) {
+  co_await task;
+  co_return Status();
 }
 
 }  // namespace
@@ -41,8 +37,13 @@ Event& ProcessContext::get_termination_event() {
   return *termination_event_;
 }
 
+Status ProcessContext::run_until_terminated(Task<Status> task) {
+  return runtime_.run(
+      run_until_first(runtime_, std::move(task), succeed_after(get_termination_event().wait())));
+}
+
 void ProcessContext::run_until_terminated(Task<> task) {
-  runtime_.run(wait_for_either(runtime_, std::move(task), get_termination_event().wait()));
+  run_until_terminated(succeed_after(std::move(task))).IgnoreError();
 }
 
 }  // namespace gyrefs

@@ -16,7 +16,8 @@ class ProcessContext {
 
   // Returns an event that SIGTERM or SIGINT sets. Before the first call, these signals end the process.
   Event& get_termination_event();
-  // Runs `task` until it finishes, or until a termination signal cancels it.
+  // Runs `task` until it finishes, or until a termination signal cancels it, which counts as success.
+  Status run_until_terminated(Task<Status> task);
   void run_until_terminated(Task<> task);
   // Ends all background coroutines. Called before the components that own them are destroyed.
   void cancel_tasks() { tasks_.cancel(); }

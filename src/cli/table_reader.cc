@@ -62,6 +62,17 @@ std::optional<int64_t> TableReader::read_int64(std::string_view key, Bounds<int6
   return value;
 }
 
+std::optional<size_t> TableReader::read_name_index(std::string_view key,
+                                                   const std::vector<std::string>& names) {
+  const std::string choices = fmt::format(R"("{}")", absl::StrJoin(names, R"(" or ")"));
+  const toml::node* node = find_value(key, {Type::string}, choices);
+  if (node == nullptr) return std::nullopt;
+  const auto name = std::ranges::find(names, node->ref<std::string>());
+  if (name != names.end()) return name - names.begin();
+  reject(key, "expected " + choices);
+  return std::nullopt;
+}
+
 std::vector<TableReader> TableReader::read_table_array(std::string_view key) {
   const std::string expected_type = fmt::format("[[{}]] tables", key);
   std::vector<TableReader> readers;

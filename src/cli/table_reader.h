@@ -35,6 +35,11 @@ class TableReader {
   void read_integer(std::string_view key, Integer& output, Bounds<int64_t> bounds) {
     output = read_int64(key, bounds).value_or(output);
   }
+  // `names` are in the order of the enumerators.
+  template <typename Enum>
+  void read_choice(std::string_view key, Enum& output, const std::vector<std::string>& names) {
+    if (const std::optional<size_t> index = read_name_index(key, names)) output = static_cast<Enum>(*index);
+  }
   // Returns a reader for each [[key]] table.
   std::vector<TableReader> read_table_array(std::string_view key);
 
@@ -48,6 +53,7 @@ class TableReader {
   const toml::node* find_value(std::string_view key, std::initializer_list<toml::node_type> types,
                                std::string_view expected_type);
   std::optional<int64_t> read_int64(std::string_view key, Bounds<int64_t> bounds);
+  std::optional<size_t> read_name_index(std::string_view key, const std::vector<std::string>& names);
   template <typename T, typename Formatter>
   void store_value(std::string_view key, const Result<T>& value, T& output, Bounds<T> bounds,
                    Formatter format);

@@ -27,10 +27,9 @@ std::optional<uint64_t> get_unit_size(std::string_view unit) {
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  const char* const text_end = text.data() + text.size();
   uint64_t count = 0;
-  const auto [number_end, error] = std::from_chars(text.data(), text_end, count);
-  std::string unit = absl::AsciiStrToUpper(std::string(number_end, text_end));
+  const auto [number_end, error] = std::from_chars(text.begin(), text.end(), count);
+  std::string unit = absl::AsciiStrToUpper(std::string(number_end, text.end()));
   absl::StripLeadingAsciiWhitespace(&unit);
   const std::optional<uint64_t> unit_size = get_unit_size(unit);
   if (error == std::errc::invalid_argument || !unit_size) {

@@ -141,14 +141,21 @@ def test_foreign_disk(stopped_cluster):
     check_disk_is_refused(stopped_cluster, CONTENTS * 64, "foreign")
 
 
+def test_disk_with_a_newer_format(stopped_cluster):
+    disk_contents = bytearray(stopped_cluster.get_disk_path("block-server-1").read_bytes())
+    # The version follows the 8-byte magic number.
+    disk_contents[8] += 1
+    check_disk_is_refused(stopped_cluster, disk_contents, "newer format")
+
+
 def test_disk_of_another_block_server(stopped_cluster):
     disk_contents = stopped_cluster.get_disk_path("block-server-0").read_bytes()
-    check_disk_is_refused(stopped_cluster, disk_contents, "block server")
+    check_disk_is_refused(stopped_cluster, disk_contents, "block server index 0")
 
 
 def test_disk_of_another_cluster(stopped_cluster, tmp_path):
     run_gyrefs("format", write_config(tmp_path), "b1")
-    check_disk_is_refused(stopped_cluster, (tmp_path / "b1.img").read_bytes(), "cluster")
+    check_disk_is_refused(stopped_cluster, (tmp_path / "b1.img").read_bytes(), "cluster name lab")
 
 
 def test_missing_fuse_device(stopped_cluster, tmp_path):

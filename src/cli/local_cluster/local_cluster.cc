@@ -33,7 +33,7 @@ Result<toml::table> make_new_table(const ClusterDirectory& directory, const Clus
 Result<Config> create_cluster(const ClusterDirectory& directory, const ClusterSettings& settings) {
   ASSIGN_OR_RETURN(const toml::table table, make_new_table(directory, settings));
   ASSIGN_OR_RETURN(Config config, convert_to_config(table, directory.get_config_path()));
-  if (const Status status = format_disks(config, std::nullopt, /*overwrite=*/false); !status.ok()) {
+  if (Status status = format_disks(config, std::nullopt, /*overwrite=*/false); !status.ok()) {
     if (get_error_number(status) != EEXIST) return status;
     return make_error(
         EEXIST,

@@ -46,6 +46,12 @@ TEST(ConfigFileTest, ReadsSettingsAndKeepsDefaults) {
   EXPECT_EQ(config->block_servers.at(2).disk_path, file.get_path().parent_path() / "disk2");
 }
 
+TEST(ConfigFileTest, ReadsTokenPolicy) {
+  EXPECT_EQ(load_text(make_text("token_policy = 'classic'"))->token_policy, TokenPolicy::kClassic);
+  EXPECT_THAT(get_error(make_text("token_policy = 'wide'")),
+              HasSubstr(R"(expected "adaptive" or "classic")"));
+}
+
 TEST(ConfigFileTest, AcceptsByteOrderMarkAndCarriageReturns) {
   const Result<Config> config =
       load_text("\xEF\xBB\xBF" + absl::StrReplaceAll(make_text(""), {{"\n", "\r\n"}}));
