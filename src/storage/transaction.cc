@@ -4,6 +4,13 @@
 #include "storage/operation.h"
 
 namespace gyrefs {
+namespace {
+
+// Initial capacities that spare a typical transaction any reallocation.
+constexpr size_t kExpectedChangeSize = 768;
+constexpr size_t kExpectedOperationCount = 16;
+
+}  // namespace
 
 void Transaction::set_header(Object& object, std::string header) {
   add_operation(object, OperationType::kSetHeader, "", header);
@@ -30,13 +37,14 @@ void Transaction::add_operation(Object& object, OperationType type, std::string_
     return;
   }
   Change& change = changes_[object.get_id()];
-  change.object = &object;
+  if (std::exchange(change.object, &object) == nullptr) change.operations.reserve(kExpectedChangeSize);
   change.operations.push_back(static_cast<char>(type));
   append_entry(change.operations, entry);
 }
 
 Result<std::vector<Operation>> parse_operations(std::string_view bytes) {
   std::vector<Operation> operations;
+  operations.reserve(kExpectedOperationCount);
   while (!bytes.empty()) {
     const auto type = static_cast<OperationType>(bytes.front());
     bytes.remove_prefix(1);

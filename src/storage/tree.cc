@@ -132,7 +132,7 @@ bool Tree::update_subtree(TreeNode& node, const Operation& operation, const Pinn
   PageId page_id = node.get_child(index);
   if (!is_mutable(page_id)) {
     drop_page(page_id);
-    page_id = add_page(*pins.at(page_id));
+    page_id = add_page(pins.at(page_id)->copy_for_update());
     node.set_child(index, page_id);
   }
   TreeNode& child = *unstored_pages_.at(page_id);

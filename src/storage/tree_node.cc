@@ -28,43 +28,54 @@ std::string TreeNode::serialize() const {
   std::string bytes;
   bytes.reserve(get_serialized_size());
   bytes.push_back(static_cast<char>(level_));
-  append_entries(bytes);
+  append_entries(0, get_entry_count(), bytes, nullptr);
   return bytes;
 }
 
-void TreeNode::append_entries(std::string& bytes) const {
+void TreeNode::append_entries(size_t begin, size_t end, std::string& bytes,
+                              std::vector<uint32_t>* offsets) const {
   // Copies each run of adjacent entries at once.
   size_t run_begin = 0;
   size_t run_end = 0;
-  for (size_t index = 0; index < offsets_.size(); ++index) {
+  for (size_t index = begin; index < end; ++index) {
     if (offsets_[index] != run_end) {
       bytes.append(heap_, run_begin, run_end - run_begin);
       run_begin = offsets_[index];
     }
+    if (offsets != nullptr) offsets->push_back(bytes.size() + offsets_[index] - run_begin);
     run_end = offsets_[index] + get_entry(index).get_encoded_size();
   }
   bytes.append(heap_, run_begin, run_end - run_begin);
 }
 
-void TreeNode::compact_heap(size_t extra_size) {
-  std::string heap;
-  heap.reserve(live_size_ + live_size_ / 4 + extra_size);
-  append_entries(heap);
-  heap_.swap(heap);
-  for (size_t index = 0, offset = 0; index < offsets_.size(); ++index) {
-    offsets_[index] = offset;
-    offset += get_entry(index).get_encoded_size();
-  }
+TreeNode TreeNode::copy_entries(size_t begin, size_t end, size_t capacity) const {
+  TreeNode copy(level_);
+  copy.previous_search_result_ = previous_search_result_ - std::min<size_t>(begin, previous_search_result_);
+  copy.heap_.reserve(capacity + capacity / 4);
+  copy.offsets_.reserve((end - begin) + (end - begin) / 4);
+  append_entries(begin, end, copy.heap_, &copy.offsets_);
+  copy.live_size_ = copy.heap_.size();
+  return copy;
 }
 
 size_t TreeNode::find_lower_bound(std::string_view key) const {
   const auto is_less = [&](uint32_t offset) { return decode_entry(heap_.data() + offset).key < key; };
-  return std::ranges::partition_point(offsets_, is_less) - offsets_.begin();
+  // A search usually repeats the previous one, or continues after the key that it inserted.
+  size_t index = std::min<size_t>(previous_search_result_, offsets_.size());
+  if (index < offsets_.size() && is_less(offsets_[index])) {
+    if (++index < offsets_.size() && is_less(offsets_[index])) {
+      index = std::partition_point(offsets_.begin() + index + 1, offsets_.end(), is_less) - offsets_.begin();
+    }
+  } else if (index > 0 && !is_less(offsets_[index - 1])) {
+    index = std::partition_point(offsets_.begin(), offsets_.begin() + index - 1, is_less) - offsets_.begin();
+  }
+  previous_search_result_ = index;
+  return index;
 }
 
 void TreeNode::insert(size_t index, EntryView entry) {
   const size_t size = entry.get_encoded_size();
-  if (heap_.size() + size > heap_.capacity()) compact_heap(size);
+  if (heap_.size() + size > heap_.capacity()) *this = copy_entries(0, get_entry_count(), live_size_ + size);
   offsets_.insert(offsets_.begin() + index, heap_.size());
   append_entry(heap_, entry);
   live_size_ += size;
@@ -86,15 +97,10 @@ TreeNode TreeNode::split(std::string& separator) {
   }
   separator = get_entry(left_count).key;
 
-  TreeNode right(level_);
-  right.compact_heap(live_size_ - left_size);
-  for (size_t index = left_count; index < get_entry_count(); ++index) {
-    right.insert(index - left_count, get_entry(index));
-  }
+  // Appends continue in the upper half, which then grows to the present size.
+  TreeNode right = copy_entries(left_count, get_entry_count(), live_size_);
   if (!is_leaf()) right.clear_first_key();
-  offsets_.resize(left_count);
-  live_size_ = left_size;
-  compact_heap(0);
+  *this = copy_entries(0, left_count, left_size);
   return right;
 }
 

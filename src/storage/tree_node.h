@@ -18,6 +18,8 @@ class TreeNode {
   // Returns nullopt if `bytes` is malformed, or names a child outside [1, end_page_id).
   static std::optional<TreeNode> parse(std::string bytes, PageId end_page_id);
   std::string serialize() const;
+  // Returns a copy with spare capacity for insertions.
+  TreeNode copy_for_update() const { return copy_entries(0, get_entry_count(), live_size_); }
 
   uint8_t get_level() const { return level_; }
   bool is_leaf() const { return level_ == 0; }
@@ -50,13 +52,14 @@ class TreeNode {
 
  private:
   size_t get_min_entry_count() const { return is_leaf() ? 1 : 2; }
-  // Appends the entries in order to `bytes`.
-  void append_entries(std::string& bytes) const;
-  // Drops the bytes of erased entries, and leaves capacity for at least `extra_size` more.
-  void compact_heap(size_t extra_size);
+  // Appends the entries [begin, end) to `bytes`, and their new offsets to `offsets` (optional).
+  void append_entries(size_t begin, size_t end, std::string& bytes, std::vector<uint32_t>* offsets) const;
+  // Returns a node of the entries [begin, end), whose heap has room for more than `capacity` bytes.
+  TreeNode copy_entries(size_t begin, size_t end, size_t capacity) const;
   void clear_first_key();
 
   uint8_t level_;
+  mutable uint32_t previous_search_result_ = 0;
   // Encoded entries in insertion order, including erased ones.
   std::string heap_;
   // Offsets of the live entries in `heap_`, in key order.
