@@ -25,7 +25,7 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 
 # Each library depends only on those before it.
-foreach(directory base runtime rpc block storage cluster space token fs manager fuse bench cli)
+foreach(directory base runtime rpc block storage cluster space token fs manager fsck fuse bench cli)
   add_subdirectory(src/${directory})
 endforeach()
 

@@ -1,1 +1,1 @@
-add_gyrefs_library(manager gyrefs_fs)
+add_gyrefs_library(manager gyrefs_fs proto_manager)

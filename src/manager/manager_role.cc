@@ -2,6 +2,7 @@
 
 #include "fs/node.h"
 #include "manager/recovery.h"
+#include "proto/manager.pb.h"
 #include "space/space_manager.h"
 #include "token/token_server.h"
 
@@ -20,6 +21,21 @@ Task<> wait_for_predecessors(Membership& membership, MemberState state) {
   }
 }
 
+// Brings the stored metadata up to date for fsck.
+struct Quiescer {
+  Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, CallContext&) {
+    while (!node.get_cleaner().is_idle()) {
+      co_await node.get_cleaner().run_now();
+      co_await node.get_context().runtime.sleep_for(10ms);
+    }
+    co_await node.hand_over();
+    co_await node.get_objects().checkpoint_all();
+    co_return proto::QuiesceReply();
+  }
+
+  NodeInstance& node;
+};
+
 Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& manager) {
   const NodeContext& context = node.get_context();
   Membership& membership = context.membership;
@@ -33,6 +49,9 @@ Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& 
   const auto space_manager = co_await SpaceManager::open(context, membership, server, node.get_objects());
   if (!space_manager.ok())
     context.logger.critical("cannot load the region table: {}", space_manager.status().ToString());
+  Quiescer quiescer{node};
+  RpcService service(context, server);
+  service.add_method(&quiescer, &Quiescer::quiesce);
   co_await context.runtime.sleep_until(TimePoint::max());
 }
 

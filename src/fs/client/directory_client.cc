@@ -28,10 +28,14 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, std::move(name), request));
   inodes_.get(reply.created_inode())->type = properties.mode & S_IFMT;
   if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
-  Result<Attributes> attributes = co_await metadata_.get_attributes(reply.created_inode());
-  // The creation has succeeded even if the inode is deleted already.
-  if (get_error_number(attributes.status()) == ESTALE)
-    co_return make_attributes(reply.created_inode(), record);
+  co_return co_await get_result_attributes(reply.created_inode(), record);
+}
+
+// A change has succeeded even if its inode is deleted already. The attributes are then those of
+// `last_record`.
+Task<Result<Attributes>> DirectoryClient::get_result_attributes(InodeId inode, proto::Inode last_record) {
+  Result<Attributes> attributes = co_await metadata_.get_attributes(inode);
+  if (get_error_number(attributes.status()) == ESTALE) co_return make_attributes(inode, last_record);
   co_return attributes;
 }
 
@@ -39,7 +43,9 @@ Task<Result<Attributes>> DirectoryClient::link(InodeId inode, InodeId directory,
   proto::DirectoryChangeRequest request;
   request.mutable_link()->set_inode(inode);
   CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request)));
-  co_return co_await metadata_.get_attributes(inode);
+  proto::Inode last_record;
+  last_record.set_mode(inodes_.get(inode)->type);
+  co_return co_await get_result_attributes(inode, last_record);
 }
 
 Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool is_directory) {

@@ -18,6 +18,7 @@ class DirectoryClient {
                       std::string target_name, RenameMode mode);
 
  private:
+  Task<Result<Attributes>> get_result_attributes(InodeId inode, proto::Inode last_record);
   Task<Result<proto::DirectoryChangeReply>> send_change(InodeId directory, std::string name,
                                                         proto::DirectoryChangeRequest request);
 

@@ -117,8 +117,9 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
     attempt.reply.set_error_number(sender.error_number());
     attempt.reply.set_created_inode(sender.result());
   } else {
-    // The directory is gone, and with it the record of an earlier attempt.
-    attempt.reply.set_error_number(request.is_retry() ? EIO : ENOENT);
+    if (request.is_retry())
+      co_return make_error(EIO, "the directory was removed, with the result of an earlier attempt");
+    attempt.reply.set_error_number(ENOENT);
   }
 
   InodeActivity& activity = *directory.activity;

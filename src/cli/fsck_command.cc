@@ -1,0 +1,46 @@
+#include "cli/command.h"
+#include "cli/config_file.h"
+#include "cli/local_address.h"
+#include "cli/process_context.h"
+#include "cluster/cluster_admin.h"
+#include "fsck/fsck.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kConnectTimeout = 60s;
+
+Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
+  RpcClient rpc(environment, kNoIncarnation);
+  if (!(co_await fetch_cluster_view(environment, rpc, kConnectTimeout)).ok()) {
+    co_return make_error(ETIMEDOUT, "no cluster manager answers; fsck needs the block servers and one manager");
+  }
+  co_return co_await check_file_system(environment, server);
+}
+
+Status run_fsck(const std::string& config_path) {
+  ASSIGN_OR_RETURN(const Config config, load_config(config_path));
+  ASSIGN_OR_RETURN(const std::string host, find_local_host(config));
+  ProcessContext context(config, "fsck");
+  ASSIGN_OR_RETURN(const auto server, RpcServer::create(context.get_environment(), {host, 0}));
+  const auto report = context.get_runtime().run(check_running_cluster(context.get_environment(), *server));
+  context.cancel_tasks();
+  RETURN_IF_ERROR(report.status());
+  for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
+  fmt::print("{} inodes, {} regions, {} bytes of data: {}\n", report->inode_count, report->region_count,
+             report->data_bytes, report->problems.empty() ? "clean" : "damaged");
+  if (report->problems.empty()) return {};
+  return make_error(EUCLEAN, fmt::format("fsck found {} problems", report->problems.size()));
+}
+
+}  // namespace
+
+void add_fsck_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "fsck", "Check a file system whose block servers and managers run, and that no node has mounted");
+  const auto config_path = std::make_shared<std::string>();
+  add_config_argument(command, *config_path);
+  set_action(command, [config_path] { return run_fsck(*config_path); });
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,1 @@
+add_gyrefs_library(fsck gyrefs_fs proto_manager)

@@ -1,0 +1,155 @@
+#include "fsck/fsck.h"
+
+#include "fs/node.h"
+#include "fs/node_instance.h"
+#include "fsck/inode_checker.h"
+#include "proto/manager.pb.h"
+#include "space/space_checker.h"
+#include "space/space_client.h"
+#include "storage/object_inspection.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr size_t kConcurrentObjectCount = 64;
+constexpr size_t kConcurrentRegionCount = 16;
+
+class Checker {
+ public:
+  explicit Checker(const NodeContext& context)
+      : context_(context), view_(context.membership.get_view()), space_(context, context.membership) {}
+
+  Task<Result<FsckReport>> run() {
+    CO_RETURN_IF_ERROR(co_await wait_until_quiet());
+    const Incarnation next_incarnation = view_.next_incarnation;
+    std::map<ObjectId, std::vector<uint64_t>> blocks_by_object;
+    for (const BlockKey& key : co_await context_.blocks.list_keys(KeySpace::kObject)) {
+      blocks_by_object[key.owner].push_back(key.index);
+    }
+    co_await visit_concurrently(blocks_by_object, kConcurrentObjectCount, &Checker::check_object);
+    inodes_.check_namespace();
+    co_await check_space();
+    co_await check_logs();
+    if (view_.next_incarnation != next_incarnation)
+      co_return make_error(EBUSY, "a node joined during the check");
+    report_.inode_count = inodes_.get_inode_count();
+    report_.data_bytes = inodes_.get_data_bytes();
+    co_return std::move(report_);
+  }
+
+ private:
+  // A node that has died is a member until its lease ends, and its recovery follows.
+  Task<Status> wait_until_quiet() {
+    const TimePoint deadline = context_.runtime.get_time() + context_.config.lease_duration * 3;
+    for (;; co_await context_.runtime.sleep_for(50ms)) {
+      const auto other = std::ranges::find_if(view_.members, [&](const auto& entry) {
+        return entry.first != context_.membership.get_incarnation() &&
+               (entry.second.role == MemberRole::kNode || entry.second.state != MemberState::kActive);
+      });
+      if (other != view_.members.end()) {
+        if (other->second.state == MemberState::kActive && context_.runtime.get_time() > deadline) {
+          co_return make_error(
+              EBUSY, fmt::format("node {} is mounted; unmount every node first", other->second.name));
+        }
+        continue;
+      }
+      // Repair is awaited only if it can finish.
+      const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
+      const bool are_disks_up = std::ranges::all_of(view_.disks, &DiskState::is_up);
+      if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
+                       : context_.runtime.get_time() < deadline) {
+        continue;
+      }
+      const Peer leader{view_.members.at(view_.leader).address, view_.leader};
+      RpcClient& rpc = context_.membership.get_rpc_client();
+      if ((co_await rpc.call<proto::QuiesceReply>(leader, proto::QuiesceRequest())).ok()) co_return Status();
+    }
+  }
+
+  template <typename Map, typename Visit>
+  Task<> visit_concurrently(const Map& map, size_t task_count, Visit visit) {
+    auto next = map.begin();
+    const auto visit_remaining = [&]() -> Task<> {
+      while (next != map.end()) {
+        const auto& [key, value] = *next++;
+        co_await (this->*visit)(key, value);
+      }
+    };
+    TaskGroup tasks(context_.runtime);
+    for (size_t index = 0; index < task_count; ++index) tasks.spawn(visit_remaining());
+    co_await tasks.join();
+  }
+
+  Task<> check_object(ObjectId id, const std::vector<uint64_t>& block_indexes) {
+    const ObjectInspection object = co_await inspect_object(context_.runtime, context_.blocks, id);
+    add_problems(object.errors);
+    for (const uint64_t index : block_indexes) {
+      const Range block{index, index + 1};
+      if (index == 0 || object.reachable_pages.contains(block) || object.garbage_pages.contains(block))
+        continue;
+      co_await check_absent({KeySpace::kObject, id, index}, "page of object");
+    }
+    if (!object.exists) co_return;
+    if (id != kRegionTableObject) co_return inodes_.add_inode(id, object.header, object.entries);
+    auto table = parse_region_table(context_.config, object.header, object.entries);
+    if (table.ok()) {
+      table_ = *std::move(table);
+    } else {
+      report_.problems.emplace_back(table.status().message());
+    }
+  }
+
+  Task<> check_absent(BlockKey key, std::string_view description) {
+    if (!(co_await context_.blocks.read(key)).value) co_return;
+    report_.problems.push_back(fmt::format("block {} is a leaked {} {}", key.index, description, key.owner));
+  }
+
+  Task<> check_logs() {
+    for (const KeySpace ring : {KeySpace::kWriteLog, KeySpace::kMetadataLog}) {
+      for (const BlockKey& key : co_await context_.blocks.list_keys(ring)) {
+        if (!view_.members.contains(key.owner)) co_await check_absent(key, "log block of incarnation");
+      }
+    }
+  }
+
+  Task<> check_space() {
+    report_.region_count = table_.regions.size();
+    add_problems(check_region_table(context_.config, table_));
+    std::map<RegionId, RangeSet> live_bytes;
+    for (const auto& [id, region] : table_.regions) live_bytes[id] = region.live_bytes;
+    inodes_.check_allocation(live_bytes);
+    co_await visit_concurrently(table_.regions, kConcurrentRegionCount, &Checker::check_region);
+  }
+
+  Task<> check_region(RegionId /*id*/, const Region& region) {
+    add_problems(co_await check_region_data(context_.runtime, sectors_, region));
+  }
+
+  void add_problems(const std::vector<std::string>& problems) {
+    report_.problems.insert(report_.problems.end(), problems.begin(), problems.end());
+  }
+
+  const NodeContext& context_;
+  const ClusterView& view_;
+  SpaceClient space_;
+  BlockClient sectors_{context_, context_.membership.get_rpc_client()};
+  FsckReport report_;
+  InodeChecker inodes_{report_.problems};
+  RegionTableContents table_;
+};
+
+}  // namespace
+
+Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& server) {
+  Result<FsckReport> report;
+  Event finished;
+  Node node(environment, server, "fsck", MemberRole::kNode, [&](NodeInstance& instance) -> Task<> {
+    report = co_await Checker(instance.get_context()).run();
+    finished.set();
+  });
+  co_await finished.wait();
+  co_await node.shut_down();
+  co_return report;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,3 @@
+add_gyrefs_library(simulation gyrefs_fsck gyrefs_manager gyrefs_simulator)
+add_executable(simulate main.cc)
+target_link_libraries(simulate PRIVATE gyrefs_simulation)

@@ -1,0 +1,173 @@
+#include "simulation/fault_injector.h"
+
+namespace gyrefs {
+
+FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
+                             std::vector<SimulatedProcess*> nodes)
+    : simulator_(simulator),
+      cluster_(cluster),
+      nodes_(std::move(nodes)),
+      failing_block_servers_(cluster.block_servers) {
+  faults_ = {&FaultInjector::crash_process};
+  for (const Fault fault :
+       {&FaultInjector::crash_process, &FaultInjector::crash_many_processes, &FaultInjector::pause_process,
+        &FaultInjector::partition_processes, &FaultInjector::isolate_from_peers,
+        &FaultInjector::reset_connections, &FaultInjector::slow_down_disk}) {
+    faults_.insert(faults_.end(), simulator.get_random_below(3), fault);
+  }
+  const uint32_t tolerance = simulator.get_config().fault_tolerance;
+  if (tolerance > 0 && simulator.get_random_bool(0.5)) {
+    faults_.insert(faults_.end(), 3, &FaultInjector::damage_disk);
+    while (victims_.size() < tolerance) victims_[simulator.get_random_below(cluster.disks.size())] = {};
+    // A rolled-back disk cannot be told from a current one, so it and the absent disks together count toward
+    // f.
+    only_wipes_ = simulator.get_random_bool(0.3);
+    if (!only_wipes_) failing_block_servers_.clear();
+    for (auto& [id, snapshot] : victims_) {
+      snapshot = cluster.disks[id]->take_snapshot();
+      failing_block_servers_.push_back(cluster.block_servers[id]);
+    }
+  }
+  NetworkOptions& network = simulator.get_network().get_options();
+  if (simulator.get_random_bool(0.3)) network.long_delay_probability = 0.002;
+  if (simulator.get_random_bool(0.3)) network.reset_probability = 0.002;
+  if (simulator.get_random_bool(0.3)) network.refusal_probability = 0.05;
+  for (const auto& process : simulator.get_processes()) {
+    process->set_clock_drift((static_cast<double>(simulator.get_random_below(201)) - 100) / 10000);
+    process->set_wall_clock_offset(simulator.get_random_duration(0s, 2s));
+  }
+}
+
+void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
+
+void FaultInjector::heal() {
+  log("heal");
+  for (const auto& [id, action] : std::exchange(pending_ends_, {})) action();
+  simulator_.get_network().get_options() = {};
+}
+
+void FaultInjector::replace_lost_disks() {
+  for (const auto& [id, snapshot] : victims_) {
+    if (lost_block_servers_.erase(cluster_.block_servers[id]) > 0) cluster_.block_servers[id]->restart();
+  }
+}
+
+void FaultInjector::crash_process() { crash(pick_process(), pick_duration()); }
+
+void FaultInjector::crash_many_processes() {
+  for (const auto* group : {&nodes_, &cluster_.managers, &failing_block_servers_}) {
+    const double probability = 0.5 * static_cast<double>(simulator_.get_random_below(3));
+    for (SimulatedProcess* process : *group) {
+      if (simulator_.get_random_bool(probability)) crash(*process, pick_duration());
+    }
+  }
+}
+
+void FaultInjector::pause_process() {
+  SimulatedProcess& process = pick_process();
+  if (process.is_crashed()) return;
+  log("pause " + process.get_host());
+  process.pause(simulator_.get_random_below(20));
+  schedule_end(pick_duration(), [this, &process] {
+    log("resume " + process.get_host());
+    if (!process.is_crashed()) process.resume();
+  });
+}
+
+void FaultInjector::partition_processes() {
+  const std::string first = pick_process().get_host();
+  const bool is_total = simulator_.get_random_bool(0.5);
+  const uint64_t direction = simulator_.get_random_below(3);
+  const Duration duration = pick_duration();
+  for (const auto& process : simulator_.get_processes()) {
+    const std::string second = process->get_host();
+    if (second == first || (!is_total && simulator_.get_random_bool(0.7))) continue;
+    log(fmt::format("partition {} {} {}", first, std::array{"->", "<-", "<->"}[direction], second));
+    if (direction != 1) simulator_.get_network().partition_one_way(first, second);
+    if (direction != 0) simulator_.get_network().partition_one_way(second, first);
+    schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
+  }
+  schedule_end(duration, [=, this] { log("end of the partition of " + first); });
+}
+
+void FaultInjector::isolate_from_peers() {
+  const std::string first = pick(nodes_)->get_host();
+  const Duration duration = pick_duration() * 2;
+  log("isolate from other nodes " + first);
+  for (const SimulatedProcess* node : nodes_) {
+    const std::string second = node->get_host();
+    if (second == first) continue;
+    simulator_.get_network().partition(first, second);
+    schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
+  }
+}
+
+void FaultInjector::reset_connections() {
+  SimulatedProcess& process = pick_process();
+  log("reset the connections of " + process.get_host());
+  simulator_.get_network().reset_connections(process);
+}
+
+void FaultInjector::damage_disk() {
+  auto& [id, snapshot] = *std::next(victims_.begin(), simulator_.get_random_below(victims_.size()));
+  SimulatedDisk& disk = *cluster_.disks[id];
+  SimulatedProcess& process = *cluster_.block_servers[id];
+  if (lost_block_servers_.contains(&process)) return;
+  const uint64_t choice = simulator_.get_random_below(only_wipes_ ? 2 : 5);
+  log(fmt::format("{} disk {}", std::array{"lose", "wipe", "roll back", "snapshot", "corrupt"}[choice], id));
+  if (choice == 3) {
+    snapshot = disk.take_snapshot();
+  } else if (choice == 4) {
+    has_corrupted_sectors_ = true;
+    // The first sectors hold the superblock, without which a disk counts as foreign.
+    for (const auto& [sector, data] : disk.take_snapshot()) {
+      if (sector >= 2 && simulator_.get_random_bool(0.02)) disk.corrupt_sector(sector);
+    }
+  } else {
+    crash(process, pick_duration());
+    disk.restore_snapshot(choice == 2 ? snapshot : SimulatedDisk::Snapshot());
+    if (choice == 0) lost_block_servers_.insert(&process);
+  }
+}
+
+void FaultInjector::slow_down_disk() {
+  SimulatedDisk& disk = *pick(cluster_.disks);
+  disk.get_options().maximum_latency = simulator_.get_random_duration(5ms, 300ms);
+  schedule_end(pick_duration(), [&disk] { disk.get_options() = {}; });
+}
+
+SimulatedProcess& FaultInjector::pick_process() {
+  return *pick(*pick(std::vector{&nodes_, &nodes_, &cluster_.managers, &failing_block_servers_}));
+}
+
+void FaultInjector::crash(SimulatedProcess& process, Duration downtime) {
+  if (process.is_crashed()) return;
+  const bool loses_power = simulator_.get_random_bool(0.5);
+  log((loses_power ? "cut the power of " : "kill ") + process.get_host());
+  process.crash(loses_power ? CrashKind::kPowerLoss : CrashKind::kKill);
+  schedule_end(downtime, [this, &process] {
+    if (lost_block_servers_.contains(&process)) return;
+    log("restart " + process.get_host());
+    process.restart();
+  });
+}
+
+Duration FaultInjector::pick_duration() {
+  const Duration lease = simulator_.get_config().lease_duration;
+  return simulator_.get_random_duration(1ms, pick(std::vector{lease / 50, lease / 2, lease * 3}));
+}
+
+void FaultInjector::schedule_end(Duration delay, std::function<void()> action) {
+  const uint64_t id = ++end_count_;
+  pending_ends_[id] = std::move(action);
+  simulator_.schedule_after(delay, [this, id] {
+    const auto entry = pending_ends_.extract(id);
+    if (!entry.empty()) entry.mapped()();
+  });
+}
+
+void FaultInjector::log(const std::string& description) {
+  simulator_.get_environment().logger.warn("{}", description);
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "simulation/simulated_cluster.h"
+
+namespace gyrefs {
+
+// Injects random faults within the fault model. Each run enables a random subset of the kinds.
+class FaultInjector {
+ public:
+  FaultInjector(Simulator& simulator, SimulatedCluster& cluster, std::vector<SimulatedProcess*> nodes);
+
+  // Starts one fault, and schedules its end.
+  void inject_fault();
+  // Ends every fault, except for the loss of disks.
+  void heal();
+  // Starts the block servers of lost disks on empty ones.
+  void replace_lost_disks();
+  bool has_corrupted_sectors() const { return has_corrupted_sectors_; }
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void crash_process();
+  void crash_many_processes();
+  void pause_process();
+  void partition_processes();
+  void isolate_from_peers();
+  void reset_connections();
+  void damage_disk();
+  void slow_down_disk();
+
+  template <typename T>
+  T pick(const std::vector<T>& values) {
+    return values[simulator_.get_random_below(values.size())];
+  }
+  SimulatedProcess& pick_process();
+  void crash(SimulatedProcess& process, Duration downtime);
+  Duration pick_duration();
+  void schedule_end(Duration delay, std::function<void()> action);
+  void log(const std::string& description);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  std::vector<SimulatedProcess*> nodes_;
+  std::vector<Fault> faults_;
+  // The block servers that may fail. If disks can be damaged, at most f.
+  std::vector<SimulatedProcess*> failing_block_servers_;
+  // The disks that may be wiped, rolled back, corrupted or lost, with an earlier state of each.
+  std::map<DiskId, SimulatedDisk::Snapshot> victims_;
+  bool only_wipes_ = false;
+  bool has_corrupted_sectors_ = false;
+  std::set<SimulatedProcess*> lost_block_servers_;
+  std::map<uint64_t, std::function<void()>> pending_ends_;
+  uint64_t end_count_ = 0;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,237 @@
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <numeric>
+
+#include "simulation/cells.h"
+#include "simulation/workload.h"
+
+namespace gyrefs {
+namespace {
+
+struct FileState {
+  void grow(size_t size) { cells.resize(std::max(cells.size(), size)); }
+  auto operator<=>(const FileState&) const = default;
+
+  Cells cells;
+};
+
+using FileHistory = History<FileState>;
+using ModeHistory = History<uint32_t>;
+
+class FileWorkload final : public Workload {
+ public:
+  FileWorkload(Simulator& simulator, std::string name) : name_(std::move(name)) {
+    cell_size_ = std::array<size_t, 5>{5, 61, 509, 1531, 4099}[simulator.get_random_below(5)];
+    span_ = uint64_t{8} << simulator.get_random_below(5);
+    // Each file omits some kinds of operation, which lets the others reach deeper states.
+    for (const Step step : {&FileWorkload::write, &FileWorkload::append, &FileWorkload::read,
+                            &FileWorkload::stat, &FileWorkload::truncate, &FileWorkload::allocate,
+                            &FileWorkload::change_mode, &FileWorkload::reopen}) {
+      steps_.insert(steps_.end(), simulator.get_random_below(3) * simulator.get_random_below(3), step);
+    }
+    steps_.insert(steps_.end(),
+                  {&FileWorkload::read, &FileWorkload::stat,
+                   simulator.get_random_bool(0.7) ? &FileWorkload::write : &FileWorkload::append});
+  }
+
+  Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, name_, S_IFREG); }
+
+  Task<> run_operation(Client& client) override {
+    FileHandle& file = client.files[inode_];
+    if (co_await client.ensure_open(inode_, file))
+      co_await (this->*steps_[client.get_random_below(steps_.size())])(client, file);
+  }
+
+  Task<> read_final_state(Client& client) override {
+    FileHandle& file = client.files[inode_];
+    if (!co_await client.ensure_open(inode_, file)) co_return client.report_violation("cannot open " + name_);
+    co_await stat(client, file);
+    co_await read_range(client, file, {0, last_size_ + span_ + 64});
+  }
+
+  void observe_view(const ClusterView& view) override {
+    history_.observe_view(view);
+    mode_history_.observe_view(view);
+  }
+
+  std::optional<std::string> find_violation() const override {
+    const auto violation = history_.find_violation({});
+    return violation ? fmt::format("{} (cell size {}): {}", name_, cell_size_, *violation)
+                     : mode_history_.find_violation(0);
+  }
+
+ private:
+  using Step = Task<> (FileWorkload::*)(Client&, FileHandle&);
+
+  // In cells. Half of the ranges are near the end of the file.
+  Range pick_range(const Client& client) const {
+    const uint64_t base =
+        client.get_random_below(2) == 0 ? 0 : last_size_ - std::min(last_size_, span_ * 3 / 4);
+    const uint64_t begin = base + client.get_random_below(span_);
+    return {begin, begin + 1 + client.get_random_below(client.get_random_below(2) == 0 ? 3 : 16)};
+  }
+
+  Cells make_cells(size_t count) {
+    Cells cells(count);
+    std::iota(cells.begin(), cells.end(), next_value_);
+    next_value_ += count;
+    return cells;
+  }
+
+  template <typename State, typename Operation>
+  Task<> modify(History<State>& history, Client& client, std::string description, Operation operation,
+                typename History<State>::Transition transition) {
+    const size_t id = history.begin(client.name + " " + description);
+    const Status status = get_status(co_await client.call(
+        operation, [&](Incarnation incarnation) { history.mark_in_doubt(id, incarnation, transition); }));
+    if (check_status(client, status))
+      history.finish(id, status.ok() ? transition : nullptr, false, status.ToString());
+  }
+
+  // Returns false if the operation is in doubt.
+  static bool check_status(const Client& client, const Status& status) {
+    const int error_number = get_error_number(status);
+    if (error_number != 0 && error_number != ENOSPC && error_number != EIO)
+      client.report_violation(status.ToString());
+    return error_number != EIO;
+  }
+
+  Task<> write(Client& client, FileHandle& file) {
+    const Range range = pick_range(client);
+    const Cells cells = make_cells(range.get_length());
+    co_await modify(
+        history_, client, fmt::format("write [{}, {}) from {}", range.begin, range.end, cells[0]),
+        [&](FileSystem& fs) {
+          return fs.write(file, range.begin * cell_size_, encode_cells(cells, cell_size_));
+        },
+        [=](FileState& state) {
+          state.grow(range.end);
+          std::ranges::copy(cells, state.cells.begin() + range.begin);
+          return true;
+        });
+  }
+
+  Task<> append(Client& client, FileHandle& file) {
+    const Cells cells = make_cells(pick_range(client).get_length());
+    const auto make_transition = [&](std::optional<uint64_t> offset) {
+      return [cells, offset, cell_size = cell_size_](FileState& state) {
+        if (offset && *offset != state.cells.size() * cell_size) return false;
+        state.cells.insert(state.cells.end(), cells.begin(), cells.end());
+        return true;
+      };
+    };
+    const auto id = history_.begin(fmt::format("{} append {} from {}", client.name, cells.size(), cells[0]));
+    const auto offset = co_await client.call(
+        [&](FileSystem& fs) { return fs.append(file, encode_cells(cells, cell_size_)); },
+        [&](Incarnation incarnation) { history_.mark_in_doubt(id, incarnation, make_transition({})); });
+    if (offset.ok()) {
+      history_.finish(id, make_transition(*offset), false, std::to_string(*offset / cell_size_));
+    } else if (check_status(client, offset.status())) {
+      history_.finish(id, nullptr, false, offset.status().ToString());
+    }
+  }
+
+  Task<> truncate(Client& client, FileHandle& /*file*/) {
+    const uint64_t size = pick_range(client).begin;
+    co_await modify(
+        history_, client, fmt::format("truncate {}", size),
+        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = size * cell_size_}); },
+        [=](FileState& state) {
+          state.cells.resize(size);
+          return true;
+        });
+  }
+
+  Task<> allocate(Client& client, FileHandle& file) {
+    const Range range = pick_range(client);
+    const bool punches = client.get_random_below(3) > 0;
+    co_await modify(
+        history_, client, fmt::format("{} [{}, {})", punches ? "punch" : "allocate", range.begin, range.end),
+        [&](FileSystem& fs) {
+          return fs.allocate(file, {range.begin * cell_size_, range.end * cell_size_}, punches, punches);
+        },
+        [=](FileState& state) {
+          if (!punches) state.grow(range.end);
+          for (size_t index = range.begin; punches && index < std::min(range.end, state.cells.size());
+               ++index) {
+            state.cells[index] = 0;
+          }
+          return true;
+        });
+  }
+
+  Task<> change_mode(Client& client, FileHandle& /*file*/) {
+    const uint32_t mode = client.get_random_below(0777);
+    co_await modify(
+        mode_history_, client, fmt::format("chmod {:o}", mode),
+        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.mode = mode}); },
+        [=](uint32_t& state) {
+          state = mode;
+          return true;
+        });
+  }
+
+  Task<> reopen(Client& client, FileHandle& file) {
+    check_status(client, co_await client.call([&](FileSystem& fs) { return fs.flush(file); }));
+    co_await client.close(file);
+  }
+
+  Task<> read(Client& client, FileHandle& file) { return read_range(client, file, pick_range(client)); }
+
+  Task<> read_range(Client& client, FileHandle& file, Range range) {
+    const auto id = history_.begin(fmt::format("{} read [{}, {})", client.name, range.begin, range.end));
+    const auto data = co_await client.call([&](FileSystem& fs) {
+      return fs.read(file, range.begin * cell_size_, range.get_length() * cell_size_);
+    });
+    check_status(client, data.status());
+    if (!data.ok()) co_return;
+    const std::optional<Cells> cells = decode_cells(*data, cell_size_);
+    if (!cells) co_return client.report_violation(name_ + ": a read returned bytes that were never written");
+    const auto transition = [range, observed = *cells](const FileState& state) {
+      return observed.size() == range.intersect({0, state.cells.size()}).get_length() &&
+             (observed.empty() ||
+              std::equal(observed.begin(), observed.end(), state.cells.begin() + range.begin));
+    };
+    history_.finish(id, transition, true, fmt::format("{}", *cells));
+  }
+
+  // A size lies between the sizes at two moments of the call: it may reflect one of two concurrent
+  // extensions.
+  Task<> stat(Client& client, FileHandle& /*file*/) {
+    const auto lower_id = history_.begin(client.name + " size is at least");
+    const auto upper_id = history_.begin(client.name + " size is at most");
+    const auto mode_id = mode_history_.begin(client.name + " mode");
+    const auto attributes = co_await client.call([&](FileSystem& fs) { return fs.get_attributes(inode_); });
+    check_status(client, attributes.status());
+    if (!attributes.ok()) co_return;
+    if (attributes->size % cell_size_ != 0) client.report_violation(name_ + ": the size splits a cell");
+    const uint64_t size = last_size_ = attributes->size / cell_size_;
+    const uint32_t mode = attributes->mode & ALLPERMS;
+    const std::string text = std::to_string(size);
+    history_.finish(
+        lower_id, [size](const FileState& state) { return state.cells.size() >= size; }, true, text);
+    history_.finish(
+        upper_id, [size](const FileState& state) { return state.cells.size() <= size; }, true, text);
+    mode_history_.finish(
+        mode_id, [mode](uint32_t state) { return state == mode; }, true, fmt::format("{:o}", mode));
+  }
+
+  std::string name_;
+  InodeId inode_ = 0;
+  size_t cell_size_;
+  uint64_t span_;
+  std::vector<Step> steps_;
+  uint32_t next_value_ = 1;
+  uint64_t last_size_ = 0;
+  FileHistory history_;
+  ModeHistory mode_history_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name) {
+  return std::make_unique<FileWorkload>(simulator, std::move(name));
+}
+
+}  // namespace gyrefs

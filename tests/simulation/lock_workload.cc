@@ -1,0 +1,58 @@
+#include <sys/stat.h>
+
+#include "simulation/workload.h"
+
+namespace gyrefs {
+namespace {
+
+class LockWorkload final : public Workload {
+ public:
+  Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, "locked", S_IFREG); }
+
+  Task<> run_operation(Client& client) override {
+    FileHandle& file = client.files[inode_];
+    if (!co_await client.ensure_open(inode_, file)) co_return;
+    const uint64_t begin = client.get_random_below(6);
+    FileLock lock{.family = LockFamily::kFcntl,
+                  .owner = ++owner_count_,
+                  .mode = client.get_random_below(2) == 0 ? TokenMode::kRead : TokenMode::kWrite,
+                  .range = {begin, begin + 1 + client.get_random_below(3)}};
+    Event cancellation;
+    Event* blocking = client.get_random_below(2) == 0 ? &cancellation : nullptr;
+    const auto set_lock = [&](FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
+    if (!(co_await client.call(set_lock)).ok()) co_return;
+
+    for (const auto& [owner, holder] : holders_) {
+      const auto& [incarnation, held] = holder;
+      if (is_active(incarnation) && is_active(file.incarnation) && held.range.overlaps(lock.range) &&
+          (lock.mode == TokenMode::kWrite || held.mode == TokenMode::kWrite)) {
+        client.report_violation(fmt::format("a lock conflicts with one of incarnation {}", incarnation));
+      }
+    }
+    holders_[lock.owner] = {file.incarnation, lock};
+    co_await client.runtime.sleep_for(1ms * client.get_random_below(100));
+    holders_.erase(lock.owner);
+    lock.mode = TokenMode::kNone;
+    if (file.incarnation == client.current_incarnation) (co_await client.call(set_lock)).IgnoreError();
+  }
+
+  void observe_view(const ClusterView& view) override {
+    if (view.epoch > newest_view_.epoch) newest_view_ = view;
+  }
+
+ private:
+  bool is_active(Incarnation incarnation) const {
+    return newest_view_.get_state(incarnation) == MemberState::kActive;
+  }
+
+  InodeId inode_ = 0;
+  uint64_t owner_count_ = 0;
+  std::map<uint64_t, std::pair<Incarnation, FileLock>> holders_;
+  ClusterView newest_view_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> make_lock_workload() { return std::make_unique<LockWorkload>(); }
+
+}  // namespace gyrefs

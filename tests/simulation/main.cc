@@ -1,0 +1,101 @@
+// Runs a range of simulation seeds in parallel, each in a child process.
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "simulation/scenario.h"
+
+namespace gyrefs {
+namespace {
+
+struct Child {
+  uint64_t seed = 0;
+  FILE* output = nullptr;
+};
+
+struct Totals {
+  uint64_t passed_count = 0;
+  uint64_t failed_count = 0;
+  // The sum of each counter, and the number of seeds in which it is positive.
+  std::map<std::string, std::pair<uint64_t, uint64_t>> counters;
+};
+
+std::pair<pid_t, Child> start_child(const ScenarioOptions& options, bool checks_determinism) {
+  constexpr unsigned kTimeoutSeconds = 600;
+  FILE* output = std::tmpfile();
+  std::fflush(stdout);
+  const pid_t process_id = fork();
+  if (process_id == 0) {
+    alarm(kTimeoutSeconds);
+    ScenarioResult result = run_scenario(options);
+    if (checks_determinism && run_scenario(options).event_count != result.event_count) {
+      result.violations.emplace_back("a second run of the seed differs");
+    }
+    fmt::print(output, "{}",
+               nlohmann::json{{"violations", result.violations}, {"counters", result.counters}}.dump());
+    std::exit(0);
+  }
+  return {process_id, {options.seed, output}};
+}
+
+void collect_child(std::map<pid_t, Child>& children, Totals& totals, bool prints_violations) {
+  int status = 0;
+  const Child child = children.extract(wait(&status)).mapped();
+  std::vector<std::string> violations{fmt::format("the process ended with wait status {}", status)};
+  if (status == 0 && std::fseek(child.output, 0, SEEK_SET) == 0) {
+    const auto result = nlohmann::json::parse(child.output);
+    violations = result["violations"];
+    for (const auto& [name, value] : result["counters"].items()) {
+      totals.counters[name].first += value.get<uint64_t>();
+      totals.counters[name].second += value > 0 ? 1 : 0;
+    }
+  }
+  std::fclose(child.output);
+  ++(violations.empty() ? totals.passed_count : totals.failed_count);
+  for (size_t index = 0; prints_violations && index < std::min<size_t>(violations.size(), 3); ++index) {
+    fmt::print("seed {}: {}\n", child.seed, violations[index]);
+  }
+}
+
+int run_seeds(int argument_count, char** arguments) {
+  ScenarioOptions options;
+  uint64_t seed_count = 1;
+  size_t job_count = std::thread::hardware_concurrency();
+  bool prints_counters = false;
+  bool checks_determinism = false;
+  CLI::App app("Simulates GyreFS clusters under faults. GYREFS_SIMULATOR_LOG=info prints the logs of a run.");
+  app.add_option("--seed", options.seed, "First seed");
+  app.add_option("--seeds", seed_count, "Number of seeds");
+  app.add_option("--jobs", job_count, "Number of concurrent runs");
+  app.add_flag("!--no-faults", options.has_faults, "Inject no fault");
+  app.add_option("--injected-bug", options.injected_bug,
+                 "Disable a guard, and succeed once a seed detects that");
+  app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");
+  app.add_flag("--check-determinism", checks_determinism, "Run each seed twice");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const bool expects_failure = !options.injected_bug.empty();
+  std::map<pid_t, Child> children;
+  Totals totals;
+  for (; seed_count > 0 && !(expects_failure && totals.failed_count > 0); --seed_count, ++options.seed) {
+    if (children.size() == job_count) collect_child(children, totals, !expects_failure);
+    children.insert(start_child(options, checks_determinism));
+  }
+  while (!children.empty()) collect_child(children, totals, !expects_failure);
+  for (const auto& [name, counts] : totals.counters) {
+    if (prints_counters) fmt::print("{:<48} {:>14} in {:>7} seeds\n", name, counts.first, counts.second);
+  }
+  fmt::print("seeds without a violation: {}, with one: {}\n", totals.passed_count, totals.failed_count);
+  return (totals.failed_count > 0) == expects_failure ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace gyrefs
+
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception ends the run with its message.
+int main(int argument_count, char** arguments) { return gyrefs::run_seeds(argument_count, arguments); }

@@ -1,0 +1,222 @@
+#include "simulation/scenario.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fsck/fsck.h"
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kRecoveryTimeLimit = 60s;
+
+class Scenario {
+ public:
+  explicit Scenario(const ScenarioOptions& options)
+      : options_(options), simulator_(options.seed), cluster_(make_cluster()) {
+    const uint64_t node_count = 2 + simulator_.get_random_below(4);
+    for (uint64_t index = 0; index < node_count; ++index) {
+      nodes_.push_back(&simulator_.add_process(fmt::format("node-{}", index)));
+    }
+    for (uint64_t count = 1 + simulator_.get_random_below(3); count > 0; --count) {
+      workloads_.push_back(make_file_workload(simulator_, fmt::format("file-{}", count)));
+    }
+    if (simulator_.get_random_bool(0.6)) workloads_.push_back(make_namespace_workload());
+    if (fills_disks_ || simulator_.get_random_bool(0.5))
+      workloads_.push_back(make_temporary_file_workload(fills_disks_));
+    if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload());
+  }
+
+  ~Scenario() {
+    for (const auto& process : simulator_.get_processes()) {
+      if (!process->is_crashed()) process->crash();
+    }
+  }
+
+  ScenarioResult run() {
+    try {
+      run_phases();
+    } catch (const std::runtime_error& error) {
+      violations_.emplace_back(error.what());
+    }
+    for (const auto& workload : workloads_) {
+      if (const auto violation = workload->find_violation()) violations_.push_back(*violation);
+    }
+    ScenarioResult result{.violations = violations_, .event_count = simulator_.get_event_count()};
+    for (const auto& process : simulator_.get_processes()) {
+      for (const auto& [name, value] : process->get_metrics().get_counters()) result.counters[name] += value;
+    }
+    return result;
+  }
+
+ private:
+  enum class Phase : uint8_t { kSetUp, kLoad, kDrain, kFinalRead, kShutDown };
+
+  template <typename T>
+  T pick(std::initializer_list<T> values) {
+    return values.begin()[simulator_.get_random_below(values.size())];
+  }
+
+  SimulatedCluster make_cluster() {
+    Config& config = simulator_.get_config();
+    config.injected_bug = options_.injected_bug;
+    config.fault_tolerance = pick({0U, 1U, 1U, 1U, 2U, 2U});
+    config.max_data_shards = pick({1U, 2U, 4U, 4U});
+    config.operation_timeout = 1h;
+    config.flush_interval = pick<Duration>({5ms, 100ms, 100ms, 3s});
+    config.logged_payload_limit = pick({uint64_t{64}, 4 * kKiB, 16 * kKiB});
+    config.log_size = pick({4 * kKiB, 32 * kKiB, 256 * kKiB});
+    config.page_size = pick({uint64_t{256}, 2 * kKiB, 16 * kKiB});
+    config.page_cache_size = pick({8 * kKiB, 4 * kMiB});
+    config.data_cache_size = pick({64 * kKiB, 8 * kMiB});
+    config.block_server_cache_size = pick({64 * kKiB, 8 * kMiB});
+    config.inode_cache_count = pick({4U, 32U, 1024U});
+    fills_disks_ = simulator_.get_random_bool(0.03);
+    return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3),
+            fills_disks_ ? 32 * kMiB : 128 * kMiB, 1 + simulator_.get_random_below(3)};
+  }
+
+  void run_phases() {
+    for (SimulatedProcess* node : nodes_) node->start([this, node](Environment) { return run_node(*node); });
+    wait_until([&] { return phase_ == Phase::kLoad; }, "the start");
+
+    FaultInjector faults(simulator_, cluster_, nodes_);
+    if (!options_.has_faults) faults.heal();
+    for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
+      // Each fault hits a burst of operations. Between bursts the clients are slow, which lets time pass.
+      burst_end_ = simulator_.get_time() + 60ms;
+      burst_started_.notify_all();
+      simulator_.run_for(simulator_.get_random_duration(1ms, 50ms));
+      if (options_.has_faults) faults.inject_fault();
+      wait_between_faults();
+    }
+    faults.heal();
+
+    advance_nodes(Phase::kDrain, "the operations that were in progress");
+    advance_nodes(Phase::kFinalRead, "the final reads");
+    advance_nodes(Phase::kShutDown, "the shutdown");
+    faults.replace_lost_disks();
+    const auto server = create_server(simulator_.get_driver());
+    const Result<FsckReport> report =
+        simulator_.run(check_file_system(simulator_.get_environment(), *server), 10min);
+    if (!report.ok()) throw std::runtime_error("fsck failed: " + report.status().ToString());
+    for (const std::string& problem : report->problems) {
+      // Corruption that no read has met is latent damage, which fsck rightly reports.
+      if (!faults.has_corrupted_sectors() || !absl::StrContains(problem, "wrong checksum or identity")) {
+        violations_.push_back("fsck: " + problem);
+      }
+    }
+  }
+
+  // Some faults are aimed at the recovery from the previous one.
+  void wait_between_faults() {
+    const Duration lease = simulator_.get_config().lease_duration;
+    if (!simulator_.get_random_bool(0.3))
+      return simulator_.run_for(simulator_.get_random_duration(0s, lease * 3 / 2));
+    const uint64_t old_count = recovery_step_count_;
+    simulator_.run_until([&] { return recovery_step_count_ != old_count; }, lease * 2);
+  }
+
+  void advance_nodes(Phase phase, const std::string& description) {
+    phase_ = phase;
+    finished_node_count_ = 0;
+    phase_changed_.notify_all();
+    burst_started_.notify_all();
+    wait_until([&] { return finished_node_count_ == nodes_.size(); }, description);
+  }
+
+  void wait_until(const std::function<bool()>& predicate, const std::string& description) {
+    if (simulator_.run_until(predicate, kRecoveryTimeLimit)) return;
+    throw std::runtime_error(description + " did not finish within 60 s");
+  }
+
+  Task<> wait_for_phase(Phase phase) {
+    while (phase_ < phase) co_await phase_changed_.wait();
+  }
+
+  Task<> run_node(SimulatedProcess& process) {
+    const Environment environment = process.get_environment();
+    const auto server = create_server(process);
+    Incarnation incarnation = kNoIncarnation;
+    Node node(environment, *server, process.get_host(), MemberRole::kNode,
+              [&](NodeInstance& instance) { return observe_incarnation(instance, incarnation); });
+    co_await node.wait_until_ready();
+    std::deque<Client> clients;
+    for (uint64_t count = nodes_.size() > 3 ? 1 : 2; count > 0; --count) {
+      clients.push_back({simulator_,
+                         process,
+                         node,
+                         fmt::format("{}.{}", process.get_host(), count),
+                         incarnation,
+                         violations_,
+                         {}});
+    }
+    if (phase_ == Phase::kSetUp && &process == nodes_.front()) {
+      for (const auto& workload : workloads_) co_await workload->set_up(clients.front());
+      phase_ = Phase::kLoad;
+      phase_changed_.notify_all();
+    }
+    co_await wait_for_phase(Phase::kLoad);
+    TaskGroup tasks(process);
+    for (Client& client : clients) tasks.spawn(run_client(client, environment));
+    co_await tasks.join();
+    // An expulsion that the faults have caused may still be under way.
+    co_await process.sleep_for(simulator_.get_random_duration(0s, 1s));
+    co_await node.wait_until_ready();
+    ++finished_node_count_;
+    co_await wait_for_phase(Phase::kFinalRead);
+    for (const auto& workload : workloads_) co_await workload->read_final_state(clients.front());
+    ++finished_node_count_;
+    co_await wait_for_phase(Phase::kShutDown);
+    co_await node.shut_down();
+    ++finished_node_count_;
+  }
+
+  Task<> run_client(Client& client, Environment environment) {
+    while (phase_ == Phase::kLoad) {
+      Workload& workload = *workloads_[client.get_random_below(workloads_.size())];
+      for (uint64_t count = 1 + client.get_random_below(4); count > 0; --count) {
+        co_await workload.run_operation(client);
+        environment.count_event("operation_count");
+      }
+      const Duration delay = simulator_.get_time() < burst_end_ ? 3ms : 3s;
+      if (phase_ != Phase::kLoad) break;
+      co_await burst_started_.wait_until(client.runtime.get_time() +
+                                         simulator_.get_random_duration(1us, delay));
+    }
+  }
+
+  Task<> observe_incarnation(NodeInstance& instance, Incarnation& incarnation) {
+    Membership& membership = instance.get_context().membership;
+    incarnation = membership.get_incarnation();
+    const absl::Cleanup forget_incarnation = [&] { incarnation = kNoIncarnation; };
+    while (true) {
+      for (const auto& workload : workloads_) workload->observe_view(membership.get_view());
+      for (const auto& [id, member] : membership.get_view().members) {
+        recovery_step_count_ += member.state == MemberState::kActive ? 0 : 1;
+      }
+      co_await membership.get_view_condition().wait();
+    }
+  }
+
+  ScenarioOptions options_;
+  Simulator simulator_;
+  bool fills_disks_ = false;
+  SimulatedCluster cluster_;
+  std::vector<SimulatedProcess*> nodes_;
+  std::vector<std::unique_ptr<Workload>> workloads_;
+  std::vector<std::string> violations_;
+  Phase phase_ = Phase::kSetUp;
+  Condition phase_changed_;
+  size_t finished_node_count_ = 0;
+  TimePoint burst_end_;
+  Condition burst_started_;
+  uint64_t recovery_step_count_ = 0;
+};
+
+}  // namespace
+
+ScenarioResult run_scenario(const ScenarioOptions& options) { return Scenario(options).run(); }
+
+}  // namespace gyrefs

@@ -1,0 +1,53 @@
+#include "simulation/simulated_cluster.h"
+
+#include "base/check.h"
+#include "block/block_server.h"
+#include "cluster/block_server_role.h"
+#include "manager/manager_role.h"
+
+namespace gyrefs {
+namespace {
+constexpr uint16_t kPort = 7000;
+}  // namespace
+
+std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t port) {
+  return RpcServer::create(process.get_environment(), {process.get_host(), port}).value();
+}
+
+SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size,
+                                   size_t manager_count) {
+  Config& config = simulator.get_config();
+  config.cluster_name = "simulation";
+  for (size_t index = 0; index < block_server_count; ++index) {
+    const std::string name = fmt::format("block-server-{}", index);
+    config.block_servers.push_back({name, {name, kPort}, name, name, disk_size});
+    block_servers.push_back(&simulator.add_process(name));
+    disks.push_back(&simulator.add_disk(disk_size));
+  }
+  for (size_t index = 0; index < manager_count; ++index) {
+    const std::string name = fmt::format("manager-{}", index);
+    config.managers.push_back({name, {name, kPort}});
+    managers.push_back(&simulator.add_process(name));
+  }
+  for (DiskId id = 0; id < disks.size(); ++id) {
+    GYREFS_CHECK(simulator.run(format_disk(simulator.get_environment(), *disks[id], id, 1, false)).ok());
+  }
+  for (DiskId id = 0; id < disks.size(); ++id) {
+    block_servers[id]->start(
+        [process = block_servers[id], disk = disks[id], id](Environment environment) -> Task<> {
+          const auto server = create_server(*process, kPort);
+          const Status status = co_await run_block_server(environment, *server, *disk, id);
+          environment.logger.error("stopped: {}", status.ToString());
+          environment.count_event("block_server_exit_count");
+        });
+  }
+  for (SimulatedProcess* process : managers) {
+    process->start([process](Environment environment) -> Task<> {
+      const auto server = create_server(*process, kPort);
+      Event stop;
+      co_await run_manager(environment, *server, process->get_host(), stop);
+    });
+  }
+}
+
+}  // namespace gyrefs

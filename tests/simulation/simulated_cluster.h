@@ -1,0 +1,21 @@
+#pragma once
+
+#include "rpc/rpc_server.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+
+// Formatted block servers and managers that run the real roles.
+struct SimulatedCluster {
+  // Adds them to the simulator's Config, and starts them.
+  SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size, size_t manager_count);
+
+  std::vector<SimulatedProcess*> block_servers;
+  std::vector<SimulatedDisk*> disks;
+  std::vector<SimulatedProcess*> managers;
+};
+
+// Returns a server on a free port of `process`.
+std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t port = 0);
+
+}  // namespace gyrefs

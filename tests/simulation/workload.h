@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/strings/match.h>
+
+#include "fs/node.h"
+#include "fs/node_instance.h"
+#include "simulation/history.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+
+// One application thread on a node. It ends with the node's process.
+struct Client {
+  // Runs `operation` like Node::run. EIO is a violation unless the incarnation or the file handle has ended,
+  // or the outcome of a change was lost with its directory.
+  template <typename Operation>
+  std::invoke_result_t<Operation, FileSystem&> call(Operation operation,
+                                                    std::function<void(Incarnation)> on_start = nullptr) {
+    Incarnation incarnation = kNoIncarnation;
+    auto result = co_await node.run(
+        [&](FileSystem& file_system) {
+          incarnation = static_cast<NodeInstance&>(file_system).get_context().membership.get_incarnation();
+          if (on_start) on_start(incarnation);
+          return operation(file_system);
+        },
+        false);
+    if (get_error_number(get_status(result)) == EIO && incarnation == current_incarnation &&
+        !absl::StrContains(get_status(result).message(), "was removed") &&
+        !absl::StrContains(get_status(result).message(), "was opened before")) {
+      report_violation("a node that was not expelled got " + get_status(result).ToString());
+    }
+    co_return result;
+  }
+
+  // Opens `inode` unless `file` is a handle of the current incarnation. Returns false if that fails.
+  Task<bool> ensure_open(InodeId inode, FileHandle& file) {
+    if (file.incarnation != kNoIncarnation && file.incarnation == current_incarnation) co_return true;
+    const auto opened = co_await call([&](FileSystem& file_system) { return file_system.open(inode); });
+    file = opened.value_or(FileHandle());
+    co_return opened.ok() && file.incarnation == current_incarnation;
+  }
+
+  Task<> close(FileHandle& file) {
+    if (file.incarnation != current_incarnation) co_return;
+    const FileHandle closed = std::exchange(file, {});
+    // A node that rejoins meanwhile has no such handle any more.
+    (co_await node.run([closed](FileSystem& file_system) { return file_system.close(closed); }, false))
+        .IgnoreError();
+  }
+
+  void report_violation(const std::string& description) const {
+    violations.push_back(name + ": " + description);
+  }
+  uint64_t get_random_below(uint64_t bound) const { return simulator.get_random_below(bound); }
+
+  Simulator& simulator;
+  Runtime& runtime;
+  Node& node;
+  std::string name;
+  const Incarnation& current_incarnation;
+  std::vector<std::string>& violations;
+  // One for each workload that keeps a file open.
+  std::map<InodeId, FileHandle> files;
+};
+
+// Random operations on one part of the file system, and the check of their results.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  // Creates what the workload needs, before any fault.
+  virtual Task<> set_up(Client& client) = 0;
+  virtual Task<> run_operation(Client& client) = 0;
+  // Observes the whole state, after the last operation.
+  virtual Task<> read_final_state(Client& /*client*/) { co_return; }
+  virtual void observe_view(const ClusterView& /*view*/) {}
+  virtual std::optional<std::string> find_violation() const { return std::nullopt; }
+
+ protected:
+  static Task<InodeId> create_in_root(Client& client, std::string name, uint32_t mode) {
+    const auto created = co_await client.call(
+        [&](FileSystem& file_system) { return file_system.create(kRootInode, name, {.mode = mode}); });
+    if (!created.ok()) client.report_violation("cannot create " + name + ": " + created.status().ToString());
+    co_return created.ok() ? created->inode : 0;
+  }
+};
+
+// Overlapping reads, writes, appends, truncations and attribute changes of one file.
+std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name);
+// Creations, links, removals, renames and listings in a small tree.
+std::unique_ptr<Workload> make_namespace_workload();
+// Private files that are written, unlinked while open, and verified. With `fills_disks`, they grow until
+// ENOSPC.
+std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
+// Byte-range locks, checked for mutual exclusion.
+std::unique_ptr<Workload> make_lock_workload();
+
+}  // namespace gyrefs
