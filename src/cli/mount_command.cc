@@ -9,6 +9,7 @@
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
 #include "fuse/mount.h"
+#include "fuse/mount_point.h"
 
 namespace gyrefs {
 namespace {
@@ -62,6 +63,7 @@ Status run_node(const MountOptions& options) {
   ASSIGN_OR_RETURN(const Address address, select_listen_address(options, config));
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
+  RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, address));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   Node node(environment, *server, options.name);

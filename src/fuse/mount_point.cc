@@ -119,6 +119,11 @@ std::optional<MountTableEntry> find_mount(std::istream& table, const std::string
   return result;
 }
 
+Status check_mount_point(const std::string& path, spdlog::logger& logger) {
+  RETURN_IF_ERROR(check_device());
+  return prepare_directory(path, logger).status();
+}
+
 Result<std::unique_ptr<MountPoint>> MountPoint::create(const std::string& path, const std::string& source,
                                                        spdlog::logger& logger) {
   RETURN_IF_ERROR(check_device());

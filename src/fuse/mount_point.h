@@ -24,6 +24,9 @@ struct MountTableEntry {
 // Returns the topmost mount at the canonical `path`. `table` has the format of /proc/self/mountinfo.
 std::optional<MountTableEntry> find_mount(std::istream& table, const std::string& path);
 
+// Runs the checks of MountPoint::create, so that a daemon can fail before it waits for its cluster.
+Status check_mount_point(const std::string& path, spdlog::logger& logger);
+
 // A FUSE mount, made and removed by libfuse. The destructor unmounts lazily. Both block.
 class MountPoint {
  public:

@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import MIB, get_error_message, list_mount_points, make_command, run_concurrently, run_gyrefs
+from harness import (MIB, get_error_message, list_mount_points, make_command, run_concurrently, run_gyrefs,
+                     wait_until)
 
 SMALL_CLUSTER = {"nodes": 2, "block_servers": 3, "managers": 1, "lease_duration": "4s"}
 
@@ -124,10 +125,13 @@ def test_single_block_server_without_redundancy(make_cluster):
 @pytest.mark.sanitizer
 def test_stats_counts_the_work_of_one_node(cluster):
     (cluster.mounts[0] / "file").write_bytes(bytes(2 * MIB))
+    wait_until(lambda: any(cluster.get_stats(index)["metanode_batch_count"] for index in range(4)))
     stats = cluster.get_stats(0)
     assert stats["write_count"] == 1
     assert stats["disk_write_bytes"] >= 2 * MIB
-    assert min(stats[name] for name in ("token_request_count", "flush_count", "metanode_batch_count")) > 0
+    assert stats["token_request_count"] > 0
+    assert "revoke_count" in stats
+    wait_until(lambda: cluster.get_stats(0)["flush_count"] == 1)
     assert any(isinstance(value, dict) and value["p99_us"] > 0 for value in stats.values())
     assert cluster.get_stats(1)["write_count"] == 0
     assert "write_count" in run_gyrefs("stats", cluster.mounts[0]).stdout

@@ -158,12 +158,11 @@ def test_disk_of_another_cluster(stopped_cluster, tmp_path):
     check_disk_is_refused(stopped_cluster, (tmp_path / "b1.img").read_bytes(), "cluster name lab")
 
 
-def test_missing_fuse_device(stopped_cluster, tmp_path):
-    stopped_cluster.up()
+def test_missing_fuse_device(tmp_path):
     # The empty /dev is private to the new mount namespace.
     command = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /dev; exec "$@"', "sh",
-               *make_command("mount", stopped_cluster.config_path, tmp_path)]
-    result = subprocess.run(command, capture_output=True, text=True)
+               *make_command("mount", write_config(tmp_path).name, ".")]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 1
     assert "/dev/fuse" in result.stderr
 

@@ -83,22 +83,26 @@ class CheckpointWriters:
 
 @pytest.mark.parametrize("method", ["umount", "SIGTERM"])
 def test_unmounting_the_metanode_causes_no_error(cluster, method):
-    writers = CheckpointWriters(cluster.mounts[1:])
-    # The first opener is the metanode.
-    for name in ("checkpoint", "log"):
-        (cluster.mounts[0] / name).touch()
+    def get_batch_count(index):
+        return cluster.get_stats(index)["metanode_batch_count"]
+
+    (cluster.mounts[0] / "log").touch()
+    (cluster.mounts[0] / "checkpoint").write_bytes(b"x")
+    wait_until(lambda: any(map(get_batch_count, range(4))))
+    metanode = max(range(4), key=get_batch_count)
+    writers = CheckpointWriters([mount for mount in cluster.mounts if mount != cluster.mounts[metanode]])
 
     def stop_metanode():
-        assert cluster.get_stats(0)["metanode_batch_count"] > 0
+        wait_until(lambda: get_batch_count(metanode) > 1)
         if method == "umount":
-            cluster.unmount(0)
+            cluster.unmount(metanode)
         else:
-            cluster.terminate("node-0")
+            cluster.terminate(f"node-{metanode}")
         writers.wait_for_steps(30)
 
     assert writers.run_during(stop_metanode) == [None] * 3
-    cluster.start("node-0")
-    writers.verify_steps(cluster.mounts[0])
+    cluster.start(f"node-{metanode}")
+    writers.verify_steps(cluster.mounts[metanode])
 
 
 def test_acknowledged_writes_survive_the_death_of_every_process(make_cluster):
