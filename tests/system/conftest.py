@@ -1,15 +1,13 @@
 """Fixtures that start real clusters, check them after the test, and always remove them."""
 
 import ctypes
-import functools
-import re
 import shutil
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import SANITIZER_REPORT, Cluster, list_mount_points, run_gyrefs  # noqa: E402
+from harness import SANITIZER_REPORT, Cluster, list_mount_points  # noqa: E402
 
 PR_SET_CHILD_SUBREAPER = 36
 PRINTED_LOG_LINE_COUNT = 15
@@ -17,11 +15,6 @@ PRINTED_LOG_LINE_COUNT = 15
 
 def pytest_configure():
     assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0
-
-
-@functools.cache
-def has_fsck_command():
-    return re.search(r"^ +fsck ", run_gyrefs("--help").stdout, re.MULTILINE) is not None
 
 
 def print_logs(cluster):
@@ -34,7 +27,7 @@ def print_logs(cluster):
 
 def check_and_remove_cluster(cluster):
     try:
-        if cluster.config_path.exists() and cluster.expects_clean_fsck and has_fsck_command():
+        if cluster.config_path.exists() and cluster.expects_clean_fsck:
             result = cluster.fsck()
             assert result.returncode == 0, f"fsck failed: {result.stdout}{result.stderr}"
     finally:
