@@ -103,14 +103,9 @@ class TokenClient::Implementation : ShardClient::Handler {
 
   // A request for `revoked_key` itself does not count: it may be queued behind the overdue revoke.
   bool is_waiting_for_others(TokenKey revoked_key) const {
-    const auto is_long_wait = [&](const RemoteWait& wait) {
+    return std::ranges::any_of(context_.remote_waits, [&](const RemoteWait& wait) {
       return wait.key != revoked_key && get_time() - wait.start_time >= kMinimumRemoteWait;
-    };
-    const auto is_in_recovery = [](const auto& entry) {
-      return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
-    };
-    return std::ranges::any_of(context_.remote_waits, is_long_wait) ||
-           std::ranges::any_of(membership_.get_view().members, is_in_recovery);
+    });
   }
 
   CachedToken& get_token(TokenKey key) { return tokens_.try_emplace(key, context_, key).first->second; }

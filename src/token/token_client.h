@@ -87,8 +87,8 @@ class TokenClient {
   size_t get_range_count(TokenKey key) const;
 
   // A node that leaves a revoke incomplete for 20 s is reported as stalled, unless it is waiting for another
-  // process. Waits for tokens and for the recovery of dead members are known here. Keep the result of this
-  // call around any other remote wait, retries included, that a pin or prepare_revoke can depend on.
+  // process. Waits for tokens are known here. Keep the result of this call around any other wait for a
+  // member, retries included, that a pin or prepare_revoke can depend on.
   [[nodiscard]] std::unique_ptr<RemoteWait> begin_remote_wait();
 
  private:

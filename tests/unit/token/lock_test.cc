@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "simulator/assertions.h"
+#include "token/waiter_list.h"
+#include "token_cluster.h"
+
+namespace gyrefs {
+namespace {
+
+using enum TokenMode;
+
+constexpr InodeId kInode = 7;
+constexpr size_t kNodeCount = 3;
+
+FileLock make_lock(TokenMode mode, Range range = kWholeRange, LockFamily family = LockFamily::kFcntl) {
+  return {.inode = kInode, .family = family, .owner = 1, .process_id = 42, .mode = mode, .range = range};
+}
+
+class LockTest : public testing::Test, public TokenCluster {
+ protected:
+  LockTest() : TokenCluster(kNodeCount) {}
+
+  Status try_lock(size_t node, FileLock lock) { return run(node, get_node(node).locks.set_lock(lock)); }
+  auto start_blocking_lock(size_t node, FileLock lock) {
+    auto result = start(node, get_node(node).locks.set_lock(lock, &cancellations_[node]));
+    simulator.run_for(50ms);
+    return result;
+  }
+
+  std::array<Event, kNodeCount> cancellations_;
+};
+
+TEST_F(LockTest, FamiliesDoNotConflict) {
+  EXPECT_OK(try_lock(0, make_lock(kWrite)));
+  EXPECT_OK(try_lock(1, make_lock(kWrite, kWholeRange, LockFamily::kFlock)));
+  EXPECT_ERROR(EAGAIN, try_lock(2, make_lock(kRead, kWholeRange, LockFamily::kFlock)));
+  EXPECT_ERROR(EINVAL, try_lock(2, make_lock(kRead, {5, 5})));
+}
+
+TEST_F(LockTest, TwoFlockUpgradesDoNotDeadlock) {
+  for (const size_t node : {0, 1})
+    ASSERT_OK(try_lock(node, make_lock(kRead, kWholeRange, LockFamily::kFlock)));
+  const auto first = start_blocking_lock(0, make_lock(kWrite, kWholeRange, LockFamily::kFlock));
+  const auto second = start_blocking_lock(1, make_lock(kWrite, kWholeRange, LockFamily::kFlock));
+  EXPECT_EQ(*first, Status());
+  EXPECT_FALSE(*second);
+}
+
+TEST_F(LockTest, CancelledWaiterFailsAndHoldsNothing) {
+  ASSERT_OK(try_lock(0, make_lock(kWrite)));
+  const auto waiter = start_blocking_lock(1, make_lock(kWrite));
+  Membership& membership = get_node(2).context.membership;
+  const auto waiters = run(2, list_token_waiters(membership.get_rpc_client(), membership.get_view())).value();
+  ASSERT_EQ(waiters.size(), 1);
+  EXPECT_TRUE(waiters[0].is_lock);
+  EXPECT_THAT(waiters[0].holders, testing::ElementsAre(get_node(0).get_incarnation()));
+  cancellations_[1].set();
+  simulator.run_for(50ms);
+  EXPECT_ERROR(EINTR, waiter->value());
+  ASSERT_OK(try_lock(0, make_lock(kNone)));
+  EXPECT_OK(try_lock(2, make_lock(kWrite)));
+}
+
+TEST_F(LockTest, ReaderYieldsToEarlierWriterButHolderDoesNot) {
+  ASSERT_OK(try_lock(0, make_lock(kRead, {0, 10})));
+  const auto writer = start_blocking_lock(1, make_lock(kWrite));
+  const auto reader = start_blocking_lock(2, make_lock(kRead, {0, 10}));
+  EXPECT_EQ(*start_blocking_lock(0, make_lock(kWrite, {0, 20})), Status());
+  ASSERT_OK(try_lock(0, make_lock(kNone)));
+  simulator.run_for(10s);
+  EXPECT_EQ(*writer, Status());
+  EXPECT_FALSE(*reader);
+}
+
+TEST_F(LockTest, FairnessTimesOut) {
+  ASSERT_OK(try_lock(0, make_lock(kRead)));
+  start_blocking_lock(1, make_lock(kWrite));
+  const auto reader = start_blocking_lock(2, make_lock(kRead));
+  EXPECT_FALSE(*reader);
+  simulator.run_for(5s);
+  EXPECT_EQ(*reader, Status());
+}
+
+TEST_F(LockTest, DeadOwnerKeepsLockUntilRecovered) {
+  ASSERT_OK(try_lock(0, make_lock(kRead)));
+  const auto waiter = start_blocking_lock(1, make_lock(kWrite));
+  const Incarnation owner = crash_and_fence(cluster.get_node(0));
+  advance_member(owner, MemberState::kMetadataReplayed);
+  EXPECT_FALSE(*waiter);
+  advance_member(owner, MemberState::kRecovered);
+  EXPECT_EQ(*waiter, Status());
+}
+
+// The mode of each byte for each owner. Owner `index` is owner index % 2 of node index / 2.
+class LockModel {
+ public:
+  static constexpr size_t kOwnerCount = 2 * kNodeCount;
+  static constexpr uint64_t kFileSize = 48;
+
+  bool has_conflict(size_t owner, const FileLock& lock) const {
+    for (size_t other = 0; other < kOwnerCount; ++other) {
+      for (uint64_t offset = lock.range.begin; offset < lock.range.end; ++offset) {
+        if (other != owner && lock.mode != kNone && modes_[other][offset] > get_compatible_mode(lock.mode))
+          return true;
+      }
+    }
+    return false;
+  }
+
+  // True if `lock` is a maximal range of one mode of `owner`.
+  bool has_exact_lock(size_t owner, const FileLock& lock) const {
+    const auto& modes = modes_[owner];
+    const auto has_mode = [&](TokenMode mode) { return mode == lock.mode; };
+    return std::all_of(&modes[lock.range.begin], &modes[lock.range.end], has_mode) &&
+           !has_mode(modes[lock.range.end]) &&
+           (lock.range.begin == 0 || !has_mode(modes[lock.range.begin - 1]));
+  }
+
+  bool has_locks(size_t owner) const { return std::ranges::max(modes_[owner]) != kNone; }
+  void set_lock(size_t owner, const FileLock& lock) {
+    std::fill(&modes_[owner][lock.range.begin], &modes_[owner][lock.range.end], lock.mode);
+  }
+
+ private:
+  std::array<std::array<TokenMode, kFileSize + 1>, kOwnerCount> modes_{};
+};
+
+void check_conflict(const LockModel& model, size_t owner, const FileLock& lock,
+                    const std::optional<FileLock>& conflict) {
+  ASSERT_EQ(conflict.has_value(), model.has_conflict(owner, lock));
+  if (!conflict) return;
+  EXPECT_TRUE(conflict->range.overlaps(lock.range) && are_conflicting(conflict->mode, lock.mode));
+  bool is_in_model = false;
+  for (size_t other = 0; other < LockModel::kOwnerCount; ++other) {
+    is_in_model |= other != owner && model.has_exact_lock(other, *conflict) &&
+                   conflict->process_id == (other / 2 == owner / 2 ? 100 + other : 0);
+  }
+  EXPECT_TRUE(is_in_model);
+}
+
+TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
+  for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TokenCluster cluster(kNodeCount, seed);
+    Simulator& simulator = cluster.simulator;
+    LockModel model;
+    for (int step = 1; step <= 600 && !HasFailure(); ++step) {
+      simulator.get_network().get_options().reset_probability = 0.02;
+      const size_t owner = simulator.get_random_below(LockModel::kOwnerCount);
+      const uint64_t begin = simulator.get_random_below(LockModel::kFileSize);
+      const FileLock lock{
+          .inode = kInode,
+          .owner = owner % 2,
+          .process_id = static_cast<uint32_t>(100 + owner),
+          .mode = static_cast<TokenMode>(simulator.get_random_below(4) % 3),
+          .range = {begin, std::min(begin + 1 + simulator.get_random_below(12), LockModel::kFileSize)}};
+      LockClient& locks = cluster.get_node(owner / 2).locks;
+      if (lock.mode != kNone)
+        check_conflict(model, owner, lock, cluster.run(owner / 2, locks.find_conflict(lock)));
+
+      // Every 200th request is sent while its server dies.
+      MemberProcess* server = step % 200 == 100 ? &cluster.get_token_server(kInode) : nullptr;
+      const auto result = cluster.start(owner / 2, locks.set_lock(lock));
+      if (server != nullptr) {
+        simulator.get_network().get_options() = {};
+        simulator.run_for(simulator.get_random_duration(0us, 400us));
+        cluster.advance_member(cluster.crash_and_fence(*server), MemberState::kRecovered);
+        server->get_process().restart();
+        cluster.cluster.wait_until_ready();
+      }
+      ASSERT_TRUE(simulator.run_until([&] { return result->has_value(); }, 60s));
+      const bool has_conflict = model.has_conflict(owner, lock);
+      EXPECT_ERROR(has_conflict ? EAGAIN : 0, **result);
+      if (!has_conflict) model.set_lock(owner, lock);
+      EXPECT_EQ(locks.has_locks(kInode, lock.family, lock.owner), model.has_locks(owner));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gyrefs
