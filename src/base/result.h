@@ -18,6 +18,7 @@ Status make_error(int error_number, std::string_view message = {});
 // Returns 0 for success, the value given to make_error, or EIO for any other failure.
 int get_error_number(const Status& status);
 
+// NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): used within one expression.
 inline const Status& get_status(const Status& status) { return status; }
 template <typename T>
 const Status& get_status(const Result<T>& result) {

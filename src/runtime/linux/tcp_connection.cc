@@ -193,7 +193,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 class TcpConnection final : public Connection {
  public:
   explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
-  ~TcpConnection() override {
+  ~TcpConnection() override {  // NOLINT(bugprone-exception-escape): only a failed allocation throws.
     stream_->flush();
     stream_->shut_down();
   }
