@@ -55,7 +55,8 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
       absl::StrSplit(absl::string_view(text.data(), text.size()), ' ');
   SystemCall call;
   // The worker threads of io_uring have no stack pointer, and show the registers of their creator.
-  if (fields.size() != 9 || !absl::SimpleAtoi(fields[0], &call.number) || fields[7] == "0x0") return {};
+  if (fields[0] == "-1" || (fields.size() == 9 && fields[7] == "0x0")) return call;
+  if (fields.size() != 9 || !absl::SimpleAtoi(fields[0], &call.number)) return {};
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     if (!absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index])) return {};
   }

@@ -11,11 +11,12 @@
 namespace gyrefs::fuse {
 
 struct SystemCall {
-  int64_t number = 0;
+  // -1 outside a system call, and for a worker thread of io_uring.
+  int64_t number = -1;
   std::array<uint64_t, 6> arguments{};
 };
 
-// Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a user thread in a system call.
+// Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a blocked thread.
 std::optional<SystemCall> parse_system_call(std::string_view text);
 
 // Finds out, through /proc, what the FUSE protocol does not tell about the thread that waits for a request.

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -13,6 +14,13 @@ constexpr uint64_t kNoAppendFlag = 0x20;
 constexpr uint64_t kCopyChunkSize = 8 * kMiB;
 // copy_file_range returns a short count after this time, because its caller cannot be killed meanwhile.
 constexpr Duration kMaxCopyDuration = 2s;
+
+// True if `call` can be the cause of a READ of `size` bytes without io_uring.
+bool is_reading_call(const SystemCall& call, uint64_t size) {
+  if (call.number == SYS_read || call.number == SYS_pread64) return call.arguments[2] >= size;
+  return call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2 ||
+         call.number == SYS_io_submit;
+}
 
 }  // namespace
 
@@ -64,6 +72,7 @@ Task<> Session::release_file(uint64_t number) {
   if (!file.ok()) co_return;
   // These owners are the open file description itself: the kernel sends no unlock for OFD and flock locks.
   const std::vector<OpenFileTable::LockOwner> owners = files_.remove_file(number);
+  short_reads_.erase(number);
   if (!files_.is_open(file->inode)) pages_.forget_pages(file->inode);
   for (const OpenFileTable::LockOwner& owner : owners) (co_await release_locks(*file, owner)).IgnoreError();
   (co_await node_.run([file = *file](FileSystem& file_system) { return file_system.close(file); }, false))
@@ -77,9 +86,29 @@ Task<Reply> Session::read_file(const Request& request) {
     return call(use_token ? &FileSystem::read : &FileSystem::read_without_token, file, input.offset,
                 input.size);
   };
+  const Range range{input.offset, input.offset + input.size};
   // Only reads that fill the page cache lack a lock owner.
-  if ((input.read_flags & FUSE_READ_LOCKOWNER) != 0) co_return co_await read(true);
-  co_return co_await pages_.read_pages(file.inode, {input.offset, input.offset + input.size}, read);
+  if ((input.read_flags & FUSE_READ_LOCKOWNER) == 0)
+    co_return co_await pages_.read_pages(file.inode, range, read);
+
+  if (co_await is_continued_short_read(request.header.pid, input.fh, range)) {
+    environment_.count_event("continued_short_read_count");
+    co_return make_reply();
+  }
+  CO_ASSIGN_OR_RETURN(BufferList data, co_await read(true));
+  const bool is_split =
+      input.size == ShortReadTracker::get_max_read_size(environment_.config.atomic_write_size);
+  short_reads_[input.fh].record_result(request.header.pid, range, get_total_size(data), is_split);
+  co_return data;
+}
+
+Task<bool> Session::is_continued_short_read(uint32_t thread_id, uint64_t file_number, Range range) {
+  const ShortReadTracker::Match match = short_reads_[file_number].take_match(thread_id, range);
+  if (match == ShortReadTracker::Match::kNone) co_return false;
+  // io_uring continues in the submitting thread, which may be in any system call or in none.
+  const std::optional<SystemCall> call = co_await callers_.get_system_call(thread_id);
+  co_return call ? !is_reading_call(*call, range.get_length())
+                 : match == ShortReadTracker::Match::kOffsetAndSize;
 }
 
 Task<Reply> Session::write_file(const Request& request) {

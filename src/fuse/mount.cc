@@ -100,7 +100,9 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Nod
   ASSIGN_OR_RETURN(const uint16_t max_pages,
                    fuse::ensure_max_pages(config.atomic_write_size, environment.logger));
   const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
-  ASSIGN_OR_RETURN(auto kernel_mount, fuse::MountPoint::create(mount_point, source, environment.logger));
+  const uint64_t max_read_size = fuse::ShortReadTracker::get_max_read_size(config.atomic_write_size);
+  ASSIGN_OR_RETURN(auto kernel_mount,
+                   fuse::MountPoint::create(mount_point, source, max_read_size, environment.logger));
 
   // A child process that inherited the descriptor would make applications hang after the daemon's death.
   const int descriptor = fcntl(kernel_mount->get_descriptor(), F_DUPFD_CLOEXEC, 0);

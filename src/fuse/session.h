@@ -9,6 +9,7 @@
 #include "fuse/device.h"
 #include "fuse/open_file_table.h"
 #include "fuse/page_cache_tracker.h"
+#include "fuse/short_read_tracker.h"
 
 namespace gyrefs::fuse {
 
@@ -66,6 +67,7 @@ class Session {
   Task<Reply> synchronize_file(const Request& request);
   Task<> release_file(uint64_t number);
   Task<Reply> read_file(const Request& request);
+  Task<bool> is_continued_short_read(uint32_t thread_id, uint64_t file_number, Range range);
   Task<Reply> write_file(const Request& request);
   Task<Reply> allocate_range(const Request& request);
   Task<Reply> seek_file(const Request& request);
@@ -94,6 +96,8 @@ class Session {
   absl::flat_hash_map<uint32_t, InodeId> capability_checks_;
   // For each thread that got ESTALE, the number of its next lookups that keep their file alive.
   absl::flat_hash_map<uint32_t, int> retained_lookup_counts_;
+  // By file number.
+  absl::flat_hash_map<uint64_t, ShortReadTracker> short_reads_;
   // The cancellation event of each lock request that waits.
   std::map<uint64_t, std::shared_ptr<Event>> lock_waits_;
   // The latest interrupts that found no waiting lock request. One can overtake its request.

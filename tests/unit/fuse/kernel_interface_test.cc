@@ -61,17 +61,16 @@ TEST(MountTableTest, FindsTopmostMount) {
   EXPECT_EQ(find("/mnt"), std::nullopt);
 }
 
-TEST(SystemCallTest, ParsesOnlyUserThreadsInSystemCalls) {
+TEST(SystemCallTest, ParsesEachThreadState) {
   const std::optional<SystemCall> call =
       parse_system_call("77 0x3 0x1000 0x0 0x0 0x0 0x10 0x7ffc0 0x7f001\n");
   ASSERT_TRUE(call);
   EXPECT_EQ(call->number, 77);
   EXPECT_EQ(call->arguments[1], 4096);
   EXPECT_EQ(call->arguments[5], 16);
-  for (const char* text :
-       {"", "running\n", "-1 0x7ffc0 0x7f001\n", "77 0x3 0x1000 0x0 0x0 0x0 0x0 0x0 0x0\n"}) {
-    EXPECT_FALSE(parse_system_call(text)) << text;
-  }
+  EXPECT_EQ(parse_system_call("-1 0x7ffc0 0x7f001\n").value().number, -1);
+  EXPECT_EQ(parse_system_call("77 0x3 0x1000 0x0 0x0 0x0 0x0 0x0 0x0\n").value().number, -1);
+  for (const char* text : {"", "running\n", "77 0x3\n"}) EXPECT_FALSE(parse_system_call(text)) << text;
 }
 
 }  // namespace

@@ -1,0 +1,154 @@
+"""Mounting, unmounting, and what applications see when the daemon or the cluster fails."""
+
+import contextlib
+import errno
+import fcntl
+import json
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import MIB, get_error_message, list_mount_points, make_command, open_descriptor, wait_until
+
+MAX_PAGES_LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
+SENDFILE_LOOP = """
+import os, sys
+source, target = os.open(sys.argv[1], os.O_RDONLY), os.memfd_create("output")
+while True:
+    os.lseek(target, 0, os.SEEK_SET)
+    os.sendfile(target, source, 0, os.lseek(source, 0, os.SEEK_END))
+"""
+
+
+def get_error_number(function, *arguments):
+    with pytest.raises(OSError) as error:
+        function(*arguments)
+    return error.value.errno
+
+
+@contextlib.contextmanager
+def open_doomed_descriptor(path):
+    """For a descriptor whose close is expected to fail."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    try:
+        yield descriptor
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+
+
+def mount_with_replaced_file(cluster, tmp_path, target, content, mode):
+    """Returns the error of a mount that sees a file with `content` and `mode` at `target`, and must obey `mode`."""
+    replacement = tmp_path / "replacement"
+    replacement.write_text(content)
+    replacement.chmod(mode)
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh", replacement,
+         target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
+         *make_command("mount", cluster.config_path, tmp_path)], capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_mount_is_refused_if_the_kernel_would_split_writes(cluster, tmp_path):
+    message = mount_with_replaced_file(cluster, tmp_path, MAX_PAGES_LIMIT, "256\n", 0o444)
+    assert "max_pages_limit is 256" in message and "atomic_write_size" in message
+
+
+def test_inaccessible_device_is_named(cluster, tmp_path):
+    message = mount_with_replaced_file(cluster, tmp_path, "/dev/fuse", "", 0)
+    assert "/dev/fuse" in message and "0600" in message
+
+
+def test_mount_point_in_use_is_refused(cluster):
+    assert "already mounted" in get_error_message("mount", cluster.config_path, cluster.mounts[0])
+    cluster.pause("node-0")
+    assert "already mounted" in get_error_message("mount", cluster.config_path, cluster.mounts[0])
+    cluster.resume("node-0")
+    assert list_mount_points(cluster.directory) == cluster.mounts
+
+
+@pytest.mark.sanitizer
+def test_killed_daemon_fails_calls_and_its_mount_is_replaced(cluster):
+    path = cluster.mounts[0] / "file"
+    with open_doomed_descriptor(path) as descriptor:
+        os.write(descriptor, b"data")
+        cluster.kill("node-0")
+        assert get_error_number(os.pread, descriptor, 4, 0) == errno.ENOTCONN
+        cluster.start("node-0")
+        assert path.read_bytes() == b"data"
+    assert list_mount_points(cluster.directory) == cluster.mounts
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("method", ["kill", "terminate"])
+def test_daemon_ends_during_page_reads_and_invalidations(make_cluster, method):
+    cluster = make_cluster(nodes=2, lease_duration="2s")
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(bytes(MIB))
+    for _ in range(5):
+        readers = [subprocess.Popen([sys.executable, "-c", SENDFILE_LOOP, local], stderr=subprocess.DEVNULL)
+                   for _ in range(4)]
+        with open_descriptor(remote) as writer:
+            while cluster.get_stats(0).get("page_invalidation_count", 0) < 20:
+                os.pwrite(writer, bytes(MIB), 0)
+        getattr(cluster, method)("node-0")
+        assert [reader.wait(timeout=60) for reader in readers] == [1] * len(readers)
+        cluster.start("node-0")
+
+
+@pytest.mark.sanitizer
+def test_termination_detaches_a_busy_mount_and_releases_its_locks(cluster):
+    local, remote, *_ = cluster.get_paths("file")
+    with open_doomed_descriptor(local) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        cluster.terminate("node-0")
+        assert list_mount_points(cluster.directory) == cluster.mounts[1:]
+        assert get_error_number(os.write, descriptor, b"x") == errno.ENOTCONN
+    with open_descriptor(remote) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.sanitizer
+def test_descriptor_fails_after_expulsion(make_cluster):
+    cluster = make_cluster(nodes=2, lease_duration="2s")
+    local, remote = cluster.get_paths("file")
+    with open_doomed_descriptor(local) as descriptor, open(os.memfd_create("output"), "wb") as output:
+        os.write(descriptor, b"old")
+        assert os.sendfile(output.fileno(), descriptor, 0, 3) == 3
+        cluster.pause("node-0")
+        remote.write_bytes(b"new")
+        cluster.resume("node-0")
+        wait_until(lambda: cluster.get_stats(0).get("page_invalidation_count"))
+        calls = [(os.pread, 3, 0), (os.pwrite, b"x", 0), (os.fsync,), (os.ftruncate, 0), (os.lseek, 0, os.SEEK_END),
+                 (os.posix_fallocate, 0, 10), (fcntl.flock, fcntl.LOCK_EX), (lambda old: os.close(os.dup(old)),),
+                 (lambda old: os.sendfile(output.fileno(), old, 0, 3),)]
+        for function, *arguments in calls:
+            assert get_error_number(function, descriptor, *arguments) == errno.EIO
+    assert local.read_bytes() == b"new"
+
+
+@pytest.mark.sanitizer
+def test_stall_ends_with_an_error_and_statistics_stay_available(make_cluster):
+    cluster = make_cluster(nodes=1, operation_timeout="3s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        cluster.pause(*block_servers)
+        assert get_error_number(os.write, descriptor, b"data") == errno.EIO
+        statistics = json.loads(os.getxattr(cluster.mounts[0], "system.gyrefs.statistics"))
+        assert statistics["write_latency"]["count"] == 1
+        cluster.resume(*block_servers)
+
+
+def test_idle_node_releases_its_request_buffers(make_cluster):
+    cluster = make_cluster(nodes=1, data_cache_size="1MiB")
+    (cluster.mounts[0] / "file").write_bytes(bytes(128 * MIB))
+
+    def get_status_value(name):
+        return int(re.search(rf"{name}:\s+(\d+)", Path(f"/proc/{cluster.pids['node-0']}/status").read_text())[1])
+
+    wait_until(lambda: get_status_value("VmRSS") <= 32 * 1024)
+    assert get_status_value("Threads") <= 12
