@@ -65,7 +65,7 @@ void DiskHealth::record_read_latency(Duration latency) {
 
 bool DiskHealth::should_avoid_reading(DiskId disk) const {
   return !membership_.get_view().disks[disk].is_up || has_failed(disk) ||
-         environment_.runtime.get_time() < disks_[disk].unreadable_until;
+         environment_.runtime.get_time() < std::max(disks_[disk].unreadable_until, disks_[disk].slow_until);
 }
 
 Duration DiskHealth::get_hedge_delay() const {

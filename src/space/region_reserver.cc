@@ -5,6 +5,8 @@ namespace {
 
 constexpr uint64_t kMinReservationSize = 1 * kMiB;
 constexpr uint64_t kMaxReservationSize = 8 * kGiB;
+// Required bytes are granted even beyond the node's share of the free space.
+constexpr uint64_t kMaxRequiredBytes = 64 * kMiB;
 // A reservation doubles while the previous one lasted less than this. The next one is requested when half of
 // it is left, and that half should outlast a leader failover.
 constexpr Duration kTargetReservationDuration = 30s;
@@ -30,7 +32,8 @@ Task<Status> RegionReserver::ensure_space(uint64_t minimum_bytes, uint64_t expec
   pool_.record_use();
   while (pool_.get_unused_bytes() < minimum_bytes) {
     const std::shared_ptr<Reservation> reservation = start_reservation();
-    reservation->required_bytes += expected_bytes - pool_.get_unused_bytes();
+    reservation->required_bytes =
+        std::min(kMaxRequiredBytes, reservation->required_bytes + expected_bytes - pool_.get_unused_bytes());
     const TimePoint deadline =
         wait_for_space ? TimePoint::max() : reservation->start_time + kPromptReplyTimeout;
     if (!co_await reservation->finished.wait_until(deadline)) {

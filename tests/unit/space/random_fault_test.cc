@@ -1,0 +1,186 @@
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
+
+#include <cstdlib>
+#include <ranges>
+
+#include "space_cluster.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr size_t kNodeCount = 3;
+
+// Nodes write, read and free on small disks while processes crash, pause and are cut off, and at most
+// fault_tolerance disks fail. Afterwards the table must hold exactly the committed and unfreed bytes.
+class RandomFaultScenario {
+ public:
+  explicit RandomFaultScenario(uint64_t seed, std::string injected_bug = {})
+      : cluster_({.seed = seed,
+                  .disk_count = 3 + seed % 6,
+                  .fault_tolerance = seed % 6 < 2 ? 1U : 2U,
+                  .max_data_shards = seed % 5 == 0 ? 1U : 4U,
+                  .disk_size = 8 * kMiB,
+                  .node_count = kNodeCount,
+                  .data_cache_size = seed % 2 * kMiB,
+                  .injected_bug = std::move(injected_bug)}) {}
+
+  // Returns the number of simulator events.
+  uint64_t run() {
+    simulator_.get_network().get_options().reset_probability = 0.001;
+    for (int round = 0; round < 4; ++round) {
+      std::vector<SimulatedDisk::Snapshot> snapshots;
+      for (const auto& disk : simulator_.get_disks()) snapshots.push_back(disk->take_snapshot());
+      run_workload(1s);
+      for (uint32_t count = 0; count < simulator_.get_config().fault_tolerance; ++count) {
+        const DiskId disk = simulator_.get_random_below(snapshots.size());
+        fail_disk(disk, snapshots[disk]);
+        fail_member();
+        run_workload(simulator_.get_random_duration(10ms, 12s));
+      }
+      heal_cluster();
+    }
+    simulator_.get_network().get_options().reset_probability = 0;
+    cluster_.free(0, freed_);
+    cluster_.expect_consistent(live_);
+    EXPECT_GT(write_count_, 0);
+    return simulator_.get_event_count();
+  }
+
+ private:
+  void run_workload(Duration duration) {
+    for (const TimePoint end = simulator_.get_time() + duration; simulator_.get_time() < end;) {
+      const size_t node = simulator_.get_random_below(kNodeCount);
+      if (fixture_.get_node(node).is_joined()) {
+        fixture_.get_node(node).get_context().environment.tasks->spawn(run_operation(node));
+      }
+      simulator_.run_for(simulator_.get_random_duration(0ms, simulator_.get_random_bool(0.5) ? 2ms : 300ms));
+    }
+  }
+
+  Task<> run_operation(size_t node) {
+    ++operation_count_;
+    const absl::Cleanup finish = [&] { --operation_count_; };
+    const uint64_t choice = simulator_.get_random_below(10);
+    const size_t index = simulator_.get_random_below(live_.size() + 1);
+    if (choice == 0) {
+      cluster_.trim_log(node);
+    } else if (choice < 5 || index == live_.size()) {
+      const uint64_t size = 1 + simulator_.get_random_below(choice == 1 ? 2 * kMiB : 100 * kKiB);
+      co_await run_with_timeout(cluster_.get_process(node), 8s, write_data(node, size));
+    } else if (choice < 7) {
+      freed_.push_back({live_[index].extents, {}});
+      live_.erase(live_.begin() + index);
+      co_await cluster_.get_store(node).free(freed_.back().extents);
+    } else {
+      const StoredData stored = live_[index];
+      const Status status = co_await cluster_.verify_data(node, stored);
+      const bool is_freed = std::ranges::count(freed_, stored.extents, &StoredData::extents) > 0;
+      EXPECT_TRUE(status.ok() || (is_freed && get_error_number(status) == ESTALE)) << status;
+    }
+  }
+
+  Task<bool> write_data(size_t node, uint64_t size) {
+    const Result<StoredData> stored = co_await cluster_.store_data(node, size);
+    if (stored.ok()) {
+      live_.push_back(*stored);
+      ++write_count_;
+    } else {
+      EXPECT_ERROR(ENOSPC, stored);
+    }
+    co_return stored.ok();
+  }
+
+  void fail_disk(DiskId disk, const SimulatedDisk::Snapshot& old_contents) {
+    SimulatedProcess& server = fixture_.get_block_server(disk);
+    if (server.is_crashed() || server.is_paused()) return;
+    switch (simulator_.get_random_below(5)) {
+      case 0:
+        return server.crash(CrashKind::kPowerLoss);
+      case 1:
+        return server.pause(simulator_.get_random_below(20));
+      case 2:
+        return cluster_.replace_disk(disk);
+      case 3:
+        return cluster_.replace_disk(disk, old_contents);
+      default:
+        return simulator_.get_network().partition_one_way(
+            cluster_.get_process(simulator_.get_random_below(kNodeCount)).get_host(), server.get_host());
+    }
+  }
+
+  void fail_member() {
+    MemberProcess* member = simulator_.get_random_bool(0.4)
+                                ? fixture_.find_leader()
+                                : &fixture_.get_node(simulator_.get_random_below(kNodeCount));
+    if (member == nullptr || member->get_process().is_crashed() || member->get_process().is_paused()) return;
+    if (simulator_.get_random_bool(0.5)) {
+      member->get_process().crash();
+    } else {
+      member->get_process().pause(simulator_.get_random_below(20));
+    }
+  }
+
+  void heal_cluster() {
+    simulator_.get_network().heal_all();
+    for (const auto& process : simulator_.get_processes()) {
+      if (process->is_crashed()) process->restart();
+      process->resume();
+    }
+    // Leases that lapsed during the faults end within this time.
+    simulator_.run_for(30s);
+    fixture_.wait_until_ready();
+    EXPECT_TRUE(simulator_.run_until([&] { return operation_count_ == 0; }, 60s));
+    cluster_.wait_for_repair();
+  }
+
+  std::vector<StoredData> live_;
+  // Their frees have started.
+  std::vector<StoredData> freed_;
+  uint64_t operation_count_ = 0;
+  uint64_t write_count_ = 0;
+  SpaceCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  ClusterFixture& fixture_ = cluster_.get_fixture();
+};
+
+// The environment variable GYREFS_SEED_COUNT selects a longer run.
+uint64_t get_seed_count() {
+  const char* count = std::getenv("GYREFS_SEED_COUNT");
+  return count == nullptr ? 60 : std::stoull(count);
+}
+
+class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaultTest, LosesAndLeaksNothing) { RandomFaultScenario(GetParam()).run(); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, get_seed_count()));
+
+TEST(RandomFaultReplayTest, DependsOnlyOnTheSeed) {
+  EXPECT_EQ(RandomFaultScenario(3).run(), RandomFaultScenario(3).run());
+}
+
+bool detects_injected_bug(uint64_t seed, const std::string& bug) {
+  testing::TestPartResultArray failures;
+  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+  try {
+    RandomFaultScenario(seed, bug).run();
+  } catch (const std::runtime_error&) {
+    return true;
+  }
+  return failures.size() > 0;
+}
+
+class InjectedBugTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(InjectedBugTest, IsDetected) {
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0, 200),
+                                  [](int seed) { return detects_injected_bug(seed, GetParam()); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
+                         testing::Values("space_skip_durability", "space_skip_quarantine",
+                                         "space_ignore_snapshot", "space_skip_repair"));
+
+}  // namespace
+}  // namespace gyrefs

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "fixtures/cluster_fixture.h"
+#include "simulator/assertions.h"
+#include "space/extent_store.h"
+#include "space/region_table_format.h"
+#include "space/space_client.h"
+#include "test_data.h"
+
+namespace gyrefs {
+
+struct SpaceClusterOptions {
+  uint64_t seed = 1;
+  size_t disk_count = 6;
+  uint32_t fault_tolerance = 2;
+  uint32_t max_data_shards = 4;
+  uint64_t disk_size = 32 * kMiB;
+  size_t node_count = 2;
+  // Small by default, so that reads reach the disks.
+  uint64_t data_cache_size = 0;
+  std::string injected_bug;
+  std::function<void(DiskId, BlockServerConfig&)> configure_block_server;
+};
+
+// A write whose extents are committed.
+struct StoredData {
+  std::vector<Extent> extents;
+  Buffer data;
+};
+
+// A simulated cluster whose leader runs the SpaceManager and recovers fenced members, and whose nodes run
+// an ExtentStore. The write rings of the nodes are modelled in memory.
+class SpaceCluster {
+ public:
+  explicit SpaceCluster(const SpaceClusterOptions& options = {});
+
+  Simulator& get_simulator() { return simulator_; }
+  ClusterFixture& get_fixture() { return fixture_; }
+  SimulatedProcess& get_process(size_t node) { return fixture_.get_node(node).get_process(); }
+  // The node must be joined.
+  ExtentStore& get_store(size_t node) { return *stores_.at(fixture_.get_node(node).get_incarnation()); }
+  uint64_t get_count(std::string_view counter) const { return simulator_.get_counter_total(counter); }
+
+  // Coroutines for a joined node.
+  Task<Result<StoredData>> store_data(size_t node, uint64_t size);
+  Task<Status> verify_data(size_t node, StoredData stored);
+  // Replaces the node's logged extents by a snapshot.
+  void trim_log(size_t node);
+
+  // The following run the simulation.
+  StoredData write(size_t node, uint64_t size);
+  std::vector<StoredData> write_many(size_t node, size_t count, uint64_t max_size);
+  // Writes until ENOSPC, with decreasing sizes.
+  std::vector<StoredData> fill(size_t node);
+  void free(size_t node, const std::vector<StoredData>& writes);
+  void expect_readable(size_t node, const std::vector<StoredData>& writes);
+  // Releases all regions and waits for repair. The table must then have exactly the bytes of `writes`, with
+  // valid sectors in every shard.
+  void expect_consistent(const std::vector<StoredData>& writes);
+  SpaceUsage get_usage(size_t node = 0) { return get_process(node).run(get_store(node).get_usage()); }
+  proto::SpaceStatusReply get_status() { return call<proto::SpaceStatusReply>(proto::SpaceStatusRequest()); }
+  proto::SpaceScrubReply scrub() { return call<proto::SpaceScrubReply>(proto::SpaceScrubRequest()); }
+  void wait_for_status(const std::function<bool(const proto::SpaceStatusReply&)>& predicate);
+  void wait_for_repair();
+  void release_all_regions();
+  RegionTableContents load_table();
+  std::vector<std::string> check_data(const RegionTableContents& table);
+  // Restarts a block server with `contents` in place of those of its disk.
+  void replace_disk(DiskId disk, SimulatedDisk::Snapshot contents = {});
+  // Corrupts the sector of `shard` in the row of the first byte of `extent`.
+  void corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard);
+
+  template <typename Reply, typename Request>
+  Reply call(const Request& request) {
+    const MemberContext& context = fixture_.get_node(0).get_context();
+    SpaceClient client(context.environment, context.membership);
+    return get_process(0).run(client.call<Reply>(request));
+  }
+
+  // Runs in each node as its reclaim_space callback, if set.
+  std::function<Task<>(ExtentStore&)> reclaim_space;
+
+ private:
+  struct WriteRing {
+    std::string snapshot;
+    std::vector<Extent> logged_extents;
+  };
+
+  Task<> run_node(MemberContext context);
+  Task<> run_manager(MemberContext context);
+
+  const SpaceClusterOptions options_;
+  std::map<Incarnation, ExtentStore*> stores_;
+  std::map<Incarnation, ObjectStore*> object_stores_;
+  std::map<Incarnation, WriteRing> write_rings_;
+  Simulator simulator_;
+  ClusterFixture fixture_;
+};
+
+}  // namespace gyrefs
