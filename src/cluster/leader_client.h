@@ -35,7 +35,13 @@ class LeaderClient {
     for (size_t index = 0; !search.reply && index < environment_.config.managers.size(); ++index) {
       if (index != previous_index) group.spawn(call_manager(index, make_request, search));
     }
-    while (!search.reply) co_await search.attempt_finished.wait();
+    const Duration warning_delay = 2 * environment_.config.lease_duration;
+    TimePoint warning_time = search.start_time + warning_delay;
+    while (!search.reply) {
+      if (co_await search.attempt_finished.wait_until(warning_time)) continue;
+      environment_.logger.warn("no answer from a cluster manager for {} ms", warning_delay / 1ms);
+      warning_time = TimePoint::max();
+    }
     co_return std::move(search.reply).value();
   }
 

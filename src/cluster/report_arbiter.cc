@@ -85,6 +85,7 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   std::vector<Incarnation> sources = select_witnesses(reporter, peer);
   sources.insert(sources.begin(), ends.begin(), ends.end());
   std::vector<Task<Result<proto::ProbeMemberReply>>> probes;
+  probes.reserve(sources.size());
   for (size_t index = 0; index < sources.size(); ++index) {
     probes.push_back(probe_member(rpc_, view_, sources[index], index < ends.size() ? sources : ends,
                                   2 * timing_.probe_timeout));

@@ -86,7 +86,9 @@ class FaultRun {
       case 5:
         return member.leave();
       case 6:
-        if (member.is_joined()) member.get_membership().report_stalled(checker_.get_view().leader + 1);
+        if (MemberProcess* leader = cluster_.find_leader()) {
+          leader->get_membership().report_stalled(member.get_incarnation());
+        }
         return;
       case 7:
         // The block servers forget their votes, and cannot hear `process` renew them.
