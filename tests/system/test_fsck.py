@@ -1,5 +1,6 @@
 """`gyrefs cluster fsck` on damaged disk files."""
 
+import errno
 import mmap
 import random
 
@@ -18,13 +19,11 @@ def cluster(make_cluster):
     return cluster
 
 
-def corrupt_one_copy(cluster, pattern):
-    for path in cluster.directory.glob("disk/*"):
-        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
-            if (offset := disk.find(pattern)) >= 0:
-                disk[offset] ^= 1
-                return
-    pytest.fail("no disk holds the pattern")
+def corrupt_data_area(path):
+    """Flips one bit in every sector of the data area, which follows the metadata area in the first eighth."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+        for offset in range(len(disk) // 8 + 100, len(disk), 4096):
+            disk[offset] ^= 1
 
 
 def test_clean_cluster_is_stopped_and_passes(cluster):
@@ -34,15 +33,28 @@ def test_clean_cluster_is_stopped_and_passes(cluster):
     assert cluster.pids == {}
 
 
-def test_corrupt_sector_is_reported_and_never_returned(cluster):
+def test_corruption_within_the_fault_tolerance_is_repaired(cluster):
     cluster.down()
-    cluster.expects_clean_fsck = False
-    corrupt_one_copy(cluster, CONTENTS[MIB + 100:MIB + 116])
-    result = cluster.fsck()
-    assert result.returncode == 1
-    assert "damaged" in result.stdout
+    # Without the repair of each disk, the corruption of the next would lose the file.
+    for index in range(3):
+        corrupt_data_area(cluster.get_disk_path(f"block-server-{index}"))
+        assert cluster.fsck().returncode == 0
     cluster.up()
     assert (cluster.mounts[0] / "file").read_bytes() == CONTENTS
+
+
+def test_corruption_beyond_the_fault_tolerance_is_reported_and_never_returned(cluster):
+    cluster.down()
+    cluster.expects_clean_fsck = False
+    for index in range(2):
+        corrupt_data_area(cluster.get_disk_path(f"block-server-{index}"))
+    result = cluster.fsck()
+    assert result.returncode == 1
+    assert "wrong checksum" in result.stdout
+    cluster.up(operation_timeout="5s")
+    with pytest.raises(OSError) as error:
+        (cluster.mounts[0] / "file").read_bytes()
+    assert error.value.errno == errno.EIO
 
 
 def test_fsck_refuses_a_mounted_file_system(cluster):
