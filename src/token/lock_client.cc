@@ -33,8 +33,7 @@ class LockClient::Implementation : ShardClient::Handler {
 
   Task<Status> set_lock(FileLock lock, Event* cancellation) {
     if (lock.range.is_empty()) co_return make_error(EINVAL, "the range of a lock is empty");
-    if (lock.mode != TokenMode::kNone &&
-        !get_held(get_owner_key(lock)).get_ranges(lock.mode).contains(lock.range)) {
+    if (lock.mode != TokenMode::kNone && !is_held(lock)) {
       if (lock.family == LockFamily::kFlock) co_await lower_mode(lock, TokenMode::kNone);
       TokenMessage request = make_message(MessageType::kAcquire, lock);
       request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
@@ -52,11 +51,7 @@ class LockClient::Implementation : ShardClient::Handler {
     co_return FileLock{lock.inode, lock.family, answer.owner, answer.process_id, answer.mode, answer.range};
   }
 
-  const ModeRanges& get_held(const OwnerKey& key) const {
-    static const ModeRanges kNoRanges;
-    const auto entry = owners_.find(key);
-    return entry == owners_.end() ? kNoRanges : entry->second.held;
-  }
+  bool has_owner(const OwnerKey& key) const { return owners_.contains(key); }
 
  private:
   struct Owner {
@@ -67,12 +62,19 @@ class LockClient::Implementation : ShardClient::Handler {
     ReleaseLog release_log;
   };
 
+  bool is_held(const FileLock& lock) const {
+    const auto entry = owners_.find(get_owner_key(lock));
+    return entry != owners_.end() && entry->second.held.get_ranges(lock.mode).contains(lock.range);
+  }
+
   // Returns after the server has applied the change, so that another node's next request sees it.
   Task<> lower_mode(FileLock lock, TokenMode mode) {
     const OwnerKey key = get_owner_key(lock);
-    if (!get_held(key).get_ranges_above(mode).overlaps(lock.range)) co_return;
-    lock.mode = mode;
+    if (!has_owner(key)) co_return;
     Owner& owner = owners_.at(key);
+    // The grant for a destroyed call may still be in flight, and the release must remove it too.
+    if (owner.request_count == 0 && !owner.held.get_ranges_above(mode).overlaps(lock.range)) co_return;
+    lock.mode = mode;
     owner.held.lower_mode(lock.range, mode);
     owner.release_log.record_release(shards_.send(make_message(MessageType::kRelease, lock)), lock.range,
                                      mode);
@@ -130,7 +132,7 @@ Task<std::optional<FileLock>> LockClient::find_conflict(FileLock lock) {
 }
 
 bool LockClient::has_locks(InodeId inode, LockFamily family, uint64_t owner) const {
-  return !implementation_->get_held({inode, family, owner}).is_empty();
+  return implementation_->has_owner({inode, family, owner});
 }
 
 }  // namespace gyrefs

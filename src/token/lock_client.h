@@ -35,7 +35,7 @@ class LockClient {
   Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr);
   // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
   Task<std::optional<FileLock>> find_conflict(FileLock lock);
-  // True if the owner holds any lock on the inode. Lets close skip the message.
+  // True if the owner holds or has requested any lock on the inode. Lets close skip the message.
   bool has_locks(InodeId inode, LockFamily family, uint64_t owner) const;
 
  private:

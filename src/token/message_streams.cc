@@ -41,16 +41,20 @@ void MessageStreams::bind_batch_types() {
 
 template <typename Outgoing, typename Incoming>
 Task<Result<Outgoing>> MessageStreams::serve_batch(const Incoming& request, CallContext& context) {
+  const uint64_t previous_count = get_received_count(context.caller);
   CO_RETURN_IF_ERROR(receive_batch(context.caller, request.batch()));
   Outgoing reply;
-  fill_batch(context.caller, *reply.mutable_batch());
+  const uint64_t end_sequence = fill_batch(context.caller, *reply.mutable_batch());
+  // A call without new messages may be a late duplicate, whose reply is neither read nor requested again.
+  Stream& stream = streams_.at(context.caller);
+  if (stream.received_count > previous_count) stream.transmitted_count = end_sequence;
   co_return reply;
 }
 
 template <typename Outgoing, typename Incoming>
 Task<Status> MessageStreams::exchange_batches(Incarnation peer) {
   Outgoing request;
-  fill_batch(peer, *request.mutable_batch());
+  streams_.at(peer).transmitted_count = fill_batch(peer, *request.mutable_batch());
   CO_ASSIGN_OR_RETURN(const Incoming reply, co_await membership_.call_member<Incoming>(peer, request));
   co_return receive_batch(peer, reply.batch());
 }
@@ -97,21 +101,21 @@ Task<> MessageStreams::transmit_messages(Incarnation peer) {
   }
 }
 
-void MessageStreams::fill_batch(Incarnation peer, proto::TokenStreamBatch& batch) {
-  Stream& stream = streams_.at(peer);
+uint64_t MessageStreams::fill_batch(Incarnation peer, proto::TokenStreamBatch& batch) const {
+  const Stream& stream = streams_.at(peer);
   batch.set_first_sequence(stream.acknowledged_count);
   batch.set_received_count(stream.received_count);
   const size_t message_count = std::min(stream.unacknowledged.size(), kMaxBatchMessageCount);
   for (size_t index = 0; index < message_count; ++index) {
     encode_message(stream.unacknowledged[index], *batch.add_messages());
   }
-  stream.transmitted_count = stream.acknowledged_count + message_count;
+  return stream.acknowledged_count + message_count;
 }
 
 Status MessageStreams::receive_batch(Incarnation peer, const proto::TokenStreamBatch& batch) {
   if (!is_active(peer)) return make_error(ECONNRESET, "the sender of a token batch is not an active member");
   Stream& stream = streams_[peer];
-  if (batch.first_sequence() > stream.received_count || batch.received_count() > stream.transmitted_count) {
+  if (batch.first_sequence() > stream.received_count || batch.received_count() > stream.get_sent_count()) {
     return make_error(EINVAL, "first_sequence or received_count of a token batch is ahead of its stream");
   }
   for (; stream.acknowledged_count < batch.received_count(); ++stream.acknowledged_count) {

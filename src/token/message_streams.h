@@ -51,7 +51,8 @@ class MessageStreams {
   Task<Status> exchange_batches(Incarnation peer);
 
   Task<> transmit_messages(Incarnation peer);
-  void fill_batch(Incarnation peer, proto::TokenStreamBatch& batch);
+  // Starts at the first unacknowledged message. Returns the sequence number after the batch's last message.
+  uint64_t fill_batch(Incarnation peer, proto::TokenStreamBatch& batch) const;
   Status receive_batch(Incarnation peer, const proto::TokenStreamBatch& batch);
 
   Environment environment_;

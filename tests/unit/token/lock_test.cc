@@ -63,6 +63,17 @@ TEST_F(LockTest, CancelledWaiterFailsAndHoldsNothing) {
   EXPECT_OK(try_lock(2, make_lock(kWrite)));
 }
 
+TEST_F(LockTest, UnlockRemovesGrantOfDestroyedCall) {
+  simulator.get_network().get_options() = {.minimum_latency = 10ms, .maximum_latency = 10ms};
+  LockClient& locks = get_node(0).locks;
+  EXPECT_FALSE(run(
+      0, run_with_timeout(get_node(0).context.environment.runtime, 1ms, locks.set_lock(make_lock(kWrite)))));
+  ASSERT_TRUE(locks.has_locks(kInode, LockFamily::kFcntl, 1));
+  ASSERT_OK(try_lock(0, make_lock(kNone)));
+  EXPECT_FALSE(locks.has_locks(kInode, LockFamily::kFcntl, 1));
+  EXPECT_OK(try_lock(1, make_lock(kWrite)));
+}
+
 TEST_F(LockTest, ReaderYieldsToEarlierWriterButHolderDoesNot) {
   ASSERT_OK(try_lock(0, make_lock(kRead, {0, 10})));
   const auto writer = start_blocking_lock(1, make_lock(kWrite));

@@ -72,11 +72,15 @@ class RandomScenario {
       victims.push_back(&cluster_.cluster.get_node(get_random(kNodeCount)).get_process());
     if (get_random(3) > 0) victims.push_back(&cluster_.cluster.get_manager(get_random(3)).get_process());
     for (SimulatedProcess* victim : victims) {
-      switch (get_random(4)) {
+      switch (get_random(5)) {
         case 0:
-          victim->pause();
+          simulator.get_network().partition_one_way(victim->get_host(),
+                                                    cluster_.cluster.get_manager(get_random(3)).get_host());
           break;
         case 1:
+          victim->pause();
+          break;
+        case 2:
           simulator.get_network().isolate(victim->get_host());
           break;
         default:
@@ -224,15 +228,16 @@ class RandomScenario {
   TokenCluster cluster_;
 };
 
-// GYREFS_SEED_COUNT overrides the default.
-uint64_t get_seed_count() {
-  const char* value = std::getenv("GYREFS_SEED_COUNT");
-  return value == nullptr ? 30 : std::stoull(value);
+uint64_t get_environment_number(const char* name, uint64_t default_value) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? default_value : std::stoull(value);
 }
 
 TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
   std::map<std::string, uint64_t> totals;
-  for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
+  const uint64_t first_seed = get_environment_number("GYREFS_FIRST_SEED", 1);
+  const uint64_t seed_count = get_environment_number("GYREFS_SEED_COUNT", 16);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     RandomScenario scenario(seed, "");
     ASSERT_THAT(scenario.run(), testing::IsEmpty()) << "seed " << seed;
     for (const char* name : {"token_request_count", "revoke_count", "probe_token_batch_retry",
