@@ -12,8 +12,6 @@ uint64_t get_data_sector_count(uint64_t disk_size) { return DiskLayout(disk_size
 BlockClient::BlockClient(const Environment& environment, RpcClient& rpc)
     : environment_(environment), rpc_(rpc) {}
 
-BlockClient::~BlockClient() = default;
-
 // The duration of a call depends on the load, so only the server can tell that its disk hangs.
 Task<Status> BlockClient::wait_until_hung(DiskId disk) {
   constexpr Duration kProbeInterval = 5s;

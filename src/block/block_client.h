@@ -14,7 +14,6 @@ class BlockClient {
   static constexpr uint64_t kMaxRequestSectors = 1024;
 
   BlockClient(const Environment& environment, RpcClient& rpc);
-  ~BlockClient();
 
   // Succeeds once `data` is durable. After a failure, the write may be in flight until drain_writes returns.
   Task<Status> write_sectors(DiskId disk, uint64_t first_sector, Buffer data);

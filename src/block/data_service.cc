@@ -45,7 +45,7 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   const Status status = co_await disk_.write(range.begin, std::move(context.payload));
   permit.reset();
   cache_.invalidate(range);
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   CO_RETURN_IF_ERROR(co_await wait_for_sync());
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   co_return proto::SectorsReply();

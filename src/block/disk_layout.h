@@ -46,8 +46,8 @@ std::string_view get_structure_bytes(const Structure& structure) {
 // `bytes` has at least the size of the structure.
 template <typename Structure>
 Structure load_structure(std::string_view bytes) {
-  Structure structure;
-  std::memcpy(&structure, bytes.data(), sizeof structure);
+  Structure structure{};
+  bytes.copy(reinterpret_cast<char*>(&structure), sizeof structure);
   return structure;
 }
 

@@ -65,7 +65,7 @@ class MetadataLog {
   Task<Status> write_anchors(uint64_t tail);
 
   uint64_t get_capacity() const { return capacity_; }
-  uint64_t get_max_batch_size() const { return std::min(4 * kMiB, round_up_to_sector(capacity_ / 8)); }
+  uint64_t get_max_batch_size() const { return std::min(4 * kMiB, round_up_to_sector(capacity_ / 7)); }
   uint64_t get_max_value_size() const { return get_max_batch_size() - kSectorSize; }
   uint64_t get_tail() const { return tail_; }
   uint64_t get_end() const { return end_; }

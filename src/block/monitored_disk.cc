@@ -19,7 +19,12 @@ Task<Status> MonitoredDisk::run_mutation(Task<Status> task) {
 }
 
 Task<Result<Buffer>> MonitoredDisk::read(uint64_t offset, size_t size) {
-  return track_operation(disk_.read(offset, size));
+  // A read error in the metadata area costs a catch-up, so transient errors are retried.
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 1;; ++attempt) {
+    Result<Buffer> result = co_await track_operation(disk_.read(offset, size));
+    if (result.ok() || attempt == kMaxAttemptCount) co_return result;
+  }
 }
 
 Task<Status> MonitoredDisk::write(uint64_t offset, Buffer data) {

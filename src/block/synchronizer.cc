@@ -47,6 +47,7 @@ Task<> Synchronizer::run_boot() {
 Task<> Synchronizer::catch_up() {
   const size_t replica_count = replica_.get_disks().size();
   reports_.assign(replica_count, std::nullopt);
+  is_peer_absent_.assign(replica_count, false);
   TaskGroup peers(environment_.runtime);
   for (size_t slot = 0; slot < replica_count; ++slot) {
     if (slot != replica_.get_own_slot()) peers.spawn(catch_up_from_peer(slot));
@@ -69,9 +70,11 @@ Task<> Synchronizer::catch_up_from_peer(size_t slot) {
   while (true) {
     while (has_current_report(slot)) co_await replica_.get_condition().wait();
     const Result<PeerReport> report = co_await compare_with_peer(slot);
-    if (report.ok() && (co_await merge_for_catch_up(slot, *report)).ok()) {
+    is_peer_absent_[slot] = !report.ok();
+    const bool is_merged = report.ok() && (co_await merge_for_catch_up(slot, *report)).ok();
+    replica_.get_condition().notify_all();
+    if (is_merged) {
       reports_[slot] = *report;
-      replica_.get_condition().notify_all();
       continue;
     }
     // A peer that starts registers its boot number, which ends the delay.
@@ -80,6 +83,7 @@ Task<> Synchronizer::catch_up_from_peer(size_t slot) {
     while (replica_.get_state().boot_numbers(slot) == peer_boot_number &&
            co_await replica_.get_condition().wait_until(retry_time)) {
     }
+    if (replica_.get_state().boot_numbers(slot) != peer_boot_number) is_peer_absent_[slot] = false;
   }
 }
 
@@ -89,6 +93,8 @@ Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& rep
   if (replica_.is_obsolete(report.state().generation())) co_return Status();
   if (is_rolled_back(report) && !environment_.has_injected_bug("keep_rolled_back_entries")) {
     replica_.discard_entries();
+    std::ranges::fill(reports_, std::nullopt);
+    replica_.get_condition().notify_all();
   }
   CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
   replica_.raise_generation(report.state().generation());
@@ -108,7 +114,11 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   bool is_any_damaged = false;
   for (size_t slot = 0; slot < reports_.size(); ++slot) {
     const bool is_own = slot == replica_.get_own_slot();
-    if (!is_own && !has_current_report(slot)) continue;
+    if (!is_own && !has_current_report(slot)) {
+      // A peer that answers is no failure, however long its transfer takes.
+      is_timed_out &= is_peer_absent_[slot];
+      continue;
+    }
     const proto::ReplicaState& state = is_own ? replica_.get_state() : reports_[slot]->state();
     ++heard_count;
     is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
@@ -167,7 +177,7 @@ Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t sl
   if (std::count(is_peer_foreign_.begin(), is_peer_foreign_.end(), true) > std::ssize(is_peer_foreign_) / 2) {
     disk_.set_failure(report.status());
   }
-  CO_RETURN_IF_ERROR(report);
+  if (!report.ok()) co_return report;
   if (!report->bucket_digests().empty() && report->bucket_digests_size() != StoreKey::kBucketCount) {
     co_return make_error(EPROTO, "wrong number of bucket digests");
   }

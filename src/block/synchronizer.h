@@ -47,8 +47,10 @@ class Synchronizer {
   MetadataStore& store_;
   Replica& replica_;
   uint64_t boot_number_ = 0;
-  // By slot: the peers whose entries the current catch-up has merged, and those of another cluster.
+  // By slot: the peers whose entries the current catch-up has merged, those whose last comparison failed, and
+  // those of another cluster.
   std::vector<std::optional<PeerReport>> reports_;
+  std::vector<bool> is_peer_absent_;
   std::vector<bool> is_peer_foreign_;
   Mutex merge_mutex_;
   TaskGroup tasks_;

@@ -35,7 +35,7 @@ struct Version {
 };
 
 struct VersionedValue {
-  // Zero if the key has never been written or its deletion has been purged.
+  // Zero if the key has never been written or its deletion has been purged. Maximal while it is deleted.
   Version version;
   // nullopt if the key is absent or deleted.
   std::optional<std::string> value;

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "block/block_client.h"
+#include "block/block_server.h"
+#include "block/versioned_client.h"
+#include "simulator/assertions.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+
+struct BlockClusterOptions {
+  uint64_t seed = 1;
+  uint32_t fault_tolerance = 1;
+  DiskId server_count = 3;
+  uint64_t disk_size = 16 * kMiB;
+  std::string injected_bug;
+};
+
+Config make_block_config(const BlockClusterOptions& options);
+
+// The clients of one incarnation.
+struct BlockClients {
+  BlockClients(const Environment& environment, Incarnation incarnation)
+      : rpc(environment, incarnation), sectors(environment, rpc), blocks(environment, rpc) {}
+
+  RpcClient rpc;
+  BlockClient sectors;
+  VersionedClient blocks;
+};
+
+// Formatted and started block servers, each in its own failure group, and clients in the driver process.
+struct BlockCluster {
+  struct Server {
+    SimulatedProcess& process;
+    SimulatedDisk& disk;
+    // Null unless the process has opened its disk.
+    BlockServer* block_server = nullptr;
+    // Why the process stopped serving.
+    Status exit_status;
+  };
+
+  explicit BlockCluster(const BlockClusterOptions& options = {});
+  ~BlockCluster();
+
+  bool is_caught_up() const;
+  Task<> wait_until_caught_up();
+  // Crashes every running server with a power loss, and restarts all.
+  void restart_all();
+  void restart_with_snapshot(DiskId disk, SimulatedDisk::Snapshot snapshot);
+  // Flips a bit in each copy of `bytes` on the disk, and returns the number of copies.
+  size_t corrupt_bytes(DiskId disk, std::string_view bytes);
+  uint64_t get_counter(std::string_view name) const { return simulator.get_counter_total(name); }
+
+  Simulator simulator;
+  std::vector<Server> servers;
+  // The lease of a server that starts.
+  Duration lease_duration = 24h;
+  BlockClients clients;
+
+ private:
+  Task<> run_server(Environment environment, DiskId disk_id);
+};
+
+inline BlockKey make_object_key(uint64_t owner, uint64_t index = 0) {
+  return {KeySpace::kObject, owner, index};
+}
+
+}  // namespace gyrefs
