@@ -79,7 +79,7 @@ Task<> Node::run_incarnations() {
       instance_changed_.notify_all();
       if (service_) tasks.spawn(service_(*instance));
       co_await membership->wait_until_expelled();
-      if (is_shut_down_) co_await instance_changed_.wait();
+      if (is_shut_down_) co_await environment.runtime.sleep_until(TimePoint::max());
       environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
     }
     environment_.count_event("expulsion_count");

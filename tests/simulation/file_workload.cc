@@ -100,16 +100,27 @@ class FileWorkload final : public Workload {
   Task<> write(Client& client, FileHandle& file) {
     const Range range = pick_range(client);
     const Cells cells = make_cells(range.get_length());
+    const size_t id = history_.get_next_id();
+    // The first operation that begins after this one has returned.
+    const auto end_id = std::make_shared<size_t>(SIZE_MAX);
     co_await modify(
         history_, client, fmt::format("write [{}, {}) from {}", range.begin, range.end, cells[0]),
         [&](FileSystem& fs) {
           return fs.write(file, range.begin * cell_size_, encode_cells(cells, cell_size_));
         },
-        [=](FileState& state) {
+        [this, range, cells, end_id](FileState& state) {
           state.grow(range.end);
-          std::ranges::copy(cells, state.cells.begin() + range.begin);
+          for (size_t index = range.begin; index < range.end; ++index) {
+            // Both rules only prune the search: a cell that a later read returns was not overwritten by this
+            // write, and cells that no read returns need not be told apart.
+            const auto old_read = last_read_ids_.find(state.cells[index]);
+            if (old_read != last_read_ids_.end() && old_read->second >= *end_id) return false;
+            const uint32_t value = cells[index - range.begin];
+            state.cells[index] = last_read_ids_.contains(value) ? value : UINT32_MAX;
+          }
           return true;
         });
+    if (history_.has_returned(id)) *end_id = history_.get_next_id();
   }
 
   Task<> append(Client& client, FileHandle& file) {
@@ -188,6 +199,9 @@ class FileWorkload final : public Workload {
     if (!data.ok()) co_return;
     const std::optional<Cells> cells = decode_cells(*data, cell_size_);
     if (!cells) co_return client.report_violation(name_ + ": a read returned bytes that were never written");
+    for (const uint32_t value : *cells) {
+      if (value != 0) last_read_ids_[value] = std::max(last_read_ids_[value], id);
+    }
     const auto transition = [range, observed = *cells](const FileState& state) {
       return observed.size() == range.intersect({0, state.cells.size()}).get_length() &&
              (observed.empty() ||
@@ -224,6 +238,7 @@ class FileWorkload final : public Workload {
   std::vector<Step> steps_;
   uint32_t next_value_ = 1;
   uint64_t last_size_ = 0;
+  std::map<uint32_t, size_t> last_read_ids_;
   FileHistory history_;
   ModeHistory mode_history_;
 };

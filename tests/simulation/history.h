@@ -26,6 +26,9 @@ class History {
     return operations_.size() - 1;
   }
 
+  Id get_next_id() const { return operations_.size(); }
+  bool has_returned(Id id) const { return !operations_[id].is_optional; }
+
   // From now on the operation may take effect, as `transition`, until `incarnation` is recovered.
   void mark_in_doubt(Id id, Incarnation incarnation, Transition transition) {
     operations_[id].transition = std::move(transition);
