@@ -32,3 +32,9 @@ window, and could otherwise surface after they are gone.
   counterexample without this guard at three attempts (18.4 million states), and shows one at four.
 - A removed object needs no durable close marker, because replaying a removal is harmless. Without any marker, replay
   would send one deletion for every file removed since the last trim. The marker therefore goes with the next record.
+
+## Checking the test
+
+Five temporary mutations each made `ObjectCrashTest.MatchesTheModelAndLeaksNoBlock` fail within its 150 seeds: not listing
+the window as garbage, not writing the root before the deletion, replaying under the old epoch, checkpointing before the
+records are durable, and not rewriting a seal. The unchanged code passed 1,650 seeds.

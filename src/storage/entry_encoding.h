@@ -41,7 +41,7 @@ inline EntryView decode_entry(const char* data) {
 // Removes the first entry from `bytes` and returns it, or returns nullopt if it is malformed.
 inline std::optional<EntryView> consume_entry(std::string_view& bytes) {
   if (bytes.size() < kEntryPrefixSize) return std::nullopt;
-  const EntryView entry = decode_entry(bytes.data());
+  const EntryView entry = decode_entry(&bytes.front());
   if (!entry.is_within_limits() || entry.get_encoded_size() > bytes.size()) return std::nullopt;
   bytes.remove_prefix(entry.get_encoded_size());
   return entry;

@@ -63,7 +63,8 @@ size_t TreeNode::find_lower_bound(std::string_view key) const {
   // A search usually repeats the previous one, or continues after the key that it inserted.
   size_t index = std::min<size_t>(previous_search_result_, offsets_.size());
   if (index < offsets_.size() && is_less(offsets_[index])) {
-    if (++index < offsets_.size() && is_less(offsets_[index])) {
+    ++index;
+    if (index < offsets_.size() && is_less(offsets_[index])) {
       index = std::partition_point(offsets_.begin() + index + 1, offsets_.end(), is_less) - offsets_.begin();
     }
   } else if (index > 0 && !is_less(offsets_[index - 1])) {
