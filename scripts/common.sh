@@ -2,6 +2,9 @@
 # Sourced by the other scripts. Changes to the repository root.
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
+# Lets clones in different directories share compiler results.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
 # Usage: get_job_count CORES_PER_JOB MIB_PER_JOB
 # Prints the number of parallel jobs that fit in the cores and the available memory, at least 1.
 get_job_count() {
