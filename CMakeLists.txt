@@ -28,6 +28,7 @@ add_subdirectory(proto)
 foreach(directory base runtime rpc block storage cluster space token fs manager fsck fuse bench cli)
   add_subdirectory(src/${directory})
 endforeach()
+add_subdirectory(bench)
 
 include(CTest)
 if(BUILD_TESTING)

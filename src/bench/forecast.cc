@@ -86,7 +86,7 @@ Status run_forecast(ForecastOptions options, const RunOptions& run_options) {
   options.workload.verifier_distance = run_options.ranks_per_mount;
   return run_benchmark({.name = "forecast",
                         .workload = options.workload,
-                        .has_monitor = options.has_monitor,
+                        .has_monitor = options.has_monitor && options.workload.has_progress_log,
                         .make_tasks = make_tasks,
                         .coordinate = std::bind_front(run_phases, options)},
                        run_options);

@@ -56,7 +56,11 @@ Status ForecastWorker::write_checkpoint() {
     return worker_.measure_latency("open", [&] { return File::open(path, O_WRONLY | O_CREAT | flags); });
   };
   ASSIGN_OR_RETURN(File checkpoint, open_for_writing(layout_.get_checkpoint_path(rank_), 0));
-  ASSIGN_OR_RETURN(File log, open_for_writing(layout_.get_log_path(), O_APPEND));
+  std::optional<File> log;
+  if (workload_.has_progress_log) {
+    ASSIGN_OR_RETURN(File file, open_for_writing(layout_.get_log_path(), O_APPEND));
+    log.emplace(std::move(file));
+  }
   if (rank_ == layout_.get_straggler_rank()) {
     std::this_thread::sleep_for(std::chrono::microseconds(workload_.straggler_delay_us));
   }
@@ -67,11 +71,14 @@ Status ForecastWorker::write_checkpoint() {
       RETURN_IF_ERROR(write_range("header_write", checkpoint, layout_.get_header_pattern(step),
                                   layout_.get_header_range()));
     }
-    const std::string record = format_record(layout_.get_log_format(), {rank_, step, regions_[step].end});
-    RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log.append(record); }));
+    if (log) {
+      const std::string record = format_record(layout_.get_log_format(), {rank_, step, regions_[step].end});
+      RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log->append(record); }));
+    }
     worker_.add_progress(regions_[step].get_length());
   }
-  for (File* file : {&checkpoint, &log}) {
+  for (File* file : {&checkpoint, log ? &*log : nullptr}) {
+    if (file == nullptr) continue;
     RETURN_IF_ERROR(worker_.measure_latency("fsync", [&] { return file->sync(); }));
     RETURN_IF_ERROR(worker_.measure_latency("close", [&] { return file->close(); }));
   }
@@ -123,7 +130,7 @@ Status ForecastWorker::verify_checkpoint() {
     RETURN_IF_ERROR(verify_range("read", file, header_pattern, layout_.get_header_range()));
   }
   // Two mounts read the log, so that each record is read on a mount other than its writer's.
-  if (writer_rank == 0 || rank_ == 0) {
+  if (workload_.has_progress_log && (writer_rank == 0 || rank_ == 0)) {
     ASSIGN_OR_RETURN(LogReader log, open_log_reader());
     RETURN_IF_ERROR(log.verify_complete(std::vector(workload_.rank_count, layout_.get_step_count())));
   }

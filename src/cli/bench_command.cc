@@ -79,6 +79,9 @@ void add_forecast_command(CLI::App& parent) {
   command.add_flag("--file-per-rank", workload.has_file_per_rank, "Give each rank its own checkpoint file");
   command.add_flag_callback(
       "--no-monitor", [options] { options->has_monitor = false; }, "Run without the monitor");
+  command.add_flag_callback(
+      "--no-log", [options] { options->workload.has_progress_log = false; },
+      "Run without the progress log and the monitor");
   command.add_option("--phases", options->phases, "Comma-separated phases to run; all by default")
       ->delimiter(',')
       ->allow_extra_args(false)
