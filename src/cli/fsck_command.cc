@@ -13,7 +13,8 @@ constexpr Duration kConnectTimeout = 60s;
 Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
   RpcClient rpc(environment, kNoIncarnation);
   if (!(co_await fetch_cluster_view(environment, rpc, kConnectTimeout)).ok()) {
-    co_return make_error(ETIMEDOUT, "no cluster manager answers; fsck needs the block servers and one manager");
+    co_return make_error(ETIMEDOUT,
+                         "no cluster manager answers; fsck needs the block servers and one manager");
   }
   co_return co_await check_file_system(environment, server);
 }
