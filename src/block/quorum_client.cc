@@ -1,5 +1,7 @@
 #include "block/quorum_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "block/backoff.h"
 
 namespace gyrefs {
@@ -14,6 +16,9 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
   for (const DiskId disk : placement_.get_disks(request->replica_set()))
     operation->slots.push_back({.disk = disk});
   operation->request = std::move(request);
+  operation->start_time = environment_.runtime.get_time();
+  waiting_operations_.push_back(*operation);
+  const absl::Cleanup end_wait = [&] { operation->unlink(); };
   TaskGroup retries(environment_.runtime);
   for (size_t index = 0; index < operation->slots.size(); ++index)
     retries.spawn(retry_replica(operation, index));
@@ -33,6 +38,17 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
     if (slot.reply) replies.push_back(*std::exchange(slot.reply, std::nullopt));
   }
   co_return replies;
+}
+
+std::vector<DiskId> QuorumClient::get_blocking_disks(Duration duration) const {
+  std::vector<DiskId> disks;
+  if (waiting_operations_.empty()) return disks;
+  const Operation& oldest = waiting_operations_.front();
+  if (environment_.runtime.get_time() < oldest.start_time + duration) return disks;
+  for (const Operation::Slot& slot : oldest.slots) {
+    if (slot.is_unreachable) disks.push_back(slot.disk);
+  }
+  return disks;
 }
 
 Task<> QuorumClient::retry_replica(std::shared_ptr<Operation> operation, size_t slot_index) {
@@ -55,6 +71,7 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
   Result<Reply> reply = co_await call_server(slot.disk, *operation->request);
   permit.reset();
   slot.is_in_flight = false;
+  slot.is_unreachable = get_error_number(reply.status()) == ECONNRESET;
   if (reply.ok() && std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
     slot.reply = *std::move(reply);
     if (!environment_.has_injected_bug("skip_boot_number_check")) discard_superseded_replies(*operation);

@@ -27,22 +27,26 @@ class QuorumClient {
   size_t get_majority() const { return environment_.config.fault_tolerance + 1; }
   // Returns the highest generation that a replica of the set has reported.
   uint64_t get_generation(ReplicaSetId replica_set) { return generations_[replica_set]; }
+  // Returns the unreachable replicas of the oldest operation, if it has waited for at least `duration`.
+  std::vector<DiskId> get_blocking_disks(Duration duration) const;
   bool is_nearly_full() const { return !full_servers_.empty(); }
 
  private:
   // Bounds the memory that requests to a slow or paused server retain.
   static constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
 
-  struct Operation {
+  struct Operation : ListHook {
     struct Slot {
       DiskId disk = 0;
       bool is_in_flight = false;
+      bool is_unreachable = false;
       std::optional<Reply> reply;
     };
 
     std::shared_ptr<const Request> request;
     std::vector<Slot> slots;
     Condition changed;
+    TimePoint start_time;
   };
 
   Task<> retry_replica(std::shared_ptr<Operation> operation, size_t slot_index);
@@ -60,6 +64,8 @@ class QuorumClient {
   // Each nearly full server, with one of its replica sets.
   std::map<DiskId, ReplicaSetId> full_servers_;
   Condition server_filled_;
+  // In start order.
+  IntrusiveList<Operation> waiting_operations_;
   TaskGroup tasks_;
 };
 

@@ -117,6 +117,10 @@ Task<std::vector<BlockKey>> VersionedClient::list_keys(KeySpace space) {
   co_return std::vector<BlockKey>(keys.begin(), keys.end());
 }
 
+std::vector<DiskId> VersionedClient::get_blocking_disks(Duration duration) const {
+  return quorum_->get_blocking_disks(duration);
+}
+
 bool VersionedClient::is_nearly_full() const { return quorum_->is_nearly_full(); }
 
 Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ballot, Version& highest_ballot) {

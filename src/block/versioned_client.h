@@ -22,6 +22,9 @@ class VersionedClient final : public VersionedStore {
   Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
   bool is_nearly_full() const override;
 
+  // Returns the unreachable block servers that have kept an operation waiting for at least `duration`.
+  std::vector<DiskId> get_blocking_disks(Duration duration) const;
+
   // Paxos phase 1: a majority durably promises to refuse versions of `key` below `ballot`, and the result is
   // its newest value. Fails with EBUSY if a replica has a higher promise, which is stored in
   // `highest_ballot`; an accepted version counts as a promise. Only reserve and write_reserved obey

@@ -28,7 +28,23 @@ NodeInstance::NodeInstance(const Environment& environment, Membership& membershi
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
-      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_) {}
+      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_),
+      tasks_(environment.tasks) {
+  tasks_.spawn(watch_for_isolation());
+}
+
+// A node that renews its lease but cannot reach the disks would block every user of its inodes and tokens.
+Task<> NodeInstance::watch_for_isolation() {
+  Membership& membership = context_.membership;
+  const auto is_up = [&](DiskId disk) { return membership.get_view().disks[disk].is_up; };
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.config.lease_duration / 4);
+    if (std::ranges::any_of(blocks_.get_blocking_disks(context_.config.lease_duration * 3 / 2), is_up)) {
+      context_.logger.warn("cannot reach a majority of the block servers that are up");
+      membership.report_stalled(membership.get_incarnation());
+    }
+  }
+}
 
 Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) {
   if (key.kind == TokenKind::kMetanode) co_return co_await owner_.close(key.inode);

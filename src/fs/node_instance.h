@@ -53,6 +53,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
  private:
   Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) override;
   Task<> reclaim_space();
+  Task<> watch_for_isolation();
 
   VersionedClient blocks_;
   ExtentStore extents_;
@@ -74,6 +75,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Cleaner cleaner_;
   AttributeEditor attributes_;
   MetanodeService metanode_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

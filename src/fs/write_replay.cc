@@ -34,6 +34,7 @@ Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& s
 Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer,
                               Epoch epoch) {
   SealedLog log = co_await seal_log(context, context.blocks, KeySpace::kWriteLog, writer, epoch);
+  CO_RETURN_IF_ERROR(log.status);
   std::map<InodeId, InodeRecords> records_by_inode;
   std::vector<Extent> logged_extents;
   for (const std::string& bytes : log.records) {

@@ -35,7 +35,9 @@ ReservationService::ReservationService(const Environment& environment, Membershi
       table_(table),
       placement_(placement),
       reclamation_([this] { return reclaim_from_members(); }),
-      service_(environment, server) {
+      service_(environment, server),
+      tasks_(environment.tasks) {
+  tasks_.spawn(track_down_disks());
   std::vector<uint64_t> sector_counts(environment.config.block_servers.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
     sector_counts[disk] = table.get_disk_space(disk).get_sector_count();
@@ -50,6 +52,20 @@ ReservationService::ReservationService(const Environment& environment, Membershi
   service_.add_method(this, &ReservationService::handle_usage);
 }
 
+Task<> ReservationService::track_down_disks() {
+  while (true) {
+    const std::vector<DiskState>& disks = membership_.get_view().disks;
+    for (DiskId disk = 0; disk < disks.size(); ++disk) {
+      if (disks[disk].is_up) {
+        down_times_.erase(disk);
+      } else {
+        down_times_.try_emplace(disk, environment_.runtime.get_time());
+      }
+    }
+    co_await membership_.get_view_condition().wait();
+  }
+}
+
 proto::SpaceUsageReply ReservationService::compute_usage() const {
   std::vector<uint64_t> sector_counts(environment_.config.block_servers.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
@@ -61,6 +77,13 @@ proto::SpaceUsageReply ReservationService::compute_usage() const {
     const Range unused_rows{used == used_row_counts_.end() ? 0 : used->second, region.layout.row_count};
     const uint64_t row_count = region.get_live_rows(unused_rows).get_total_length();
     for (const Shard& shard : region.layout.shards) sector_counts[shard.disk] += row_count;
+  }
+  // The space of a disk that stays down cannot be used, so it must not keep a writer from ENOSPC.
+  if (placement_.has_enough_groups(placement_.get_usable_disks({}))) {
+    for (const auto& [disk, down_time] : down_times_) {
+      if (environment_.runtime.get_time() > down_time + 2 * environment_.config.lease_duration)
+        sector_counts[disk] = 0;
+    }
   }
   proto::SpaceUsageReply usage;
   usage.set_total_bytes(total_bytes_);

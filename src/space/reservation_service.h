@@ -32,6 +32,7 @@ class ReservationService {
   void close_region(RegionId id);
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
   Task<EmptyResult> commit_table();
+  Task<> track_down_disks();
   Task<> reclaim_from_members();
   // Returns false if `member` is an unreachable node.
   Task<bool> reclaim_from_member(Incarnation member, MemberRole role);
@@ -48,7 +49,10 @@ class ReservationService {
   std::map<RegionId, uint64_t> used_row_counts_;
   bool has_unreachable_node_ = false;
   CoalescedTask reclamation_;
+  // When each disk that is down was first seen down.
+  std::map<DiskId, TimePoint> down_times_;
   RpcService service_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

@@ -11,7 +11,7 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   faults_ = {&FaultInjector::crash_process};
   for (const Fault fault :
        {&FaultInjector::crash_process, &FaultInjector::crash_many_processes, &FaultInjector::pause_process,
-        &FaultInjector::partition_processes, &FaultInjector::isolate_from_peers,
+        &FaultInjector::partition_processes, &FaultInjector::partition_processes,
         &FaultInjector::reset_connections, &FaultInjector::slow_down_disk}) {
     faults_.insert(faults_.end(), simulator.get_random_below(3), fault);
   }
@@ -40,6 +40,19 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
 
 void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
 
+SimulatedProcess& FaultInjector::inject_lasting_fault() {
+  std::vector<SimulatedProcess*> candidates = nodes_;
+  if (cluster_.managers.size() > 1)
+    candidates.insert(candidates.end(), cluster_.managers.begin(), cluster_.managers.end());
+  if (simulator_.get_config().fault_tolerance > 0) candidates.push_back(pick(cluster_.block_servers));
+  SimulatedProcess& process = *pick(candidates);
+  const uint64_t choice = simulator_.get_random_below(5);
+  if (choice == 0) crash(process, 24h);
+  if (choice == 1) pause(process, 24h);
+  if (choice > 1) partition(process, 24h);
+  return process;
+}
+
 void FaultInjector::heal() {
   log("heal");
   for (const auto& [id, action] : std::exchange(pending_ends_, {})) action();
@@ -63,43 +76,36 @@ void FaultInjector::crash_many_processes() {
   }
 }
 
-void FaultInjector::pause_process() {
-  SimulatedProcess& process = pick_process();
+void FaultInjector::pause_process() { pause(pick_process(), pick_duration()); }
+
+void FaultInjector::pause(SimulatedProcess& process, Duration duration) {
   if (process.is_crashed()) return;
   log("pause " + process.get_host());
   process.pause(simulator_.get_random_below(20));
-  schedule_end(pick_duration(), [this, &process] {
+  schedule_end(duration, [this, &process] {
     log("resume " + process.get_host());
     if (!process.is_crashed()) process.resume();
   });
 }
 
-void FaultInjector::partition_processes() {
-  const std::string first = pick_process().get_host();
-  const bool is_total = simulator_.get_random_bool(0.5);
+void FaultInjector::partition_processes() { partition(pick_process(), pick_duration()); }
+
+void FaultInjector::partition(SimulatedProcess& partitioned, Duration duration) {
+  const std::string first = partitioned.get_host();
+  // The hosts that it loses: all, a random subset, or those of one role.
+  const std::string prefix = pick<std::string>({"", "", "", "node", "manager", "block-server"});
+  const bool is_total = simulator_.get_random_bool(0.6);
   const uint64_t direction = simulator_.get_random_below(3);
-  const Duration duration = pick_duration();
   for (const auto& process : simulator_.get_processes()) {
     const std::string second = process->get_host();
-    if (second == first || (!is_total && simulator_.get_random_bool(0.7))) continue;
+    if (second == first || !second.starts_with(prefix) || (!is_total && simulator_.get_random_bool(0.7)))
+      continue;
     log(fmt::format("partition {} {} {}", first, std::array{"->", "<-", "<->"}[direction], second));
     if (direction != 1) simulator_.get_network().partition_one_way(first, second);
     if (direction != 0) simulator_.get_network().partition_one_way(second, first);
     schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
   }
   schedule_end(duration, [=, this] { log("end of the partition of " + first); });
-}
-
-void FaultInjector::isolate_from_peers() {
-  const std::string first = pick(nodes_)->get_host();
-  const Duration duration = pick_duration() * 2;
-  log("isolate from other nodes " + first);
-  for (const SimulatedProcess* node : nodes_) {
-    const std::string second = node->get_host();
-    if (second == first) continue;
-    simulator_.get_network().partition(first, second);
-    schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
-  }
 }
 
 void FaultInjector::reset_connections() {

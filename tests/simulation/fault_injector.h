@@ -11,6 +11,8 @@ class FaultInjector {
 
   // Starts one fault, and schedules its end.
   void inject_fault();
+  // Kills, pauses or partitions one process until heal, and returns it. The rest can work without it.
+  SimulatedProcess& inject_lasting_fault();
   // Ends every fault, except for the loss of disks.
   void heal();
   // Starts the block servers of lost disks on empty ones.
@@ -23,8 +25,9 @@ class FaultInjector {
   void crash_process();
   void crash_many_processes();
   void pause_process();
+  void pause(SimulatedProcess& process, Duration duration);
+  void partition(SimulatedProcess& process, Duration duration);
   void partition_processes();
-  void isolate_from_peers();
   void reset_connections();
   void damage_disk();
   void slow_down_disk();

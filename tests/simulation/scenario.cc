@@ -83,13 +83,14 @@ class Scenario {
 
     FaultInjector faults(simulator_, cluster_, nodes_);
     if (!options_.has_faults) faults.heal();
-    for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
-      // Each fault hits a burst of operations. Between bursts the clients are slow, which lets time pass.
-      burst_end_ = simulator_.get_time() + 60ms;
-      burst_started_.notify_all();
-      simulator_.run_for(simulator_.get_random_duration(1ms, 50ms));
-      if (options_.has_faults) faults.inject_fault();
-      wait_between_faults();
+    if (options_.has_faults && simulator_.get_random_bool(0.15)) {
+      run_lasting_fault(faults);
+    } else {
+      for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
+        start_burst();
+        if (options_.has_faults) faults.inject_fault();
+        wait_between_faults();
+      }
     }
     faults.heal();
 
@@ -105,6 +106,29 @@ class Scenario {
       // Corruption that no read has met is latent damage, which fsck rightly reports.
       if (!faults.has_corrupted_sectors() || !absl::StrContains(problem, "wrong checksum or identity")) {
         violations_.push_back("fsck: " + problem);
+      }
+    }
+  }
+
+  // Each fault hits a burst of operations. Between bursts the clients are slow, which lets time pass.
+  void start_burst() {
+    burst_end_ = simulator_.get_time() + 60ms;
+    burst_started_.notify_all();
+    simulator_.run_for(simulator_.get_random_duration(1ms, 50ms));
+  }
+
+  // P5 without healing: the operations of the other nodes finish although one process stays faulty.
+  void run_lasting_fault(FaultInjector& faults) {
+    faults.heal();
+    start_burst();
+    const std::string faulty_host = faults.inject_lasting_fault().get_host();
+    const TimePoint end_time = simulator_.get_time() + kRecoveryTimeLimit * 3 / 2;
+    for (; simulator_.get_time() < end_time; simulator_.run_for(1s)) {
+      for (const auto& [name, start_time] : operation_start_times_) {
+        if (name.starts_with(faulty_host) || simulator_.get_time() < start_time + kRecoveryTimeLimit)
+          continue;
+        throw std::runtime_error(
+            fmt::format("{} has waited for 60 s during a fault of {}", name, faulty_host));
       }
     }
   }
@@ -177,7 +201,9 @@ class Scenario {
     while (phase_ == Phase::kLoad) {
       Workload& workload = *workloads_[client.get_random_below(workloads_.size())];
       for (uint64_t count = 1 + client.get_random_below(4); count > 0; --count) {
+        operation_start_times_[client.name] = simulator_.get_time();
         co_await workload.run_operation(client);
+        operation_start_times_.erase(client.name);
         environment.count_event("operation_count");
       }
       const Duration delay = simulator_.get_time() < burst_end_ ? 3ms : 3s;
@@ -210,6 +236,7 @@ class Scenario {
   Phase phase_ = Phase::kSetUp;
   Condition phase_changed_;
   size_t finished_node_count_ = 0;
+  std::map<std::string, TimePoint> operation_start_times_;
   TimePoint burst_end_;
   Condition burst_started_;
   uint64_t recovery_step_count_ = 0;

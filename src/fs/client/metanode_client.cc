@@ -7,6 +7,7 @@ Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation hol
   proto::DirtyStateRequest request;
   request.set_inode(inode);
   request.set_flush_first(flush_first);
+  const auto remote_wait = context.tokens.begin_remote_wait();
   while (!context.is_recovered(holder)) {
     if (context.is_active(holder)) {
       auto reply = co_await context.membership.call_member<proto::DirtyState>(holder, request);

@@ -10,6 +10,7 @@ template <typename Reply, typename Request, typename Prepare>
 Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode, Request request,
                                   Prepare prepare_attempt) {
   request.set_inode(inode.id);
+  const auto remote_wait = context.tokens.begin_remote_wait();
   bool is_in_doubt = false;
   for (Duration backoff{};; backoff = std::min<Duration>(backoff * 2 + 50us, 20ms)) {
     if (inode.metanode == kNoIncarnation) inode.metanode = co_await context.tokens.locate_metanode(inode.id);
