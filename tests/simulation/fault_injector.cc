@@ -40,7 +40,7 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
 
 void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
 
-SimulatedProcess& FaultInjector::inject_lasting_fault() {
+std::set<std::string> FaultInjector::inject_lasting_fault() {
   std::vector<SimulatedProcess*> candidates = nodes_;
   if (cluster_.managers.size() > 1)
     candidates.insert(candidates.end(), cluster_.managers.begin(), cluster_.managers.end());
@@ -49,8 +49,11 @@ SimulatedProcess& FaultInjector::inject_lasting_fault() {
   const uint64_t choice = simulator_.get_random_below(5);
   if (choice == 0) crash(process, 24h);
   if (choice == 1) pause(process, 24h);
-  if (choice > 1) partition(process, 24h);
-  return process;
+  std::set<std::string> hosts;
+  if (choice > 1) hosts = partition(process, 24h);
+  if (std::ranges::count(cluster_.managers, &process) == 0 || hosts.size() * 2 > nodes_.size()) hosts.clear();
+  hosts.insert(process.get_host());
+  return hosts;
 }
 
 void FaultInjector::heal() {
@@ -90,7 +93,8 @@ void FaultInjector::pause(SimulatedProcess& process, Duration duration) {
 
 void FaultInjector::partition_processes() { partition(pick_process(), pick_duration()); }
 
-void FaultInjector::partition(SimulatedProcess& partitioned, Duration duration) {
+std::set<std::string> FaultInjector::partition(SimulatedProcess& partitioned, Duration duration) {
+  std::set<std::string> nodes;
   const std::string first = partitioned.get_host();
   // The hosts that it loses: all, a random subset, or those of one role.
   const std::string prefix = pick<std::string>({"", "", "", "node", "manager", "block-server"});
@@ -101,11 +105,13 @@ void FaultInjector::partition(SimulatedProcess& partitioned, Duration duration) 
     if (second == first || !second.starts_with(prefix) || (!is_total && simulator_.get_random_bool(0.7)))
       continue;
     log(fmt::format("partition {} {} {}", first, std::array{"->", "<-", "<->"}[direction], second));
+    if (second.starts_with("node")) nodes.insert(second);
     if (direction != 1) simulator_.get_network().partition_one_way(first, second);
     if (direction != 0) simulator_.get_network().partition_one_way(second, first);
     schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
   }
   schedule_end(duration, [=, this] { log("end of the partition of " + first); });
+  return nodes;
 }
 
 void FaultInjector::reset_connections() {

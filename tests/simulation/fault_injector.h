@@ -11,8 +11,9 @@ class FaultInjector {
 
   // Starts one fault, and schedules its end.
   void inject_fault();
-  // Kills, pauses or partitions one process until heal, and returns it. The rest can work without it.
-  SimulatedProcess& inject_lasting_fault();
+  // Kills, pauses or partitions one process until heal. Returns the hosts that need not make progress: that
+  // process, and the nodes that have lost their link to it if it is a manager that most nodes still reach.
+  std::set<std::string> inject_lasting_fault();
   // Ends every fault, except for the loss of disks.
   void heal();
   // Starts the block servers of lost disks on empty ones.
@@ -26,7 +27,8 @@ class FaultInjector {
   void crash_many_processes();
   void pause_process();
   void pause(SimulatedProcess& process, Duration duration);
-  void partition(SimulatedProcess& process, Duration duration);
+  // Returns the nodes that lose their link to `process`.
+  std::set<std::string> partition(SimulatedProcess& process, Duration duration);
   void partition_processes();
   void reset_connections();
   void damage_disk();

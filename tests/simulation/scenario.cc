@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 
 #include "fsck/fsck.h"
 #include "simulation/fault_injector.h"
@@ -121,14 +122,15 @@ class Scenario {
   void run_lasting_fault(FaultInjector& faults) {
     faults.heal();
     start_burst();
-    const std::string faulty_host = faults.inject_lasting_fault().get_host();
+    const std::set<std::string> faulty_hosts = faults.inject_lasting_fault();
     const TimePoint end_time = simulator_.get_time() + kRecoveryTimeLimit * 3 / 2;
     for (; simulator_.get_time() < end_time; simulator_.run_for(1s)) {
       for (const auto& [name, start_time] : operation_start_times_) {
-        if (name.starts_with(faulty_host) || simulator_.get_time() < start_time + kRecoveryTimeLimit)
+        if (faulty_hosts.contains(name.substr(0, name.find('.'))) ||
+            simulator_.get_time() < start_time + kRecoveryTimeLimit)
           continue;
         throw std::runtime_error(
-            fmt::format("{} has waited for 60 s during a fault of {}", name, faulty_host));
+            fmt::format("{} has waited for 60 s during a fault of {}", name, faulty_hosts));
       }
     }
   }
