@@ -164,7 +164,7 @@ Task<Reply> Session::copy_file_range(const Request& request) {
     const uint64_t offset = input.off_in + copied_size;
     const Range chunk{offset, offset + std::min(chunk_size, length - copied_size)};
     const Result<uint64_t> size = co_await copy_chunk(source, target, chunk, input.off_out + copied_size);
-    if (copied_size == 0) CO_RETURN_IF_ERROR(size);
+    if (!size.ok() && copied_size == 0) co_return size.status();
     copied_size += size.value_or(0);
     if (size.value_or(0) < chunk.get_length()) break;
   } while (copied_size < length && environment_.runtime.get_time() < deadline);

@@ -74,7 +74,7 @@ Result<std::string> prepare_directory(const std::string& path, spdlog::logger& l
     error.assign(errno, std::generic_category());
     return make_error(error.value(), fmt::format("cannot use mount point {}: {}", path, error.message()));
   }
-  const std::string directory = resolved.get();
+  std::string directory = resolved.get();
   for (auto entry = find_current_mount(directory); entry && entry->type != "autofs";
        entry = find_current_mount(directory)) {
     if (entry->type != "fuse.gyrefs" || !is_daemon_dead(directory)) {

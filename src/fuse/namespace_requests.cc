@@ -91,10 +91,10 @@ Task<Reply> Session::create_and_open_file(const Request& request) {
         co_return make_error(ESTALE);
       }
     }
-    CO_RETURN_IF_ERROR(attributes);
+    if (!attributes.ok()) co_return attributes.status();
     const Result<fuse_open_out> file = co_await open_file(*attributes, flags, input.open_flags);
     if (has_error(file.status(), ESTALE)) continue;
-    CO_RETURN_IF_ERROR(file);
+    if (!file.ok()) co_return file.status();
     co_return make_reply(encode_entry(*attributes), *file);
   }
   co_return make_error(EIO);

@@ -7,9 +7,14 @@ import os
 import platform
 import struct
 
+import pytest
+
 LIBC = ctypes.CDLL(None, use_errno=True)
 RWF_NOAPPEND = 0x20
 UNPRIVILEGED_ID = 65534
+AT_FDCWD = -100
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_COLLAPSE_RANGE, FALLOC_FL_ZERO_RANGE = 1, 2, 8, 16
 
 IO_SETUP, IO_DESTROY, IO_SUBMIT, IO_GETEVENTS = {
     "x86_64": (206, 207, 209, 208),
@@ -70,7 +75,8 @@ def submit_io_uring(is_write, descriptor, buffer, size, offset):
 
 def call_fcntl_lock(descriptor, command, lock_type, start=0, length=0):
     """Returns the type, start and length of the resulting struct flock."""
-    result = fcntl.fcntl(descriptor, command, struct.pack("hhqqi4x", lock_type, os.SEEK_SET, start, length, 0))
+    request = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, start, length, 0)
+    result = fcntl.fcntl(descriptor, command, request)
     lock_type, _, start, length, _ = struct.unpack("hhqqi4x", result)
     return lock_type, start, length
 
@@ -85,3 +91,34 @@ def drop_privileges(user_id=UNPRIVILEGED_ID):
     finally:
         LIBC.setfsuid(0)
         LIBC.setfsgid(0)
+
+
+def raise_if_failed(result):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def rename_with_flags(source, target, flags):
+    raise_if_failed(LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags))
+
+
+def allocate_range(descriptor, mode, offset, length):
+    raise_if_failed(LIBC.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)))
+
+
+@contextlib.contextmanager
+def expect_error(error_number):
+    with pytest.raises(OSError) as error:
+        yield
+    assert error.value.errno == error_number
+
+
+@contextlib.contextmanager
+def open_doomed_descriptor(path):
+    """For a descriptor whose close is expected to fail."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    try:
+        yield descriptor
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)

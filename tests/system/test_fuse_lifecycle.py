@@ -41,13 +41,13 @@ def open_doomed_descriptor(path):
 
 
 def mount_with_replaced_file(cluster, tmp_path, target, content, mode):
-    """Returns the error of a mount that sees a file with `content` and `mode` at `target`, and must obey `mode`."""
+    """Returns the error of a mount that sees a file with `content` and a binding `mode` at `target`."""
     replacement = tmp_path / "replacement"
     replacement.write_text(content)
     replacement.chmod(mode)
     result = subprocess.run(
-        ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh", replacement,
-         target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
+        ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh",
+         replacement, target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
          *make_command("mount", cluster.config_path, tmp_path)], capture_output=True, text=True, timeout=60)
     assert result.returncode == 1
     return result.stderr
@@ -123,8 +123,9 @@ def test_descriptor_fails_after_expulsion(make_cluster):
         remote.write_bytes(b"new")
         cluster.resume("node-0")
         wait_until(lambda: cluster.get_stats(0).get("page_invalidation_count"))
-        calls = [(os.pread, 3, 0), (os.pwrite, b"x", 0), (os.fsync,), (os.ftruncate, 0), (os.lseek, 0, os.SEEK_END),
-                 (os.posix_fallocate, 0, 10), (fcntl.flock, fcntl.LOCK_EX), (lambda old: os.close(os.dup(old)),),
+        calls = [(os.pread, 3, 0), (os.pwrite, b"x", 0), (os.fsync,), (os.ftruncate, 0),
+                 (os.lseek, 0, os.SEEK_END), (os.posix_fallocate, 0, 10), (fcntl.flock, fcntl.LOCK_EX),
+                 (lambda old: os.close(os.dup(old)),),
                  (lambda old: os.sendfile(output.fileno(), old, 0, 3),)]
         for function, *arguments in calls:
             assert get_error_number(function, descriptor, *arguments) == errno.EIO
@@ -148,7 +149,8 @@ def test_idle_node_releases_its_request_buffers(make_cluster):
     (cluster.mounts[0] / "file").write_bytes(bytes(128 * MIB))
 
     def get_status_value(name):
-        return int(re.search(rf"{name}:\s+(\d+)", Path(f"/proc/{cluster.pids['node-0']}/status").read_text())[1])
+        status = Path(f"/proc/{cluster.pids['node-0']}/status").read_text()
+        return int(re.search(rf"{name}:\s+(\d+)", status)[1])
 
     wait_until(lambda: get_status_value("VmRSS") <= 32 * 1024)
     assert get_status_value("Threads") <= 12

@@ -66,14 +66,35 @@ def test_racing_creation_keeps_the_permission_check(cluster):
     for name in map(str, range(100)):
         opening_users = [1000 + index for index, names in enumerate(results) if name in names]
         assert opening_users == [(cluster.mounts[0] / name).stat().st_uid]
-    assert any("probe_create_found_existing_file" in cluster.get_stats(index) for index in range(barrier.parties))
+    assert any("probe_create_found_existing_file" in cluster.get_stats(index)
+               for index in range(barrier.parties))
+
+
+def is_stale(descriptor):
+    try:
+        os.fstat(descriptor)
+    except OSError as error:
+        assert error.errno == errno.ESTALE
+        return True
+    return False
+
+
+def test_lookup_after_estale_retains_its_file_for_a_limited_time(cluster):
+    local, remote, *_ = cluster.get_paths("file")
+    for expects_retention in [False, True]:
+        remote.write_bytes(b"data")
+        # O_PATH sends a LOOKUP and no OPEN.
+        with open_descriptor(local, os.O_PATH) as descriptor:
+            assert ("probe_lookup_after_stale_inode" in cluster.get_stats(0)) == expects_retention
+            remote.unlink()
+            wait_until(lambda: is_stale(descriptor))
 
 
 @pytest.mark.parametrize("modify", [
     pytest.param(lambda descriptor: os.write(descriptor, b"x"), id="write"),
     pytest.param(lambda descriptor: os.ftruncate(descriptor, 1), id="ftruncate"),
     pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 1), id="fallocate"),
-    pytest.param(lambda descriptor: os.close(os.open(f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_TRUNC)),
+    pytest.param(lambda descriptor: os.close(os.open(f"/proc/self/fd/{descriptor}", os.O_RDWR | os.O_TRUNC)),
                  id="O_TRUNC"),
 ])
 def test_unprivileged_modification_clears_setuid(cluster, modify):
@@ -95,8 +116,8 @@ def test_attributes_and_special_files(cluster):
     os.chown(local / "link", UNPRIVILEGED_ID, 5)
     os.utime(local / "link", ns=(-1_500_000_000, 1_000_000_001))
     status = (remote / "symlink").stat()
-    assert (status.st_mode, status.st_rdev, status.st_nlink) == (stat.S_IFCHR | 0o600, os.makedev(300, 400), 2)
-    assert (status.st_uid, status.st_gid) == (UNPRIVILEGED_ID, 5)
+    assert (status.st_mode, status.st_rdev) == (stat.S_IFCHR | 0o600, os.makedev(300, 400))
+    assert (status.st_uid, status.st_gid, status.st_nlink) == (UNPRIVILEGED_ID, 5, 2)
     assert (status.st_atime_ns, status.st_mtime_ns) == (-1_500_000_000, 1_000_000_001)
     usage = os.statvfs(remote)
     assert 0 < usage.f_bavail <= usage.f_blocks and usage.f_namemax == 255
@@ -182,7 +203,8 @@ def test_signals_interrupt_a_lock_wait(cluster):
         fcntl.flock(holder, fcntl.LOCK_EX)
         # flock(1) implements its timeout with a signal handler.
         assert subprocess.run(["flock", "--timeout=0.2", remote, "true"], timeout=60).returncode == 1
-        victim, waiter = (subprocess.Popen(["flock", remote, "echo"], stdout=subprocess.PIPE) for _ in range(2))
+        victim, waiter = (subprocess.Popen(["flock", remote, "echo"], stdout=subprocess.PIPE)
+                          for _ in range(2))
         assert select.select([victim.stdout, waiter.stdout], [], [], 0.5)[0] == []
         victim.kill()
         assert victim.wait(timeout=60) == -signal.SIGKILL

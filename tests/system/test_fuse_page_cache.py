@@ -43,7 +43,8 @@ def read_with_splice(descriptor, size, offset):
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["local", "remote"])
 def test_cached_pages_follow_writes(descriptors, writer_index):
     with mmap.mmap(descriptors[0], FILE_SIZE, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
-        readers = [read_with_sendfile, read_with_splice, lambda _, size, offset: mapping[offset:offset + size]]
+        readers = [read_with_sendfile, read_with_splice,
+                   lambda _, size, offset: mapping[offset:offset + size]]
         generator = random.Random(1)
         for index in range(300):
             data = generator.randbytes(generator.randint(1, 10000))

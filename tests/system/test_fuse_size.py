@@ -83,9 +83,11 @@ def test_truncation_after_fallocate_is_obeyed(cluster):
 
 @pytest.mark.parametrize("open_flags, append", [
     pytest.param(os.O_APPEND, os.write, id="O_APPEND"),
-    pytest.param(0, lambda descriptor, data: os.pwritev(descriptor, [data], 0, os.RWF_APPEND), id="RWF_APPEND"),
+    pytest.param(0, lambda descriptor, data: os.pwritev(descriptor, [data], 0, os.RWF_APPEND),
+                 id="RWF_APPEND"),
     pytest.param(0, lambda descriptor, data: submit_libaio(
-        True, descriptor, ctypes.create_string_buffer(data), len(data), 0, os.RWF_APPEND), id="libaio-RWF_APPEND"),
+        True, descriptor, ctypes.create_string_buffer(data), len(data), 0, os.RWF_APPEND),
+        id="libaio-RWF_APPEND"),
     pytest.param(os.O_APPEND, lambda descriptor, data: submit_io_uring(
         True, descriptor, ctypes.create_string_buffer(data), len(data), 0), id="io_uring-O_APPEND"),
 ])
@@ -137,7 +139,8 @@ def test_asynchronous_read_sees_remote_growth(cluster, submit):
     assert buffer.value == b"second"
 
 
-@pytest.mark.parametrize("file_size, read_size", [(5, 100), (5, 40 * MIB), (20 * MIB, 21 * MIB), (20 * MIB, 40 * MIB)])
+@pytest.mark.parametrize("file_size, read_size",
+                         [(5, 100), (5, 40 * MIB), (20 * MIB, 21 * MIB), (20 * MIB, 40 * MIB)])
 def test_io_uring_read_across_the_end_is_short(cluster, file_size, read_size):
     local, remote = cluster.get_paths("file")
     data = random.Random(1).randbytes(file_size)
@@ -165,15 +168,17 @@ def test_ranks_of_two_mounts_extend_one_file(cluster):
 
     with open_descriptor(paths[0]) as first, open_descriptor(paths[1]) as second:
         run_concurrently([lambda rank=rank: write_records(rank) for rank in range(rank_count)],
-                         background=[lambda: os.pread(first, 16 * MIB, 0), lambda: os.pread(second, 16 * MIB, 0)])
-    assert paths[0].read_bytes() == b"".join(bytes([rank]) * record_size for rank in range(rank_count)) * step_count
+                         background=[lambda: os.pread(first, 16 * MIB, 0),
+                                     lambda: os.pread(second, 16 * MIB, 0)])
+    step_content = b"".join(bytes([rank]) * record_size for rank in range(rank_count))
+    assert paths[0].read_bytes() == step_content * step_count
 
 
 @pytest.mark.parametrize("engine", ["libaio", "io_uring"])
 def test_fio_verifies_from_another_node(cluster, tmp_path, engine):
     for path, phase in zip(cluster.get_paths("file"), ["--do_verify=0", "--verify_only"]):
         output = subprocess.check_output(
-            ["fio", "--name=job", f"--filename={path}", f"--ioengine={engine}", "--rw=randwrite", "--size=16m",
-             "--bs=64k", "--iodepth=8", "--direct=1", "--verify=crc32c", "--output-format=json", phase],
-            cwd=tmp_path)
+            ["fio", "--name=job", f"--filename={path}", f"--ioengine={engine}", "--rw=randwrite",
+             "--size=16m", "--bs=64k", "--iodepth=8", "--direct=1", "--verify=crc32c", "--output-format=json",
+             phase], cwd=tmp_path)
     assert json.loads(output)["jobs"][0]["read"]["io_bytes"] == 16 * MIB
