@@ -135,7 +135,8 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
     environment_.logger.warn("lost the cluster manager's lease");
     co_return;
   }
-  environment_.logger.warn("no other member renews its lease; offering the cluster manager role to others");
+  environment_.logger.warn(
+      "too many members or block servers have stopped renewing; offering the cluster manager role to others");
   environment_.count_event("probe_leader_isolated");
   co_await runtime.sleep_until(vote_dependency_end_ + timing_.node.duration / 10);
 }

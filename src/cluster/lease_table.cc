@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 namespace gyrefs {
 
@@ -48,15 +49,28 @@ bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
 }
 
 bool LeaseTable::is_isolated(Incarnation local_member) const {
-  size_t silent_count = 0;
-  bool has_silent_manager = false;
+  const Config& config = environment_.config;
+  if (config.managers.size() < 2) return false;
+  const auto is_silent = [&](const LeaseState& lease) {
+    return lease.silence >= timing_.node.duration * 2 / 5;
+  };
+  std::map<MemberRole, size_t> silent_counts;
+  std::map<MemberRole, size_t> renewing_counts;
   for (const auto& [incarnation, lease] : members_) {
-    if (incarnation == local_member || !lease.has_renewed) continue;
-    if (lease.silence < timing_.node.duration * 2 / 5) return false;
-    ++silent_count;
-    has_silent_manager = has_silent_manager || lease.role == MemberRole::kManager;
+    if (incarnation != local_member && lease.has_renewed)
+      ++(is_silent(lease) ? silent_counts : renewing_counts)[lease.role];
   }
-  return silent_count >= 2 && has_silent_manager;
+  if (renewing_counts.empty() && silent_counts.contains(MemberRole::kManager) &&
+      silent_counts[MemberRole::kManager] + silent_counts[MemberRole::kNode] >= 2) {
+    return true;
+  }
+  std::set<std::string_view> silent_groups;
+  for (size_t disk = 0; disk < disk_leases_.size(); ++disk) {
+    if (disk_leases_[disk].has_renewed && is_silent(disk_leases_[disk]))
+      silent_groups.insert(config.block_servers[disk].failure_group);
+  }
+  return silent_counts[MemberRole::kNode] > std::max<size_t>(renewing_counts[MemberRole::kNode], 1) ||
+         silent_groups.size() > config.fault_tolerance;
 }
 
 Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end) {
@@ -80,6 +94,7 @@ Duration LeaseTable::renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch
   if (fence_epoch < fence_epoch_) return {};
   lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
   lease.silence = {};
+  lease.has_renewed = true;
   disk_states_[disk] = {true, boot_id};
   return timing_.disk.duration;
 }

@@ -8,6 +8,8 @@ namespace gyrefs {
 
 // The cluster manager's knowledge of one lease.
 struct LeaseState {
+  // It has renewed during this term.
+  bool has_renewed = false;
   // The holder has no lease from this time on.
   TimePoint end;
   // The time since the last renewal, without the time in which the cluster manager did not run.
@@ -18,8 +20,6 @@ struct LeaseState {
 
 struct MemberLease : LeaseState {
   MemberRole role = MemberRole::kNode;
-  // It has renewed during this term.
-  bool has_renewed = false;
   // A newer manager member has the same name.
   bool is_superseded = false;
   // Once this is set, renewals are refused, and the member is expelled at the end of its lease.
@@ -40,8 +40,9 @@ class LeaseTable {
   // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
   bool is_renewing(Incarnation incarnation) const;
   bool is_expulsion_pending(Incarnation incarnation) const;
-  // True if the other members, including a manager, all stopped renewing recently. The likely cause is then
-  // the cluster manager's own network.
+  // True if so many have stopped renewing that the likely cause is the cluster manager's own network: all
+  // other members, most nodes, or more than f failure groups. Only those that renewed during this term count,
+  // so a real outage costs one failover.
   bool is_isolated(Incarnation local_member) const;
 
   // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.

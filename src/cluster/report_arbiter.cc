@@ -109,7 +109,7 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
 
   const auto get_rank = [&](Incarnation incarnation) {
     return std::tuple(link_counts[incarnation], leases_.get_members().at(incarnation).role,
-                      incarnation == view_.leader);
+                      incarnation == view_.leader, -int64_t{incarnation});
   };
   const Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
   environment_.count_event("probe_expel_unreachable_member");

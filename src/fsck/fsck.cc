@@ -30,8 +30,7 @@ class Checker {
     inodes_.check_namespace();
     co_await check_space();
     co_await check_logs();
-    if (view_.next_incarnation != next_incarnation)
-      co_return make_error(EBUSY, "a node joined during the check");
+    if (view_.next_incarnation != next_incarnation) co_return make_error(EAGAIN);
     report_.inode_count = inodes_.get_inode_count();
     report_.data_bytes = inodes_.get_data_bytes();
     co_return std::move(report_);
@@ -60,9 +59,7 @@ class Checker {
                        : context_.runtime.get_time() < deadline) {
         continue;
       }
-      const Peer leader{view_.members.at(view_.leader).address, view_.leader};
-      RpcClient& rpc = context_.membership.get_rpc_client();
-      if ((co_await rpc.call<proto::QuiesceReply>(leader, proto::QuiesceRequest())).ok()) co_return Status();
+      if ((co_await space_.call_once<proto::QuiesceReply>(proto::QuiesceRequest())).ok()) co_return Status();
     }
   }
 
@@ -144,7 +141,10 @@ Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& s
   Result<FsckReport> report;
   Event finished;
   Node node(environment, server, "fsck", MemberRole::kNode, [&](NodeInstance& instance) -> Task<> {
-    report = co_await Checker(instance.get_context()).run();
+    // A member that joined during a check may have changed what it read.
+    do {
+      report = co_await Checker(instance.get_context()).run();
+    } while (get_error_number(report.status()) == EAGAIN);
     finished.set();
   });
   co_await finished.wait();

@@ -16,8 +16,7 @@ struct FsckReport {
 };
 
 // Checks a file system whose block servers and managers run. It joins the cluster, lets recovery and repair
-// finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted, before or
-// during the check.
+// finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted.
 Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& server);
 
 }  // namespace gyrefs

@@ -23,7 +23,10 @@ class SpaceClient {
     const Incarnation leader = view.leader;
     Result<Reply> reply = make_error(ECONNRESET, "the cluster has no leader");
     if (const auto member = view.members.find(leader); member != view.members.end()) {
-      reply = co_await membership_.get_rpc_client().call<Reply>({member->second.address, leader}, request);
+      // A deposed leader may still answer keepalives, and never the request.
+      reply = co_await run_until_first(
+          runtime_, membership_.get_rpc_client().call<Reply>({member->second.address, leader}, request),
+          fail_on_leader_change<Reply>(leader));
     }
     retry_delay_ =
         reply.ok() || view.leader != leader ? kMinRetryDelay : std::min(2 * retry_delay_, kMaxRetryDelay);
@@ -45,6 +48,12 @@ class SpaceClient {
  private:
   static constexpr Duration kMinRetryDelay = 10ms;
   static constexpr Duration kMaxRetryDelay = 400ms;
+
+  template <typename Reply>
+  Task<Result<Reply>> fail_on_leader_change(Incarnation leader) {
+    while (membership_.get_view().leader == leader) co_await membership_.get_view_condition().wait();
+    co_return make_error(ECONNRESET, "the leader has changed");
+  }
 
   Runtime& runtime_;
   Membership& membership_;
