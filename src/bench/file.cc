@@ -63,6 +63,16 @@ Status File::append(std::span<const char> data) const {
                     fmt::format("write {}: appended {} of {} bytes", path_.string(), count, data.size()));
 }
 
+Status File::truncate(uint64_t size) const {
+  return ::ftruncate(descriptor_, size) == 0 ? Status() : make_call_error("ftruncate", path_);
+}
+
+Status File::set_lock(int type) const {
+  const struct flock lock{.l_type = static_cast<int16_t>(type), .l_whence = SEEK_SET};
+  return TEMP_FAILURE_RETRY(::fcntl(descriptor_, F_SETLKW, &lock)) == 0 ? Status()
+                                                                        : make_call_error("fcntl", path_);
+}
+
 Status File::sync() const { return ::fsync(descriptor_) == 0 ? Status() : make_call_error("fsync", path_); }
 
 Status File::close() {
@@ -77,6 +87,10 @@ Result<uint64_t> get_file_size(const std::filesystem::path& path) {
 
 Status make_directory(const std::filesystem::path& path) {
   return ::mkdir(path.c_str(), 0777) == 0 || errno == EEXIST ? Status() : make_call_error("mkdir", path);
+}
+
+Status rename_path(const std::filesystem::path& source, const std::filesystem::path& target) {
+  return std::rename(source.c_str(), target.c_str()) == 0 ? Status() : make_call_error("rename", source);
 }
 
 Status remove_path(const std::filesystem::path& path) {

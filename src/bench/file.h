@@ -20,12 +20,16 @@ class File {
   ~File();
 
   const std::filesystem::path& get_path() const { return path_; }
+  int get_descriptor() const { return descriptor_; }
   Result<uint64_t> get_size() const;
   // Returns the number of bytes read, which is less than output.size() only at the end of the file.
   Result<size_t> read(uint64_t offset, std::span<char> output) const;
   Status write(uint64_t offset, std::span<const char> data) const;
   // Calls write once. The file was opened with O_APPEND.
   Status append(std::span<const char> data) const;
+  Status truncate(uint64_t size) const;
+  // Sets an fcntl lock of `type`, such as F_WRLCK, on the whole file, and waits for it.
+  Status set_lock(int type) const;
   Status sync() const;
   Status close();
 
@@ -40,6 +44,7 @@ class File {
 Result<uint64_t> get_file_size(const std::filesystem::path& path);
 // Succeeds also if the directory exists.
 Status make_directory(const std::filesystem::path& path);
+Status rename_path(const std::filesystem::path& source, const std::filesystem::path& target);
 // Removes a file or an empty directory. Succeeds also if it is missing.
 Status remove_path(const std::filesystem::path& path);
 

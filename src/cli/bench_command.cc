@@ -2,6 +2,8 @@
 
 #include "bench/append.h"
 #include "bench/forecast.h"
+#include "bench/history/check_report.h"
+#include "bench/history/record.h"
 #include "cli/command.h"
 #include "cli/value_parser.h"
 
@@ -9,6 +11,7 @@ namespace gyrefs {
 namespace {
 
 constexpr uint64_t kMaxRankCount = 100'000;
+constexpr const char* kMachinesGroup = "Several machines";
 
 // Below 2^53, so that every JSON parser reads it exactly.
 uint64_t generate_seed() {
@@ -33,6 +36,15 @@ void add_duration_option(CLI::App& command, const std::string& name, uint64_t& m
       ->default_str(format_duration(std::chrono::microseconds(microseconds)));
 }
 
+void add_rank_options(CLI::App& command, uint64_t& first_rank, uint64_t& rank_count) {
+  command.add_option("--rank-count", rank_count, "Ranks of all invocations together")
+      ->check(CLI::Range(uint64_t{1}, kMaxRankCount))
+      ->group(kMachinesGroup);
+  command.add_option("--first-rank", first_rank, "First rank of this invocation")
+      ->check(CLI::Range(uint64_t{0}, kMaxRankCount))
+      ->group(kMachinesGroup);
+}
+
 void add_run_options(CLI::App& command, bench::RunOptions& options, uint64_t& seed) {
   seed = generate_seed();
   command.add_option("MOUNT", options.mounts, "Directories that show the same file system")->required();
@@ -42,13 +54,7 @@ void add_run_options(CLI::App& command, bench::RunOptions& options, uint64_t& se
   command.add_option("--seed", seed, "Selects the file names, sizes and contents; random by default");
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
 
-  const std::string group = "Several machines";
-  command.add_option("--rank-count", options.rank_count, "Ranks of all invocations together")
-      ->check(CLI::Range(uint64_t{1}, kMaxRankCount))
-      ->group(group);
-  command.add_option("--first-rank", options.first_rank, "First rank of this invocation; rank 0 coordinates")
-      ->check(CLI::Range(uint64_t{0}, kMaxRankCount))
-      ->group(group);
+  add_rank_options(command, options.first_rank, options.rank_count);
   const auto set_address = [&options](const std::string& text) {
     const Result<Address> address = parse_address(text);
     if (!address.ok()) throw CLI::ValidationError("--coordinator", std::string(address.status().message()));
@@ -58,7 +64,7 @@ void add_run_options(CLI::App& command, bench::RunOptions& options, uint64_t& se
       .add_option_function<std::string>("--coordinator", set_address,
                                         "Address that rank 0's invocation listens on")
       ->type_name("HOST:PORT")
-      ->group(group);
+      ->group(kMachinesGroup);
 }
 
 void add_forecast_command(CLI::App& parent) {
@@ -100,6 +106,47 @@ void add_append_command(CLI::App& parent) {
   set_action(command, [=] { return bench::run_append(*workload, *run_options); });
 }
 
+void add_record_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("record", "Record the calls and results of random workloads");
+  const auto options = std::make_shared<bench::RecordOptions>();
+  command.add_option("MOUNT", options->mounts, "Directories that show the same file system")->required();
+  command.add_option("--output", options->output_path, "History file to append to, on another file system")
+      ->required();
+  add_duration_option(command, "--duration", options->duration_us, "Time until the final pass");
+  command.add_option("--directory", options->directory_name, "Directory of the run, below each mount")
+      ->capture_default_str();
+  command.add_option("--workloads", options->workloads, "Comma-separated workloads to run; all by default")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember(bench::RecordOptions::get_all_workloads()));
+  add_size_option(command, "--max-write-size", options->max_write_size, "Largest write", kKiB, 16 * kMiB);
+  add_size_option(command, "--checkpoint-size", options->checkpoint_size,
+                  "Size at which the checkpoint restarts from offset 0", 1, kMiB * kGiB);
+  add_size_option(command, "--log-size", options->log_size, "Size at which the appends stop", 1, kMiB * kGiB);
+  add_rank_options(command, options->first_rank, options->rank_count);
+  set_action(command, [=] { return bench::record_history(*options); });
+}
+
+void add_check_command(CLI::App& parent) {
+  struct Arguments {
+    std::vector<std::filesystem::path> paths;
+    bench::CheckOptions options;
+    bool prints_json = false;
+  };
+  CLI::App& command = *parent.add_subcommand("check", "Check recorded histories against the promises");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("FILE", arguments->paths, "The output of every `bench record` on one directory")
+      ->required();
+  add_duration_option(command, "--clock-skew", arguments->options.clock_skew_us,
+                      "Greatest difference between the clocks of two machines");
+  add_duration_option(command, "--operation-timeout", arguments->options.operation_timeout_us,
+                      "The cluster's operation_timeout");
+  command.add_flag("--json", arguments->prints_json, "Print the result as JSON");
+  set_action(command, [=] {
+    return bench::check_history_files(arguments->paths, arguments->options, arguments->prints_json);
+  });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& parent) {
@@ -107,6 +154,8 @@ void add_bench_command(CLI::App& parent) {
   command.require_subcommand(1);
   add_forecast_command(command);
   add_append_command(command);
+  add_record_command(command);
+  add_check_command(command);
 }
 
 }  // namespace gyrefs
