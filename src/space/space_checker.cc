@@ -7,6 +7,9 @@
 namespace gyrefs {
 namespace {
 
+// A broken connection is no damage, so a shard counts as unreadable only after several attempts.
+constexpr int kReadAttemptCount = 3;
+
 std::string describe_rows(RegionId region, Range rows, const std::string& problem) {
   return absl::StrCat("region ", region, ", rows [", rows.begin, ", ", rows.end, "): ", problem);
 }
@@ -68,7 +71,9 @@ Task<std::vector<std::string>> check_region_data(Runtime& runtime, BlockClient& 
     for (; !rows.is_empty(); rows.begin += kRowsPerBatch) {
       RowBatch batch{layout, rows.intersect({rows.begin, rows.begin + kRowsPerBatch}),
                      BufferList(layout.shards.size())};
-      co_await read_shards(runtime, blocks, batch, layout.get_all_shards());
+      for (int attempt = 0; attempt < kReadAttemptCount; ++attempt) {
+        co_await read_shards(runtime, blocks, batch, layout.get_all_shards() & ~batch.get_present_shards());
+      }
       const auto found = co_await run_on_worker(runtime, [batch] { return check_batch(batch); });
       problems.insert(problems.end(), found.begin(), found.end());
     }

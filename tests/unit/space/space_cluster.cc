@@ -1,5 +1,6 @@
 #include "space_cluster.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "block/disk_layout.h"
@@ -26,7 +27,20 @@ Task<> replay_fenced_members(MemberContext context, VersionedStore& store) {
     const Epoch epoch = co_await context.cluster_manager->allocate_epoch(leader);
     EXPECT_OK(co_await replay_metadata_log(context.environment, store, member, epoch));
     co_await context.cluster_manager->advance_members(leader, {member}, MemberState::kMetadataReplayed);
+    // The view lags behind the commit, and a second replay would supersede the writes of the object's new
+    // owner.
+    while (context.membership.get_view().get_state(member) == MemberState::kFenced) {
+      co_await context.membership.get_view_condition().wait();
+    }
   }
+}
+
+std::vector<std::array<uint64_t, 3>> list_extents(const std::map<RegionId, RangeSet>& bytes_by_region) {
+  std::vector<std::array<uint64_t, 3>> extents;
+  for (const auto& [id, bytes] : bytes_by_region) {
+    for (const Range& range : bytes.get_ranges()) extents.push_back({id, range.begin, range.end});
+  }
+  return extents;
 }
 
 Task<Result<RegionTableContents>> read_table(MemberContext context) {
@@ -90,7 +104,11 @@ Task<Result<StoredData>> SpaceCluster::store_data(size_t node, uint64_t size) {
   MemberProcess& member = fixture_.get_node(node);
   StoredData stored{{}, make_random_data(simulator_.get_random_number(), size)};
   CO_ASSIGN_OR_RETURN(stored.extents, co_await get_store(node).write(stored.data));
+  absl::Cleanup discard_if_cancelled = [&, tasks = member.get_context().environment.tasks] {
+    if (!tasks->is_cancelled()) get_store(node).discard(stored.extents);
+  };
   co_await member.get_membership().wait_for_lease();
+  std::move(discard_if_cancelled).Cancel();
   std::ranges::copy(stored.extents,
                     std::back_inserter(write_rings_[member.get_incarnation()].logged_extents));
   get_store(node).commit(stored.extents);
@@ -158,7 +176,7 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   }
   std::map<RegionId, RangeSet> live_bytes;
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
-  EXPECT_TRUE(live_bytes == expected_bytes);
+  EXPECT_THAT(list_extents(live_bytes), testing::ContainerEq(list_extents(expected_bytes)));
   EXPECT_THAT(table.quarantines, testing::IsEmpty());
   EXPECT_THAT(check_region_table(simulator_.get_config(), table), testing::IsEmpty());
   EXPECT_THAT(check_data(table), testing::IsEmpty());
