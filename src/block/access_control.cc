@@ -1,5 +1,7 @@
 #include "block/access_control.h"
 
+#include <bit>
+
 namespace gyrefs {
 
 const StoreKey AccessControl::kFenceTableKey = StoreKey::make(MetadataStore::kLocalSet, 0, 0, 0);
@@ -50,7 +52,11 @@ Task<> AccessControl::wait_for_lease(Incarnation caller) {
 
 Status AccessControl::check_access(Incarnation caller) const {
   if (table_.is_fenced(caller) && !environment_.has_injected_bug("skip_fence")) {
-    environment_.count_event("fenced_request_count");
+    const uint64_t count = ++environment_.metrics.get_counter("fenced_request_count");
+    if (std::has_single_bit(count)) {
+      environment_.logger.warn("refused the fenced incarnation {}; fenced_request_count is {}", caller,
+                               count);
+    }
     return make_error(EACCES, fmt::format("incarnation {} is fenced", caller));
   }
   return has_lease() ? Status() : make_error(EAGAIN, "the block server has no lease");

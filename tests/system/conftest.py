@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("harness", "fault_support")
 
 from harness import SANITIZER_REPORT, Cluster, list_mount_points  # noqa: E402
 
@@ -49,8 +49,9 @@ def make_cluster(request, tmp_path_factory):
     After the test, fsck must be clean, and every daemon that the test did not kill must exit with 0.
     """
 
-    def create_cluster(directory_name="cluster", start=True, disk_size="256MiB", **options):
-        cluster = Cluster(tmp_path_factory.mktemp("gyrefs") / directory_name)
+    def create_cluster(directory_name="cluster", start=True, disk_size="256MiB", cluster_type=Cluster,
+                       **options):
+        cluster = cluster_type(tmp_path_factory.mktemp("gyrefs") / directory_name)
         request.addfinalizer(lambda: check_and_remove_cluster(cluster))
         if start:
             cluster.up(disk_size=disk_size, **options)

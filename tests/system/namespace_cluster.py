@@ -1,0 +1,159 @@
+"""A cluster whose processes run in separate network namespaces, from one configuration file."""
+
+import contextlib
+import json
+import os
+import secrets
+import signal
+import subprocess
+from pathlib import Path
+
+from harness import Cluster, list_mount_points, make_command, run_gyrefs, wait_until
+
+PORT = 7000
+# The namespace with the bridge. It also runs fsck.
+SWITCH = "switch"
+FIREWALL = """
+table ip faults {
+    set blocked { type ipv4_addr; }
+    chain input { type filter hook input priority 0; ip saddr @blocked drop; }
+}
+"""
+
+
+class NamespaceCluster(Cluster):
+    """Like Cluster, with partitions. The namespaces have no link to the host's network.
+
+    `partition`, `isolate` and `heal` start subprocesses, so no descriptor on a paused mount may be open.
+    """
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.addresses = {}
+        self._prefix = f"gyrefs-{secrets.token_hex(4)}"
+        self._namespaces = []
+        self._receivers_with_faults = set()
+
+    def up(self, nodes=3, block_servers=6, managers=3, disk_size="256MiB", **settings):
+        """Formats and starts the cluster. `disk_size` is one size, or a list with one for each disk."""
+        counts = {"block-server": block_servers, "manager": managers, "node": nodes}
+        names = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
+        self.addresses = {name: f"10.77.0.{index + 1}" for index, name in enumerate(names)}
+        self.mounts = [self.directory / "mnt" / str(index) for index in range(nodes)]
+        for path in (self.directory / "log", *self.mounts):
+            path.mkdir(parents=True)
+        self._create_network()
+        disk_sizes = disk_size if isinstance(disk_size, list) else [disk_size] * block_servers
+        self._write_config(disk_sizes, settings)
+        run_gyrefs("format", self.config_path)
+        self._start_processes(names)
+
+    def get_names(self, role):
+        return [name for name in self.addresses if name.startswith(role)]
+
+    def get_disk_path(self, name):
+        return self.directory / f"{name}.img"
+
+    def partition(self, senders, receivers, is_one_way=False):
+        """Drops the packets from `senders` to `receivers` and, unless `is_one_way`, the reverse."""
+        elements = ", ".join(self.addresses[name] for name in senders)
+        for receiver in receivers:
+            self._run_in_namespace(receiver, "nft", f"add element ip faults blocked {{ {elements} }}")
+        self._receivers_with_faults.update(receivers)
+        if not is_one_way:
+            self.partition(receivers, senders, is_one_way=True)
+
+    def isolate(self, name):
+        self.partition([name], [other for other in self.addresses if other != name])
+
+    def heal(self):
+        while self._receivers_with_faults:
+            self._run_in_namespace(self._receivers_with_faults.pop(), "nft", "flush set ip faults blocked")
+
+    def get_unacknowledged_size(self, name):
+        """Returns the number of bytes in the TCP send queues of a process."""
+        sockets = Path(f"/proc/{self.pids[name]}/net/tcp").read_text().splitlines()[1:]
+        return sum(int(line.split()[4].split(":")[0], 16) for line in sockets)
+
+    def run_command(self, subcommand, *arguments, check=True):
+        """Does what `gyrefs cluster SUBCOMMAND` does for a local cluster. `down` is final."""
+        actions = {"start": lambda: self._start_processes(arguments), "down": self._remove,
+                   "fsck": self._run_fsck}
+        return actions[subcommand]()
+
+    def _create_network(self):
+        self._add_namespace(SWITCH)
+        commands = ["link add bridge0 up type bridge", "address add 10.77.0.254/24 dev bridge0"]
+        for name in self.addresses:
+            self._add_namespace(name)
+            commands.append(f"link add {name} up master bridge0 type veth "
+                            f"peer name eth0 netns {self._prefix}-{name}")
+        self._run_in_namespace(SWITCH, "ip", "-batch", "-", input="\n".join([*commands, "link set lo up"]))
+        for name, address in self.addresses.items():
+            commands = [f"address add {address}/24 dev eth0", "link set eth0 up", "link set lo up"]
+            self._run_in_namespace(name, "ip", "-batch", "-", input="\n".join(commands))
+            self._run_in_namespace(name, "nft", "-f", "-", input=FIREWALL)
+
+    def _add_namespace(self, name):
+        subprocess.run(["ip", "netns", "add", f"{self._prefix}-{name}"], check=True)
+        self._namespaces.append(f"{self._prefix}-{name}")
+
+    def _make_namespace_command(self, name, *command):
+        # Unlike `ip netns exec`, nsenter keeps the mount namespace, so that the test sees the mounts.
+        return ["nsenter", f"--net=/run/netns/{self._prefix}-{name}", *command]
+
+    def _run_in_namespace(self, name, *command, check=True, **options):
+        return subprocess.run(self._make_namespace_command(name, *command), check=check, text=True, **options)
+
+    def _write_config(self, disk_sizes, settings):
+        lines = [f"{key} = {json.dumps(value)}"
+                 for key, value in {"cluster_name": self._prefix, **settings}.items()]
+        for name in self.get_names("manager"):
+            lines += ["[[manager]]", f'name = "{name}"', f'address = "{self.addresses[name]}:{PORT}"']
+        for name, size in zip(self.get_names("block-server"), disk_sizes, strict=True):
+            lines += ["[[block_server]]", f'name = "{name}"', f'address = "{self.addresses[name]}:{PORT}"',
+                      f'disk = "{self.get_disk_path(name)}"', f'disk_size = "{size}"']
+        self.config_path.write_text("\n".join(lines))
+
+    def _start_processes(self, names):
+        """Returns when the nodes among `names` are mounted."""
+        mount_counts = {name: self._count_mounts(name) for name in names if name.startswith("node")}
+        for name in names:
+            role, index = name.rsplit("-", 1)
+            arguments = (["mount", self.config_path, self.mounts[int(index)], "--name", name]
+                         if role == "node" else [role, self.config_path, name])
+            command = self._make_namespace_command(name, *make_command(*arguments))
+            log_path = self.directory / "log" / f"{name}.log"
+            self.pids[name] = os.posix_spawnp(command[0], command, os.environ, file_actions=[
+                (os.POSIX_SPAWN_OPEN, 2, log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644),
+                (os.POSIX_SPAWN_DUP2, 2, 1)])
+        wait_until(lambda: all(self._count_mounts(name) > count for name, count in mount_counts.items()))
+
+    def _count_mounts(self, name):
+        return self.read_logs().get(name, "").count("Mounted at")
+
+    def _stop_processes(self, role):
+        names = [name for name in self.pids if name.startswith(role)]
+        self.resume(*self.pids)
+        self.send_signal(signal.SIGTERM, *names)
+        for name in names:
+            with contextlib.suppress(AssertionError):
+                wait_until(lambda: os.waitid(os.P_PID, self.pids[name], os.WEXITED | os.WNOHANG | os.WNOWAIT))
+            self.send_signal(signal.SIGKILL, name)
+            self._reap_process(name)
+
+    def _run_fsck(self):
+        self.heal()
+        self._start_processes([name for name in self.addresses
+                               if name not in self.pids and not name.startswith("node")])
+        self._stop_processes("node")
+        return self._run_in_namespace(SWITCH, *make_command("fsck", self.config_path), check=False,
+                                      capture_output=True)
+
+    def _remove(self):
+        for role in ("node", "manager", "block-server"):
+            self._stop_processes(role)
+        for mount in list_mount_points(self.directory):
+            subprocess.run(["umount", "--lazy", mount], check=True)
+        while self._namespaces:
+            subprocess.run(["ip", "netns", "delete", self._namespaces.pop()], check=True)
