@@ -42,7 +42,12 @@ Task<Status> RegionReserver::ensure_space(uint64_t minimum_bytes, uint64_t expec
     if (!reservation->is_refused) continue;
     if (wait_for_space && reservation->lacks_disks) {
       co_await environment_.runtime.sleep_for(kDiskShortageRetryDelay);
-    } else if (!wait_for_space || co_await is_full_after_reclamation(minimum_bytes)) {
+      deferral_end_.reset();
+      continue;
+    }
+    const TimePoint now = environment_.runtime.get_time();
+    if (wait_for_space && !deferral_end_) deferral_end_ = now + 4 * environment_.config.lease_duration;
+    if (!wait_for_space || now > *deferral_end_ || co_await is_full_after_reclamation(minimum_bytes)) {
       if (pool_.get_unused_bytes() < minimum_bytes) co_return make_error(ENOSPC, "no data sectors are free");
     }
   }
@@ -85,6 +90,7 @@ Task<> RegionReserver::run_reservation(std::shared_ptr<Reservation> reservation)
   environment_.count_event("space_reservation_count");
   last_grant_size_ = accept_regions(*reply);
   last_grant_time_ = environment_.runtime.get_time();
+  if (last_grant_size_ > 0) deferral_end_.reset();
   reservation->is_refused = last_grant_size_ == 0 && request.required_bytes() > 0;
   reservation->lacks_disks = reply->lacks_disks();
   reservation->finished.set();
@@ -113,6 +119,7 @@ Task<bool> RegionReserver::is_full_after_reclamation(uint64_t required_bytes) {
   request.set_required_bytes(required_bytes);
   for (const DiskId disk : health_.get_failed_disks()) request.add_failed_disks(disk);
   const auto reply = co_await manager_.call_once<proto::SpaceReclaimReply>(request);
+  if (reply.ok() && reply->is_full()) deferral_end_.reset();
   co_return reply.ok() && reply->is_full();
 }
 

@@ -48,6 +48,8 @@ class RegionReserver {
   RegionId last_region_ = 0;
   uint64_t last_grant_size_ = 0;
   TimePoint last_grant_time_;
+  // Free space that stays out of reach, behind a broken link for example, is awaited until this time.
+  std::optional<TimePoint> deferral_end_;
   TaskGroup tasks_;
 };
 

@@ -1,3 +1,6 @@
 add_executable(rpc_benchmark rpc_benchmark.cc)
 target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rpc_benchmark PRIVATE gyrefs_rpc)
+
+add_executable(metanode_benchmark metanode_benchmark.cc)
+target_link_libraries(metanode_benchmark PRIVATE gyrefs_cli)

@@ -77,6 +77,8 @@ int run_seeds(int argument_count, char** arguments) {
                  "Disable a guard, and succeed once a seed detects that");
   app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");
   app.add_flag("--check-determinism", checks_determinism, "Run each seed twice");
+  app.add_option("--forecast-nodes", options.forecast_node_count,
+                 "Run the forecast cycle on this many nodes instead");
   CLI11_PARSE(app, argument_count, arguments);
 
   const bool expects_failure = !options.injected_bug.empty();

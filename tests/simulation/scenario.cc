@@ -29,12 +29,6 @@ class Scenario {
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload());
   }
 
-  ~Scenario() {
-    for (const auto& process : simulator_.get_processes()) {
-      if (!process->is_crashed()) process->crash();
-    }
-  }
-
   ScenarioResult run() {
     try {
       run_phases();
@@ -44,11 +38,7 @@ class Scenario {
     for (const auto& workload : workloads_) {
       if (const auto violation = workload->find_violation()) violations_.push_back(*violation);
     }
-    ScenarioResult result{.violations = violations_, .event_count = simulator_.get_event_count()};
-    for (const auto& process : simulator_.get_processes()) {
-      for (const auto& [name, value] : process->get_metrics().get_counters()) result.counters[name] += value;
-    }
-    return result;
+    return collect_result(simulator_, violations_);
   }
 
  private:
@@ -246,6 +236,17 @@ class Scenario {
 
 }  // namespace
 
-ScenarioResult run_scenario(const ScenarioOptions& options) { return Scenario(options).run(); }
+ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> violations) {
+  ScenarioResult result{.violations = std::move(violations), .event_count = simulator.get_event_count()};
+  for (const auto& process : simulator.get_processes()) {
+    for (const auto& [name, value] : process->get_metrics().get_counters()) result.counters[name] += value;
+    if (!process->is_crashed()) process->crash();
+  }
+  return result;
+}
+
+ScenarioResult run_scenario(const ScenarioOptions& options) {
+  return options.forecast_node_count > 0 ? run_forecast_scenario(options) : Scenario(options).run();
+}
 
 }  // namespace gyrefs

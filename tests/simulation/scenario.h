@@ -4,12 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "simulator/simulator.h"
+
 namespace gyrefs {
 
 struct ScenarioOptions {
   uint64_t seed = 1;
   bool has_faults = true;
   std::string injected_bug;
+  size_t forecast_node_count = 0;
 };
 
 struct ScenarioResult {
@@ -19,8 +22,15 @@ struct ScenarioResult {
   uint64_t event_count = 0;
 };
 
+// Sums the counters, and ends every process.
+ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> violations);
+
 // Runs a random cluster under random workloads and faults. Then every operation must finish within 60
 // simulated seconds, the histories must be linearizable, and fsck must be clean.
 ScenarioResult run_scenario(const ScenarioOptions& options);
+
+// The scenario for a positive forecast_node_count: interleaved writes and appends from every node, during
+// which the checkpoint's metanode and a block server lose power. Every byte is then verified.
+ScenarioResult run_forecast_scenario(const ScenarioOptions& options);
 
 }  // namespace gyrefs
