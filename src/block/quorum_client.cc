@@ -128,7 +128,9 @@ Task<> QuorumClient::poll_full_servers() {
     for (const auto& [disk, replica_set] : std::map(full_servers_)) {
       Request request;
       request.set_replica_set(replica_set);
-      request.mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kObject));
+      // An absent key in the only space that a manager without an incarnation may read.
+      request.mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kClusterRecord));
+      request.mutable_entry()->set_index(1);
       (co_await call_server(disk, request)).IgnoreError();
     }
   }

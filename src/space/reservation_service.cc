@@ -184,13 +184,16 @@ auto ReservationService::handle_release_owner(const proto::SpaceReleaseOwnerRequ
 
 Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
     const proto::SpaceReclaimRequest& request, CallContext& context) {
-  co_await reclamation_.run();
   proto::SpaceReclaimReply reply;
   // The factor covers stripes that turn out narrower than count_available_bytes assumes.
   const uint64_t required_bytes = 2 * request.required_bytes();
   const DiskMask disks =
       placement_.get_usable_disks({request.failed_disks().begin(), request.failed_disks().end()});
-  if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
+  // The flushes of the first round give the metanodes extents to free in the second.
+  for (int round = 0; round < 2; ++round) {
+    co_await reclamation_.run();
+    if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
+  }
   // Recovery may free space. It runs on the leader, whose own writes therefore do not wait for it.
   const bool awaits_recovery =
       context.caller != membership_.get_incarnation() && (has_unreachable_node_ || has_unrecovered_member());

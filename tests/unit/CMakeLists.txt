@@ -1,6 +1,7 @@
 foreach(name base runtime rpc block storage cluster space token fuse cli)
   add_gyrefs_test(${name} gyrefs_${name})
 endforeach()
+add_gyrefs_test(fs gyrefs_simulation)
 
 foreach(name cluster space token)
   if(TARGET ${name}_test)

@@ -19,7 +19,15 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
   TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-  if (const Status status = context_.check_deadline(deadline); !status.ok()) {
+  // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
+  while (log_.is_full()) {
+    pin.reset();
+    co_await log_.wait_for_space();
+    pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
+  }
+  Status status = context_.check_deadline(deadline);
+  status.Update(context_.check_metadata_space());
+  if (!status.ok()) {
     discard_payload(mappings);
     co_return status;
   }

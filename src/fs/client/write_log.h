@@ -15,6 +15,7 @@ class WriteLog {
 
   // Called before a write takes any token (I6).
   Task<> wait_for_space() { return log_.wait_for_space(); }
+  bool is_full() const { return log_.get_used_bytes() >= context_.config.log_size; }
   // True when flushes should start without waiting for their timer.
   bool is_under_pressure() const { return log_.get_used_bytes() > context_.config.log_size / 2; }
 

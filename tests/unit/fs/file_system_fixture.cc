@@ -1,0 +1,91 @@
+#include "file_system_fixture.h"
+
+#include <sys/stat.h>
+
+#include "fsck/fsck.h"
+
+namespace gyrefs {
+
+TestNode::TestNode(SimulatedProcess& process) : process_(process) {
+  process.start([this](Environment environment) -> Task<> {
+    const auto server = create_server(process_);
+    Node node(environment, *server, get_host(), MemberRole::kNode, [this](NodeInstance& instance) -> Task<> {
+      instance_ = &instance;
+      co_return;
+    });
+    co_await node.wait_until_ready();
+    node_ = &node;
+    co_await wait_forever();
+  });
+  process.run(
+      [](TestNode& self) -> Task<> {
+        while (self.node_ == nullptr) co_await self.process_.sleep_for(10ms);
+      }(*this),
+      kTimeLimit);
+}
+
+InodeId TestNode::create_file(const std::string& name) {
+  return run([=](FileSystem& fs) { return fs.create(kRootInode, name, {.mode = S_IFREG | 0644}); })
+      .value()
+      .inode;
+}
+
+void TestNode::write(InodeId inode, uint64_t offset, const std::string& data) {
+  const FileHandle file = get_handle(inode);
+  const Status status = run([=](FileSystem& fs) { return fs.write(file, offset, Buffer::copy_from(data)); });
+  if (!status.ok()) throw std::runtime_error(status.ToString());
+}
+
+std::string TestNode::read_file(InodeId inode) {
+  const FileHandle file = get_handle(inode);
+  const BufferList data = run([=](FileSystem& fs) { return fs.read(file, 0, 8 * kMiB); }).value();
+  return std::string(concatenate_buffers(data).get_view());
+}
+
+FileHandle TestNode::get_handle(InodeId inode) {
+  if (!handles_.contains(inode))
+    handles_[inode] = run([=](FileSystem& fs) { return fs.open(inode); }).value();
+  return handles_[inode];
+}
+
+void TestNode::shut_down() {
+  if (process_.is_crashed()) return;
+  process_.run(node_->shut_down(), kTimeLimit);
+  process_.crash();
+}
+
+FileSystemFixture::FileSystemFixture()
+    : simulator_(1, {.fault_tolerance = 1, .flush_interval = 1h, .log_size = 64 * kKiB}),
+      cluster_(simulator_, 3, 64 * kMiB, 2) {
+  for (int index = 0; index < 3; ++index) {
+    nodes_.emplace_back(simulator_.add_process(fmt::format("node-{}", index)));
+  }
+}
+
+FileSystemFixture::~FileSystemFixture() {
+  for (const auto& process : simulator_.get_processes()) {
+    if (!process->is_crashed()) process->crash();
+  }
+}
+
+void FileSystemFixture::wait_until(const std::function<bool()>& predicate) {
+  if (!simulator_.run_until(predicate, TestNode::kTimeLimit))
+    throw std::runtime_error("the condition is still false after 60 s");
+}
+
+const ClusterView& FileSystemFixture::get_view() const {
+  return nodes_.back().get_instance().get_context().membership.get_view();
+}
+
+SimulatedProcess& FileSystemFixture::get_leader() const {
+  const std::string& name = get_view().members.at(get_view().leader).name;
+  return **std::ranges::find(cluster_.managers, name, &SimulatedProcess::get_host);
+}
+
+std::vector<std::string> FileSystemFixture::run_fsck() {
+  for (TestNode& node : nodes_) node.shut_down();
+  const auto server = create_server(simulator_.get_driver());
+  return simulator_.run(check_file_system(simulator_.get_environment(), *server), 10min).value().problems;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "fs/node.h"
+#include "fs/node_instance.h"
+#include "simulation/simulated_cluster.h"
+#include "simulator/assertions.h"
+
+namespace gyrefs {
+
+// A node process. Its methods run the simulation, and throw if an operation fails or takes over 60 s.
+class TestNode {
+ public:
+  static constexpr Duration kTimeLimit = 60s;
+
+  explicit TestNode(SimulatedProcess& process);
+
+  SimulatedProcess& get_process() const { return process_; }
+  const std::string& get_host() const { return process_.get_host(); }
+  NodeInstance& get_instance() const { return *instance_; }
+  Incarnation get_incarnation() const { return instance_->get_context().membership.get_incarnation(); }
+
+  // Calls Node::run.
+  template <typename Operation>
+  auto run(Operation operation) {
+    return process_.run(node_->run(std::move(operation)), kTimeLimit);
+  }
+  // Like run, without waiting. The result is empty until the operation returns.
+  template <typename Operation>
+  auto start(Operation operation) {
+    using Value = typename std::invoke_result_t<Operation, FileSystem&>::Value;
+    auto result = std::make_shared<std::optional<Value>>();
+    process_.spawn([](Task<Value> task, decltype(result) output) -> Task<> {
+      output->emplace(co_await task);
+    }(node_->run(std::move(operation)), result));
+    return result;
+  }
+
+  // Creates a regular file in the root directory.
+  InodeId create_file(const std::string& name);
+  void write(InodeId inode, uint64_t offset, const std::string& data);
+  std::string read_file(InodeId inode);
+  // The file stays open.
+  FileHandle get_handle(InodeId inode);
+  // Leaves the cluster, and ends the process.
+  void shut_down();
+
+ private:
+  SimulatedProcess& process_;
+  Node* node_ = nullptr;
+  NodeInstance* instance_ = nullptr;
+  std::map<InodeId, FileHandle> handles_;
+};
+
+// Three block servers, two managers and three nodes. Only a revoke or log pressure flushes.
+class FileSystemFixture : public testing::Test {
+ protected:
+  FileSystemFixture();
+  ~FileSystemFixture() override;
+
+  // Throws if `predicate` is still false after 60 s.
+  void wait_until(const std::function<bool()>& predicate);
+  // Returns the view of the last node, which no test crashes.
+  const ClusterView& get_view() const;
+  SimulatedProcess& get_leader() const;
+  // Shuts the nodes down, and returns the problems that fsck finds.
+  std::vector<std::string> run_fsck();
+
+  Simulator simulator_;
+  SimulatedCluster cluster_;
+  std::deque<TestNode> nodes_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,132 @@
+#include "block/block_client.h"
+#include "file_system_fixture.h"
+#include "fs/inode_format.h"
+
+namespace gyrefs {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr uint64_t kFileSize = 100'000;
+
+// Two files with one extent each. Their node has left, so that no metanode has their objects open.
+class FsckTest : public FileSystemFixture {
+ protected:
+  struct Contents {
+    proto::Inode record;
+    std::map<std::string, std::string> entries;
+  };
+
+  FsckTest() {
+    for (const InodeId inode : {first_, second_}) nodes_[0].write(inode, 0, std::string(kFileSize, 'f'));
+    nodes_[0].shut_down();
+    nodes_[1].shut_down();
+    simulator_.run_for(1min);
+  }
+
+  // Rewrites a stored object, without tokens.
+  void edit_inode(InodeId id, const std::function<void(Contents&)>& edit) {
+    ObjectStore& store = editor_.get_instance().get_objects();
+    const auto rewrite = [&]() -> Task<> {
+      Object* object = (co_await store.open(id)).value();
+      {
+        const Mutex::Permit lock = co_await object->lock();
+        Contents contents{parse_stored<proto::Inode>(object->get_header()).value(), {}};
+        Transaction transaction;
+        const auto entries = co_await object->scan("", "\xff", 100);
+        for (const ObjectEntry& entry : entries.value()) {
+          contents.entries[entry.key] = entry.value;
+          transaction.erase(*object, entry.key);
+        }
+        edit(contents);
+        transaction.set_header(*object, contents.record.SerializeAsString());
+        for (const auto& [key, value] : contents.entries) transaction.put(*object, key, value);
+        EXPECT_OK(co_await store.apply(std::move(transaction)));
+      }
+      co_await store.close(object);
+    };
+    editor_.get_process().run(rewrite());
+  }
+
+  void edit_mapping(InodeId id, const std::function<void(proto::FileMapping&)>& edit) {
+    edit_inode(id, [&](Contents& contents) {
+      std::string& value = contents.entries.at(make_key(KeyPrefix::kMapping, kFileSize));
+      proto::FileMapping mapping = parse_stored<proto::FileMapping>(value).value();
+      edit(mapping);
+      value = mapping.SerializeAsString();
+    });
+  }
+
+  void expect_problem(const std::string& text) { EXPECT_THAT(run_fsck(), Contains(HasSubstr(text))); }
+
+  TestNode& editor_ = nodes_[2];
+  const InodeId first_ = nodes_[0].create_file("first");
+  const InodeId second_ = nodes_[0].create_file("second");
+};
+
+TEST_F(FsckTest, AcceptsAnObjectThatIsRewrittenUnchanged) {
+  edit_mapping(first_, [](proto::FileMapping&) {});
+  EXPECT_THAT(run_fsck(), testing::IsEmpty());
+}
+
+TEST_F(FsckTest, DetectsLeakedExtent) {
+  edit_inode(first_, [](Contents& contents) {
+    contents.entries.clear();
+    contents.record.set_allocated_bytes(0);
+  });
+  expect_problem("100000 bytes are leaked");
+}
+
+TEST_F(FsckTest, DetectsExtentThatIsOwnedTwice) {
+  proto::FileMapping first_mapping;
+  edit_mapping(first_, [&](proto::FileMapping& mapping) { first_mapping = mapping; });
+  edit_mapping(second_, [&](proto::FileMapping& mapping) { mapping = first_mapping; });
+  expect_problem("is owned twice");
+}
+
+TEST_F(FsckTest, DetectsReferenceToUnallocatedSpace) {
+  edit_mapping(first_, [](proto::FileMapping& mapping) { mapping.set_region_offset(kGiB); });
+  expect_problem("100000 bytes are in a block map, but not allocated");
+}
+
+TEST_F(FsckTest, DetectsWrongChecksum) {
+  BlockClient blocks(editor_.get_instance().get_context(),
+                     editor_.get_instance().get_context().membership.get_rpc_client());
+  const uint64_t sector_count = get_data_sector_count(simulator_.get_config().block_servers[0].disk_size);
+  const Buffer garbage = Buffer::copy_from(std::string(kMiB, 'g'));
+  for (uint64_t sector = 0; sector + kMiB / kSectorSize <= sector_count; sector += kMiB / kSectorSize) {
+    ASSERT_OK(editor_.get_process().run(blocks.write_sectors(0, sector, garbage)));
+  }
+  expect_problem("on disk 0 has a wrong checksum");
+}
+
+TEST_F(FsckTest, DetectsDanglingEntry) {
+  VersionedStore& blocks = editor_.get_instance().get_context().blocks;
+  editor_.get_process().run(blocks.erase(KeySpace::kObject, first_, {{0, 1}}));
+  expect_problem(fmt::format("an entry refers to the missing inode {}", first_));
+}
+
+TEST_F(FsckTest, DetectsWrongLinkCount) {
+  edit_inode(first_, [](Contents& contents) { contents.record.set_link_count(2); });
+  expect_problem("the link count is 2, but there are 1 links");
+}
+
+TEST_F(FsckTest, DetectsUnreachableInode) {
+  edit_inode(kRootInode, [](Contents& contents) { contents.entries.clear(); });
+  expect_problem(fmt::format("inode {}: unreachable from the root", first_));
+}
+
+TEST_F(FsckTest, DetectsMappingBeyondTheSize) {
+  edit_inode(first_, [](Contents& contents) { contents.record.set_size(10); });
+  expect_problem("the block map ends at 100000, beyond the size 10");
+}
+
+TEST_F(FsckTest, DetectsLeakedPage) {
+  VersionedStore& blocks = editor_.get_instance().get_context().blocks;
+  editor_.get_process().run(blocks.write({KeySpace::kObject, first_, kGiB}, {get_view().epoch, 1}, "page"));
+  expect_problem(fmt::format("is a leaked page of object {}", first_));
+}
+
+}  // namespace
+}  // namespace gyrefs

@@ -1,0 +1,193 @@
+#include "block/block_client.h"
+#include "file_system_fixture.h"
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+namespace {
+
+// `metanode_` creates the file, and `observer_` never fails. Each test ends with a clean fsck.
+class RecoveryTest : public FileSystemFixture {
+ protected:
+  void TearDown() override {
+    network_.heal_all();
+    EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  }
+
+  void wait_for_state(Incarnation incarnation, MemberState state) {
+    wait_until([&] { return get_view().get_state(incarnation) >= state; });
+  }
+
+  SimulatedNetwork& network_ = simulator_.get_network();
+  TestNode& metanode_ = nodes_[0];
+  TestNode& writer_ = nodes_[1];
+  TestNode& observer_ = nodes_[2];
+  const Incarnation writer_incarnation_ = writer_.get_incarnation();
+  const InodeId inode_ = metanode_.create_file("file");
+  // Too large for the log.
+  const std::string large_data_ = std::string(100'000, 'a');
+};
+
+TEST_F(RecoveryTest, DuplicateBatchHasNoEffectAfterOverwriteTruncationAndReuse) {
+  writer_.write(inode_, 0, large_data_);
+  const InodeReference cached = writer_.get_instance().get_inodes().get(inode_);
+  const proto::WriteRecord record = cached->dirty.get_writes().at(0).record;
+  const auto resend_batch = [&] {
+    writer_.get_process().run(
+        send_write_batch(writer_.get_instance().get_context(), *cached, writer_incarnation_, {record}));
+  };
+
+  const std::string new_data(large_data_.size(), 'b');
+  observer_.write(inode_, 0, new_data);
+  EXPECT_EQ(metanode_.read_file(inode_), new_data);
+  resend_batch();
+  EXPECT_EQ(metanode_.read_file(inode_), new_data);
+
+  ASSERT_OK(observer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 1}); }));
+  resend_batch();
+  EXPECT_EQ(metanode_.read_file(inode_), "b");
+
+  // Idle regions are released, and then more data than the disks hold passes through another file.
+  simulator_.run_for(1min);
+  const InodeId other_inode = writer_.create_file("other");
+  const std::string other_data(8 * kMiB, 'c');
+  for (int count = 0; count < 20; ++count) writer_.write(other_inode, 0, other_data);
+  resend_batch();
+  EXPECT_EQ(metanode_.read_file(inode_), "b");
+  EXPECT_TRUE(metanode_.read_file(other_inode) == other_data);
+  EXPECT_EQ(simulator_.get_counter_total("probe_duplicate_write_record"), 3);
+}
+
+TEST_F(RecoveryTest, LeaderDiesWhileItFencesAWriter) {
+  writer_.write(inode_, 0, large_data_);
+  writer_.get_process().crash();
+  wait_for_state(writer_incarnation_, MemberState::kExpelled);
+  ASSERT_EQ(get_view().get_state(writer_incarnation_), MemberState::kExpelled);
+  get_leader().crash();
+  EXPECT_EQ(observer_.read_file(inode_), large_data_);
+}
+
+TEST_F(RecoveryTest, ReplayOfAFullLogIsInterruptedByTheDeathOfTheLeader) {
+  const FileHandle file = writer_.get_handle(inode_);
+  const InodeId own_inode = writer_.create_file("own");
+  writer_.write(own_inode, 0, "own");
+  writer_.write(inode_, 0, "x");
+  // Without its metanode, the writer continues until its log is full.
+  network_.partition(writer_.get_host(), metanode_.get_host());
+  std::string expected;
+  for (char value = 'a';; ++value) {
+    const std::string data(4000, value);
+    const auto result = writer_.start([=, offset = expected.size()](FileSystem& fs) {
+      return fs.write(file, offset, Buffer::copy_from(data));
+    });
+    if (!simulator_.run_until([&] { return result->has_value(); }, 1s)) break;
+    ASSERT_OK(**result);
+    expected += data;
+  }
+  EXPECT_GT(expected.size(), simulator_.get_config().log_size * 9 / 10);
+  writer_.get_process().crash(CrashKind::kPowerLoss);
+
+  wait_until([&] { return simulator_.get_counter_total("probe_replayed_write_batch") > 0; });
+  ASSERT_EQ(get_view().get_state(writer_incarnation_), MemberState::kMetadataReplayed);
+  get_leader().crash();
+  EXPECT_EQ(observer_.read_file(inode_), expected);
+  EXPECT_EQ(observer_.read_file(own_inode), "own");
+}
+
+TEST_F(RecoveryTest, FullLogsOfNodesThatAreEachOthersMetanodeDoNotDeadlock) {
+  const std::array inodes{writer_.create_file("second"), inode_};
+  const std::string data(4 * kMiB, 'd');
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  for (size_t index = 0; index < inodes.size(); ++index) {
+    const FileHandle file = nodes_[index].get_handle(inodes[index]);
+    for (uint64_t offset = 0; offset < data.size(); offset += 2 * kKiB) {
+      results.push_back(nodes_[index].start([&data, file, offset](FileSystem& fs) {
+        return fs.write(file, offset, Buffer::copy_from(data.substr(offset, 2 * kKiB)));
+      }));
+    }
+  }
+  for (const auto& result : results) {
+    wait_until([&] { return result->has_value(); });
+    ASSERT_OK(**result);
+  }
+  for (const InodeId inode : inodes) EXPECT_TRUE(observer_.read_file(inode) == data);
+}
+
+TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
+  // Only block servers 0 and 1 have the record, and block server 0 misses the fence.
+  const FileHandle file = writer_.get_handle(inode_);
+  network_.partition(writer_.get_host(), cluster_.block_servers[2]->get_host());
+  writer_.write(inode_, 0, "acknowledged");
+  for (const SimulatedProcess* manager : cluster_.managers) {
+    network_.partition(manager->get_host(), cluster_.block_servers[0]->get_host());
+    network_.partition(manager->get_host(), writer_.get_host());
+  }
+  writer_.get_process().pause();
+  wait_for_state(writer_incarnation_, MemberState::kFenced);
+  // Recovery must now read the replica that has missed the fence.
+  cluster_.block_servers[1]->crash(CrashKind::kPowerLoss);
+  for (const SimulatedProcess* manager : cluster_.managers) {
+    network_.heal(manager->get_host(), cluster_.block_servers[0]->get_host());
+  }
+  EXPECT_EQ(observer_.read_file(inode_), "acknowledged");
+
+  cluster_.block_servers[1]->restart();
+  simulator_.run_for(10s);
+  RpcClient rpc(simulator_.get_environment(), writer_incarnation_);
+  BlockClient zombie(simulator_.get_environment(), rpc);
+  for (DiskId disk = 0; disk < cluster_.disks.size(); ++disk) {
+    cluster_.block_servers[disk]->crash(CrashKind::kPowerLoss);
+    cluster_.block_servers[disk]->restart();
+    simulator_.run_for(10s);
+    const Buffer sector = Buffer::copy_from(std::string(kSectorSize, 'z'));
+    EXPECT_ERROR(EACCES, simulator_.run(zombie.write_sectors(disk, 0, sector)));
+  }
+  network_.heal_all();
+  writer_.get_process().resume();
+  EXPECT_ERROR(EIO,
+               writer_.run([=](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from("zombie")); }));
+  EXPECT_EQ(metanode_.read_file(inode_), "acknowledged");
+}
+
+TEST_F(RecoveryTest, AppendThatIsRetriedAcrossAMetanodeFailoverAppearsOnce) {
+  const FileHandle file = writer_.get_handle(inode_);
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("first ")); }));
+  // The metanode commits the append, and its reply is lost.
+  network_.partition_one_way(metanode_.get_host(), writer_.get_host());
+  const auto offset =
+      writer_.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("second")); });
+  simulator_.run_for(100ms);
+  ASSERT_EQ(observer_.read_file(inode_), "first second");
+  metanode_.get_process().crash();
+  wait_until([&] { return offset->has_value(); });
+  EXPECT_EQ((*offset)->value(), 6);
+  EXPECT_EQ(simulator_.get_counter_total("probe_duplicate_append"), 1);
+  EXPECT_EQ(observer_.read_file(inode_), "first second");
+}
+
+TEST_F(RecoveryTest, TokenIsGivenUpIfItsRevokeIsSentBeforeItsGrantArrives) {
+  const FileHandle file = writer_.get_handle(inode_);
+  const FileHandle other_file = observer_.get_handle(inode_);
+  // The writer reserves its space now, so that its next write waits only for the token.
+  writer_.write(writer_.create_file("other"), 0, "x");
+  for (const SimulatedProcess* manager : cluster_.managers) {
+    network_.partition_one_way(manager->get_host(), writer_.get_host());
+  }
+  const auto first =
+      writer_.start([=](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from("aa")); });
+  simulator_.run_for(100ms);
+  const auto second =
+      observer_.start([=](FileSystem& fs) { return fs.write(other_file, 0, Buffer::copy_from("b")); });
+  simulator_.run_for(100ms);
+  ASSERT_FALSE(first->has_value() || second->has_value());
+  // Both messages are lost, and are sent again.
+  network_.reset_connections(writer_.get_process());
+  network_.heal_all();
+  wait_until([&] { return first->has_value() && second->has_value(); });
+  EXPECT_OK(**first);
+  EXPECT_OK(**second);
+  EXPECT_THAT(metanode_.read_file(inode_), testing::AnyOf("ba", "aa"));
+  EXPECT_EQ(simulator_.get_counter_total("expulsion_count"), 0);
+}
+
+}  // namespace
+}  // namespace gyrefs
