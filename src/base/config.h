@@ -49,6 +49,11 @@ struct Config {
   Duration operation_timeout = 55s;
   // Maximum age of a dirty write before its flush starts.
   Duration flush_interval = 100ms;
+  // The background scrub verifies all stored data once in this time. 0 disables it.
+  Duration scrub_interval = 14 * 24h;
+  // Each daemon serves Prometheus metrics on the first free port from this one on. 0 disables that. It is off
+  // because the endpoint has no authentication; set it on a trusted network (journal/observability.md).
+  uint16_t metrics_port = 0;
 
   // A write of at most this size is one atomic request.
   uint64_t atomic_write_size = 16 * kMiB;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace gyrefs {
 namespace {
@@ -29,6 +30,11 @@ void Histogram::record(Duration latency) {
   ++buckets_[get_bucket_index(std::max<int64_t>(latency.count(), 0))];
   ++count_;
   maximum_ = std::max(maximum_, latency);
+  sum_ += latency;
+}
+
+uint64_t Histogram::get_count_below(Duration limit) const {
+  return std::accumulate(buckets_.begin(), buckets_.begin() + get_bucket_index(limit.count()), uint64_t{0});
 }
 
 Duration Histogram::get_percentile(double fraction) const {
@@ -41,6 +47,29 @@ Duration Histogram::get_percentile(double fraction) const {
     }
   }
   return maximum_;
+}
+
+void GaugeList::add(std::string name, uint64_t value, std::map<std::string, std::string> labels) {
+  gauges.push_back({std::move(name), static_cast<double>(value), std::move(labels)});
+}
+
+void GaugeList::add(std::string name, Duration value) {
+  gauges.push_back({std::move(name), std::chrono::duration<double>(value).count(), {}});
+}
+
+GaugeRegistration Metrics::register_gauges(GaugeSource source) {
+  std::erase_if(gauge_sources_, [](const auto& other) { return other.expired(); });
+  auto registration = std::make_shared<const GaugeSource>(std::move(source));
+  gauge_sources_.push_back(registration);
+  return registration;
+}
+
+std::vector<Gauge> Metrics::collect_gauges() const {
+  GaugeList list;
+  for (const auto& entry : gauge_sources_) {
+    if (const GaugeRegistration source = entry.lock()) (*source)(list);
+  }
+  return std::move(list.gauges);
 }
 
 uint64_t& Metrics::get_counter(std::string_view name) { return find_or_insert(counters_, name); }
