@@ -43,6 +43,8 @@ Task<Reply> Session::set_lock(const Request& request) {
       if (get_error_number(status) == EINTR) status = make_error(EAGAIN);
     }
   }
+  // Without a pending signal, the kernel would return its internal ERESTARTSYS to the application.
+  if (is_shutting_down_ && get_error_number(status) == EINTR) status = make_error(ENOTCONN);
   // After a timeout the lock may still be granted.
   if (lock.mode != TokenMode::kNone && (status.ok() || get_error_number(status) == EIO)) {
     files_.add_lock_owner(input.fh, {lock.family, lock.owner});
