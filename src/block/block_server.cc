@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "block/admin_service.h"
 #include "block/data_service.h"
 #include "block/peer_service.h"
 #include "block/superblock.h"
@@ -27,6 +28,9 @@ struct BlockServer::Components {
   Task<Status> store_boot_records();
   void start_services(RpcServer& server, const DiskLayout& layout);
   void handle_lost_entry(const StoreKey& key);
+  bool is_caught_up() const {
+    return std::ranges::all_of(replicas, [](const auto& replica) { return replica.second.is_caught_up(); });
+  }
 
   TaskGroup tasks;
   Environment environment;
@@ -42,6 +46,7 @@ struct BlockServer::Components {
   std::optional<DataService> data_service;
   std::optional<PeerService> peer_service;
   std::optional<VersionedService> versioned_service;
+  std::optional<AdminService> admin_service;
 };
 
 Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
@@ -82,6 +87,7 @@ void BlockServer::Components::start_services(RpcServer& server, const DiskLayout
   data_service.emplace(environment, server, disk, layout, access);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
+  admin_service.emplace(environment, server, disk, store, [this] { return is_caught_up(); });
 }
 
 void BlockServer::Components::handle_lost_entry(const StoreKey& key) {
@@ -124,10 +130,7 @@ uint64_t BlockServer::get_boot_id() const { return components_->boot_id; }
 
 bool BlockServer::is_first_boot() const { return components_->is_first_boot; }
 
-bool BlockServer::is_caught_up() const {
-  return std::ranges::all_of(components_->replicas,
-                             [](const auto& replica) { return replica.second.is_caught_up(); });
-}
+bool BlockServer::is_caught_up() const { return components_->is_caught_up(); }
 
 Task<Status> BlockServer::wait_for_failure() { return components_->disk.wait_for_failure(); }
 

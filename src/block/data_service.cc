@@ -31,6 +31,7 @@ Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector
 
 Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteSectorsRequest& request,
                                                              CallContext& context) {
+  const TimePoint start_time = environment_.runtime.get_time();
   const uint64_t size = context.payload.size();
   if (size % kSectorSize != 0) {
     co_return make_error(EINVAL, fmt::format("payload size {} is not a multiple of the sector size", size));
@@ -48,11 +49,14 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   if (!status.ok()) co_return status;
   CO_RETURN_IF_ERROR(co_await wait_for_sync());
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  served_write_bytes_ += size;
+  write_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
 }
 
 Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSectorsRequest& request,
                                                             CallContext& context) {
+  const TimePoint start_time = environment_.runtime.get_time();
   CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), request.sector_count()));
   co_await access_.wait_for_lease(context.caller);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
@@ -62,6 +66,8 @@ Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSec
     CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
     context.reply_payload = {std::move(sectors)};
   }
+  served_read_bytes_ += range.get_length();
+  read_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
 }
 

@@ -37,6 +37,10 @@ class DataService {
   // Set when the next sync has finished. Null while no write waits for one.
   std::shared_ptr<Event> next_sync_;
   Condition sync_requested_;
+  uint64_t& served_write_bytes_ = environment_.metrics.get_counter("served_write_bytes");
+  uint64_t& served_read_bytes_ = environment_.metrics.get_counter("served_read_bytes");
+  Histogram& write_latency_ = environment_.metrics.get_histogram("served_write_latency");
+  Histogram& read_latency_ = environment_.metrics.get_histogram("served_read_latency");
   TaskGroup tasks_;
   RpcService service_;
 };

@@ -29,7 +29,7 @@ void print_tables(const nlohmann::json& statistics) {
 }
 
 Status print_statistics(const StatsOptions& options) {
-  const Result<std::string> text = query_mount_statistics(options.mount_point);
+  const Result<std::string> text = query_mount(options.mount_point, kStatisticsAttribute);
   if (!text.ok()) {
     const int error_number = get_error_number(text.status());
     const bool is_foreign = error_number == ENOTSUP || error_number == ENODATA;

@@ -13,6 +13,9 @@ Task<> renew_disk_lease(Environment environment, BlockServer& block_server, Disk
   LeaderClient leader(environment, rpc);
   TimePoint lease_end = environment.runtime.get_time();
   Epoch applied_epoch = 0;
+  const GaugeRegistration registration = environment.metrics.register_gauges([&](GaugeList& gauges) {
+    gauges.add("lease_margin_seconds", std::max(lease_end - environment.runtime.get_time(), 0ns));
+  });
   const auto make_request = [&] {
     proto::RenewDiskLeaseRequest request;
     request.set_disk(disk_id);

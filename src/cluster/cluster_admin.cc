@@ -21,10 +21,22 @@ Task<Result<Reply>> call_leader(Environment environment, RpcClient& rpc, Request
 
 }  // namespace
 
-Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout) {
+Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, RpcClient& rpc,
+                                                       Duration timeout) {
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::FetchClusterViewReply>(
                                             environment, rpc, proto::FetchClusterViewRequest(), timeout));
-  co_return decode_view(reply.view());
+  MembershipStatus status;
+  CO_ASSIGN_OR_RETURN(status.view, decode_view(reply.view()));
+  for (const auto& lease : reply.leases()) {
+    status.leases[lease.incarnation()] = {Duration(lease.silence()), Duration(lease.remaining_time()),
+                                          lease.expulsion_reason()};
+  }
+  co_return status;
+}
+
+Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(MembershipStatus status, co_await fetch_membership_status(environment, rpc, timeout));
+  co_return std::move(status.view);
 }
 
 Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout) {

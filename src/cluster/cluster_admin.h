@@ -7,6 +7,23 @@
 // Each fails with ETIMEDOUT if it has no answer after `timeout`.
 namespace gyrefs {
 
+// The cluster manager's knowledge of the lease of an active member.
+struct LeaseStatus {
+  // The time since the last renewal.
+  Duration silence{};
+  Duration remaining_time{};
+  // Set if the member will be expelled at the end of its lease.
+  std::string expulsion_reason;
+};
+
+struct MembershipStatus {
+  ClusterView view;
+  std::map<Incarnation, LeaseStatus> leases;
+};
+
+Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, RpcClient& rpc,
+                                                       Duration timeout);
+
 // Returns the current view.
 Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout = 5s);
 

@@ -16,6 +16,8 @@ class ClusterManager::Implementation {
     add_method<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
     add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
+    // An alert on the increase of a counter needs a sample from before the first event.
+    environment.metrics.get_counter("forced_expulsion_count");
   }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.

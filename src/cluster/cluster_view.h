@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <vector>
@@ -23,6 +24,10 @@ enum class MemberState : uint8_t {
   // Only the deletion of its log remains.
   kRecovered,
 };
+
+// Indexed by the enumerators, for logs, metrics and commands.
+constexpr std::array kMemberRoleNames{"node", "manager"};
+constexpr std::array kMemberStateNames{"active", "expelled", "fenced", "metadata_replayed", "recovered"};
 
 struct Member {
   std::string name;
@@ -79,6 +84,16 @@ struct ClusterView {
     const auto member = members.find(incarnation);
     return member != members.end() && member->second.state == MemberState::kActive ? &member->second
                                                                                    : nullptr;
+  }
+
+  // Returns "?" if this view does not list `incarnation`.
+  std::string get_member_name(Incarnation incarnation) const {
+    const auto member = members.find(incarnation);
+    return member == members.end() ? "?" : member->second.name;
+  }
+
+  std::string describe_member(Incarnation incarnation) const {
+    return get_member_name(incarnation) + " (incarnation " + std::to_string(incarnation) + ")";
   }
 
   bool operator==(const ClusterView&) const = default;

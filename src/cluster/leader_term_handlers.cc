@@ -32,7 +32,7 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
 Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& request) {
   const Incarnation incarnation = request.incarnation();
   if (request.has_given_up_lease()) {
-    expel_member(incarnation, request.is_leaving() ? "it has left" : "it has given up its lease", false);
+    expel_member(incarnation, request.is_leaving() ? kLeaveReason : "it has given up its lease", false);
     if (request.is_leaving() && incarnation == candidate_.server.get_incarnation()) is_resigning_ = true;
     return {};
   }
@@ -104,6 +104,14 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
 Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::FetchClusterViewRequest&) {
   proto::FetchClusterViewReply reply;
   *reply.mutable_view() = encode_view(view_);
+  const TimePoint now = environment_.runtime.get_time();
+  for (const auto& [incarnation, lease] : leases_.get_members()) {
+    proto::FetchClusterViewReply::Lease& entry = *reply.add_leases();
+    entry.set_incarnation(incarnation);
+    entry.set_silence(lease.silence.count());
+    entry.set_remaining_time((std::max(lease.end, now) - now).count());
+    entry.set_expulsion_reason(lease.expulsion_reason);
+  }
   co_return reply;
 }
 

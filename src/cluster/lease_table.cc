@@ -40,7 +40,7 @@ void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Ep
 bool LeaseTable::is_renewing(Incarnation incarnation) const {
   const auto entry = members_.find(incarnation);
   return entry != members_.end() && entry->second.has_renewed && entry->second.expulsion_reason.empty() &&
-         entry->second.silence < timing_.node.renewal_interval * 3 / 2;
+         entry->second.silence < timing_.get_silence_threshold();
 }
 
 bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
@@ -170,9 +170,13 @@ void LeaseTable::record_commit(const ClusterView& view) {
       // A new member starts with this view or a later one.
       if (lease == members_.end()) add_member(incarnation, view, view.epoch);
     } else if (lease != members_.end()) {
-      environment_.logger.info("expelled {} (incarnation {}) in epoch {}: {}", member.name, incarnation,
-                               view.epoch, lease->second.expulsion_reason);
-      environment_.count_event("expulsion_count");
+      const bool is_forced = lease->second.expulsion_reason != kLeaveReason;
+      environment_.logger.log(is_forced ? spdlog::level::warn : spdlog::level::info,
+                              "expelled {} (incarnation {}) in epoch {}: {}", member.name, incarnation,
+                              view.epoch, lease->second.expulsion_reason);
+      environment_.count_event("committed_expulsion_count");
+      if (is_forced) environment_.count_event("forced_expulsion_count");
+      expulsion_times_[incarnation] = now;
       members_.erase(lease);
       fences_[incarnation] = {view.epoch, now};
       fence_epoch_ = view.epoch;
@@ -181,6 +185,11 @@ void LeaseTable::record_commit(const ClusterView& view) {
       environment_.logger.info("fenced {} (incarnation {}) in {} ms", member.name, incarnation,
                                duration / 1ms);
       environment_.metrics.get_histogram("fence_latency").record(duration);
+    } else if (member.state == MemberState::kRecovered && expulsion_times_.contains(incarnation)) {
+      const Duration duration = now - expulsion_times_.extract(incarnation).mapped();
+      environment_.logger.info("recovered {} (incarnation {}) {} ms after its expulsion", member.name,
+                               incarnation, duration / 1ms);
+      environment_.metrics.get_histogram("recovery_latency").record(duration);
     }
   }
 }

@@ -6,6 +6,9 @@
 
 namespace gyrefs {
 
+// The expulsion reason of a member that shuts down cleanly.
+constexpr const char* kLeaveReason = "it has left";
+
 // The cluster manager's knowledge of one lease.
 struct LeaseState {
   // It has renewed during this term.
@@ -80,6 +83,8 @@ class LeaseTable {
   std::vector<DiskState> disk_states_;
   // The members in state kExpelled.
   std::map<Incarnation, Fence> fences_;
+  // The members that this term has expelled, and that are not yet recovered.
+  std::map<Incarnation, TimePoint> expulsion_times_;
 };
 
 }  // namespace gyrefs

@@ -31,6 +31,9 @@ struct LeaseTiming {
         probe_timeout(config.lease_duration / 5),
         retry_interval(config.lease_duration / 100) {}
 
+  // Returns the time without a renewal after which a member has missed one.
+  Duration get_silence_threshold() const { return node.renewal_interval * 3 / 2; }
+
   LeasePeriod node;
   LeasePeriod disk;
   // The cluster manager's votes, and the upper bound of the lease of each manager member.

@@ -160,6 +160,9 @@ class LeasedMembership final : public Membership {
   RpcClient rpc_;
   // Empty after the expulsion.
   std::optional<PeerMonitor> peers_;
+  const GaugeRegistration gauges_ = environment_.metrics.register_gauges([this](GaugeList& gauges) {
+    gauges.add("lease_margin_seconds", has_lease() ? lease_end_ - environment_.runtime.get_time() : 0ns);
+  });
   std::optional<TaskGroup> renewal_tasks_;
 };
 

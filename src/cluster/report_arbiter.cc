@@ -42,7 +42,7 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
     return;
   }
   environment_.count_event("probe_expel_stalled_member");
-  expel_(peer, fmt::format("incarnation {} reports that it blocks other members", reporter));
+  expel_(peer, fmt::format("{} reports that it blocks other members", view_.describe_member(reporter)));
 }
 
 void ReportArbiter::sample_impairment() {
@@ -113,8 +113,9 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   };
   const Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
   environment_.count_event("probe_expel_unreachable_member");
-  expel_(victim, fmt::format("incarnation {} cannot reach incarnation {}; their working links are {} and {}",
-                             reporter, peer, link_counts[reporter], link_counts[peer]));
+  expel_(victim,
+         fmt::format("{} cannot reach {}; their working links are {} and {}", view_.describe_member(reporter),
+                     view_.describe_member(peer), link_counts[reporter], link_counts[peer]));
 }
 
 }  // namespace gyrefs

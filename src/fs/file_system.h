@@ -10,6 +10,8 @@
 
 namespace gyrefs {
 
+struct FileInspection;
+
 // Is told when pages that the kernel may have cached become outdated.
 class PageCacheListener {
  public:
@@ -78,6 +80,8 @@ class FileSystem {
   virtual Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) = 0;
 
   virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
+  // Returns the token holders, and the block map from `offset` on.
+  virtual Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) = 0;
 };
 
 }  // namespace gyrefs

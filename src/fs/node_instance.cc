@@ -29,6 +29,7 @@ NodeInstance::NodeInstance(const Environment& environment, Membership& membershi
       cleaner_(context_, inodes_, objects_, owner_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
       metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_),
+      inspector_(context_, server, inodes_),
       tasks_(environment.tasks) {
   tasks_.spawn(watch_for_isolation());
 }
@@ -203,5 +204,9 @@ Task<Result<std::optional<FileLock>>> NodeInstance::find_conflicting_lock(FileHa
 }
 
 Task<Result<SpaceUsage>> NodeInstance::get_space_usage() { co_return co_await extents_.get_usage(); }
+
+Task<Result<FileInspection>> NodeInstance::inspect_file(InodeId inode, uint64_t offset) {
+  return inspector_.inspect_file(inode, offset);
+}
 
 }  // namespace gyrefs

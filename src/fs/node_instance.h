@@ -3,6 +3,7 @@
 #include "block/versioned_client.h"
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
+#include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
 
@@ -49,6 +50,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Task<Status> set_lock(FileHandle file, FileLock lock, Event* cancellation) override;
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) override;
   Task<Result<SpaceUsage>> get_space_usage() override;
+  Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) override;
 
  private:
   Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) override;
@@ -75,6 +77,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Cleaner cleaner_;
   AttributeEditor attributes_;
   MetanodeService metanode_;
+  Inspector inspector_;
   TaskGroup tasks_;
 };
 

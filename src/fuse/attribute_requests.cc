@@ -1,7 +1,9 @@
+#include <absl/strings/numbers.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "fuse/conversions.h"
+#include "fuse/inspection_query.h"
 #include "fuse/query.h"
 #include "fuse/session.h"
 
@@ -96,6 +98,12 @@ Task<Reply> Session::get_extended_attribute(const Request& request) {
   const std::string name = request.get_string(sizeof(input));
   if (name == kStatisticsAttribute) {
     co_return make_sized_reply(format_statistics(environment_.metrics), input.size);
+  }
+  if (uint64_t offset = 0; name.starts_with(kInspectionAttributePrefix) &&
+                           absl::SimpleAtoi(name.substr(kInspectionAttributePrefix.size()), &offset)) {
+    const InodeId inode = request.header.nodeid;
+    CO_ASSIGN_OR_RETURN(const auto inspection, co_await call(&FileSystem::inspect_file, inode, offset));
+    co_return make_sized_reply(format_inspection(environment_.config, inode, inspection), input.size);
   }
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   CO_ASSIGN_OR_RETURN(const std::string value,

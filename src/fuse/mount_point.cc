@@ -46,7 +46,8 @@ Status check_device() {
 
 bool is_daemon_dead(const std::string& path) {
   // A paused daemon would block the query for good, so the thread is not joined.
-  std::packaged_task<int()> query([path] { return get_error_number(query_mount_statistics(path).status()); });
+  std::packaged_task<int()> query(
+      [path] { return get_error_number(query_mount(path, kStatisticsAttribute).status()); });
   std::future<int> result = query.get_future();
   std::thread(std::move(query)).detach();
   if (result.wait_for(kDaemonResponseTimeout) != std::future_status::ready) return false;

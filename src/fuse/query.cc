@@ -23,10 +23,9 @@ std::string format_statistics(const Metrics& metrics) {
   return statistics.dump();
 }
 
-Result<std::string> query_mount_statistics(const std::string& path) {
+Result<std::string> query_mount(const std::string& path, std::string_view attribute) {
   std::string value(XATTR_SIZE_MAX, '\0');
-  const ssize_t size =
-      getxattr(path.c_str(), std::string(kStatisticsAttribute).c_str(), value.data(), value.size());
+  const ssize_t size = getxattr(path.c_str(), std::string(attribute).c_str(), value.data(), value.size());
   if (size >= 0) return value.substr(0, size);
   const int error = errno;
   if (error == EOPNOTSUPP || error == ENODATA) return make_error(error, path + " is not a GyreFS mount");

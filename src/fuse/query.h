@@ -17,8 +17,8 @@ constexpr std::string_view kStatisticsAttribute = "system.gyrefs.statistics";
 // "p99_us", "p999_us" and "max_us".
 std::string format_statistics(const Metrics& metrics);
 
-// Returns format_statistics of the daemon that serves `path`. Blocks, and must not be called by that daemon.
-// A failure has the errno value of getxattr(2).
-Result<std::string> query_mount_statistics(const std::string& path);
+// Returns the answer to the query `attribute` from the daemon that serves `path`. Blocks, and must not be
+// called by that daemon. A failure has the errno value of getxattr(2).
+Result<std::string> query_mount(const std::string& path, std::string_view attribute);
 
 }  // namespace gyrefs

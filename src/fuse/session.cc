@@ -81,6 +81,9 @@ Task<> Session::serve_request(Request request) {
   Reply reply = co_await handle_request(request);
   std::move(fail_request).Cancel();
 
+  if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
+  if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.write_data.size();
+  if (!reply.ok() && get_error_number(reply.status()) == EIO) ++io_error_count_;
   if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
     if (retained_lookup_counts_.size() >= kMaxTrackedThreadCount) retained_lookup_counts_.clear();
     retained_lookup_counts_[header.pid] = kRetainedLookupCount;

@@ -91,6 +91,9 @@ class Session {
   Histogram& read_latency_;
   Histogram& write_latency_;
   Histogram& metadata_latency_;
+  uint64_t& read_bytes_ = environment_.metrics.get_counter("read_bytes");
+  uint64_t& write_bytes_ = environment_.metrics.get_counter("write_bytes");
+  uint64_t& io_error_count_ = environment_.metrics.get_counter("io_error_count");
 
   // The inode of each thread whose last request read security.capability.
   absl::flat_hash_map<uint32_t, InodeId> capability_checks_;

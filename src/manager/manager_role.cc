@@ -21,6 +21,19 @@ Task<> wait_for_predecessors(Membership& membership, MemberState state) {
   }
 }
 
+void collect_member_gauges(const ClusterView& view, GaugeList& gauges) {
+  std::array<std::array<uint64_t, kMemberStateNames.size()>, kMemberRoleNames.size()> counts{};
+  for (const auto& [incarnation, member] : view.members) {
+    ++counts.at(static_cast<size_t>(member.role)).at(static_cast<size_t>(member.state));
+  }
+  for (size_t role = 0; role < counts.size(); ++role) {
+    for (size_t state = 0; state < counts[role].size(); ++state) {
+      gauges.add("members", counts[role][state],
+                 {{"member_role", kMemberRoleNames[role]}, {"state", kMemberStateNames[state]}});
+    }
+  }
+}
+
 // Brings the stored metadata up to date for fsck.
 struct Quiescer {
   Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, CallContext&) {
@@ -43,6 +56,11 @@ Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& 
   while (membership.get_view().leader != membership.get_incarnation())
     co_await membership.get_view_condition().wait();
 
+  const GaugeRegistration registration = context.metrics.register_gauges([&](GaugeList& gauges) {
+    if (!membership.has_lease()) return;
+    gauges.add("leader", 1);
+    collect_member_gauges(membership.get_view(), gauges);
+  });
   co_await wait_for_predecessors(membership, MemberState::kFenced);
   const Recovery recovery(node, manager);
   co_await wait_for_predecessors(membership, MemberState::kMetadataReplayed);

@@ -1,7 +1,5 @@
 #include "manager/recovery.h"
 
-#include <fmt/ranges.h>
-
 #include "fs/write_replay.h"
 #include "runtime/combinators.h"
 
@@ -73,6 +71,7 @@ Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
 Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch),
                           MemberState state, std::string_view description) {
   const TimePoint start_time = context_.runtime.get_time();
+  const ClusterView& view = context_.membership.get_view();
   while (true) {
     const Epoch epoch = co_await manager_.allocate_epoch(self_);
     std::vector<Task<Status>> steps;
@@ -83,14 +82,14 @@ Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarn
     for (size_t index = 0; index < members.size(); ++index) {
       (statuses[index].ok() ? finished : failed).push_back(members[index]);
       if (statuses[index].ok()) continue;
-      context_.logger.error("cannot replay the {} of incarnation {}: {}", description, members[index],
-                            statuses[index].ToString());
+      context_.logger.error("cannot replay the {} of {}: {}", description,
+                            view.describe_member(members[index]), statuses[index].ToString());
     }
-    if (!finished.empty()) {
-      co_await manager_.advance_members(self_, finished, state);
-      context_.logger.info("replayed the {} of incarnations {} in {} ms", description, finished,
+    for (const Incarnation member : finished) {
+      context_.logger.info("replayed the {} of {} in {} ms", description, view.describe_member(member),
                            (context_.runtime.get_time() - start_time) / 1ms);
     }
+    if (!finished.empty()) co_await manager_.advance_members(self_, finished, state);
     if (failed.empty()) co_return;
     members = std::move(failed);
     co_await context_.runtime.sleep_for(context_.config.lease_duration);

@@ -22,11 +22,11 @@ RepairService::RepairService(const Environment& environment, Membership& members
       table_(table),
       placement_(placement),
       repairer_(environment, membership, table),
+      scrubber_(environment, membership, server, table, repairer_),
       down_times_(environment.config.block_servers.size(), TimePoint::max()),
       service_(environment, server),
       tasks_(environment.tasks) {
   service_.add_method(this, &RepairService::handle_corruption);
-  service_.add_method(this, &RepairService::handle_scrub);
   tasks_.spawn(watch_disks());
   if (!environment.has_injected_bug("space_skip_repair")) tasks_.spawn(run_passes());
   tasks_.spawn(repair_reported_rows());
@@ -44,6 +44,7 @@ void RepairService::fill_status(proto::SpaceStatusReply& status) {
   status.set_degraded_region_count(degraded_count);
   status.set_repair_backlog_bytes(backlog_bytes);
   status.set_lost_bytes(repairer_.count_lost_bytes());
+  status.set_repaired_bytes(environment_.metrics.get_counter("repaired_bytes"));
 }
 
 Task<Result<proto::SpaceEmptyReply>> RepairService::handle_corruption(
@@ -51,32 +52,6 @@ Task<Result<proto::SpaceEmptyReply>> RepairService::handle_corruption(
   if (reported_extents_.size() < kMaxReportCount) reported_extents_.insert(decode_extent(request.extent()));
   extent_reported_.notify_all();
   co_return proto::SpaceEmptyReply();
-}
-
-Task<Result<proto::SpaceScrubReply>> RepairService::handle_scrub(const proto::SpaceScrubRequest& /*request*/,
-                                                                 CallContext& /*context*/) {
-  const std::map<RegionId, Region>& regions = table_.get_regions();
-  const RegionId last_id = regions.empty() ? 0 : regions.rbegin()->first;
-  std::set<Incarnation> owners;
-  for (const auto& [owner, id] : table_.get_open_regions()) owners.insert(owner);
-  co_await request_closure(std::move(owners));
-
-  proto::SpaceScrubReply reply;
-  for (auto entry = regions.begin(); entry != regions.end() && entry->first <= last_id;) {
-    const RegionLayout layout = entry->second.layout;
-    RepairResult result{.unfinished_shards = layout.get_all_shards()};
-    if (!entry->second.is_open()) {
-      result = co_await repairer_.repair_rows(layout.id, {0, layout.row_count}, layout.get_all_shards());
-    }
-    reply.set_verified_sector_count(reply.verified_sector_count() + result.verified_sector_count);
-    reply.set_repaired_sector_count(reply.repaired_sector_count() + result.repaired_sector_count);
-    reply.set_incomplete_region_count(reply.incomplete_region_count() +
-                                      (result.unfinished_shards.any() ? 1 : 0));
-    entry = regions.upper_bound(layout.id);
-  }
-  reply.set_lost_bytes(repairer_.count_lost_bytes());
-  CO_RETURN_IF_ERROR(co_await table_.commit());
-  co_return reply;
 }
 
 Task<> RepairService::watch_disks() {
@@ -114,7 +89,7 @@ Task<bool> RepairService::run_pass() {
   for (const auto& [owner, id] : table_.get_open_regions()) {
     if (get_restarted_shards(table_.find_region(id)->layout).any()) owners.insert(owner);
   }
-  co_await request_closure(std::move(owners));
+  co_await request_region_closure(runtime, membership_, std::move(owners));
 
   const std::map<RegionId, Region>& regions = table_.get_regions();
   bool is_healthy = true;
@@ -192,13 +167,6 @@ Task<> RepairService::repair_reported_rows() {
     }
     reported_extents_.erase(extent);
   }
-}
-
-Task<> RepairService::request_closure(std::set<Incarnation> owners) {
-  std::vector<Task<Status>> calls;
-  calls.reserve(owners.size());
-  for (const Incarnation owner : owners) calls.push_back(request_region_return(membership_, owner, false));
-  co_await collect_all(environment_.runtime, std::move(calls));
 }
 
 bool RepairService::is_degraded(const Region& region) const {

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "space/placement.h"
-#include "space/row_repairer.h"
+#include "space/scrubber.h"
 
 namespace gyrefs {
 
 // Decides what to repair: shards on restarted disks, shards on disks that stay down, rows that readers
-// report, and everything on a scrub request.
+// report, and everything in a scrub.
 class RepairService {
  public:
   RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
@@ -18,8 +18,6 @@ class RepairService {
  private:
   Task<Result<proto::SpaceEmptyReply>> handle_corruption(const proto::SpaceCorruptionRequest& request,
                                                          CallContext& context);
-  Task<Result<proto::SpaceScrubReply>> handle_scrub(const proto::SpaceScrubRequest& request,
-                                                    CallContext& context);
 
   Task<> watch_disks();
   Task<> run_passes();
@@ -28,7 +26,6 @@ class RepairService {
   Task<> verify_restarted_shards(RegionLayout layout);
   Task<> move_shard(RegionId id, size_t shard_index);
   Task<> repair_reported_rows();
-  Task<> request_closure(std::set<Incarnation> owners);
   bool is_degraded(const Region& region) const;
   // Returns the shards whose disk is up and has restarted since their verification.
   ShardSet get_restarted_shards(const RegionLayout& layout) const;
@@ -38,6 +35,7 @@ class RepairService {
   RegionTable& table_;
   const Placement& placement_;
   RowRepairer repairer_;
+  Scrubber scrubber_;
   // By disk: when this leader first saw it down, or TimePoint::max() while it is up.
   std::vector<TimePoint> down_times_;
   uint64_t disk_change_count_ = 0;

@@ -117,6 +117,7 @@ Task<ShardSet> RowRepairer::write_rebuilt_rows(const RowBatch& batch, const Rebu
   for (size_t index = 0; const auto& [shard_index, row_count] : shards_and_row_counts) {
     if (statuses[index++].ok()) {
       result.repaired_sector_count += row_count;
+      repaired_bytes_ += row_count * kSectorSize;
       environment_.count_event("probe_space_sectors_rebuilt");
     } else {
       failed_shards.set(shard_index);

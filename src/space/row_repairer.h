@@ -45,6 +45,7 @@ class RowRepairer {
   RegionTable& table_;
   BlockClient blocks_;
   std::map<RegionId, RangeSet> lost_rows_;
+  uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
   TaskGroup tasks_;
 };
 

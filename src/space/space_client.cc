@@ -16,4 +16,11 @@ Task<Status> request_region_return(Membership& membership, Incarnation member, b
   co_return reply.status();
 }
 
+Task<> request_region_closure(Runtime& runtime, Membership& membership, std::set<Incarnation> owners) {
+  std::vector<Task<Status>> calls;
+  calls.reserve(owners.size());
+  for (const Incarnation owner : owners) calls.push_back(request_region_return(membership, owner, false));
+  co_await collect_all(runtime, std::move(calls));
+}
+
 }  // namespace gyrefs

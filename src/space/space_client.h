@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/membership.h"
 #include "proto/space.pb.h"
@@ -62,5 +63,7 @@ class SpaceClient {
 
 // Asks the active member `member` to release its regions. One attempt of bounded duration.
 Task<Status> request_region_return(Membership& membership, Incarnation member, bool is_short_of_space);
+// Makes that attempt for all `owners` at once.
+Task<> request_region_closure(Runtime& runtime, Membership& membership, std::set<Incarnation> owners);
 
 }  // namespace gyrefs

@@ -52,6 +52,12 @@ struct SpaceManager::Components {
 
   Task<Result<proto::SpaceStatusReply>> handle_status(const proto::SpaceStatusRequest& /*request*/,
                                                       CallContext& /*context*/) {
+    const proto::SpaceStatusReply status = make_status();
+    CO_RETURN_IF_ERROR(co_await table->commit());
+    co_return status;
+  }
+
+  proto::SpaceStatusReply make_status() {
     proto::SpaceStatusReply status;
     for (DiskId disk = 0; disk < environment.config.block_servers.size(); ++disk) {
       const DiskSpace& space = table->get_disk_space(disk);
@@ -68,8 +74,24 @@ struct SpaceManager::Components {
                                    quarantine.sectors.get_length() * kSectorSize);
     }
     repairs.fill_status(status);
-    CO_RETURN_IF_ERROR(co_await table->commit());
-    co_return status;
+    return status;
+  }
+
+  void collect_gauges(GaugeList& gauges) {
+    if (!membership.has_lease()) return;
+    const proto::SpaceStatusReply status = make_status();
+    for (DiskId disk = 0; const proto::SpaceDiskStatus& disk_status : status.disks()) {
+      const std::map<std::string, std::string> labels{
+          {"disk", environment.config.block_servers[disk++].name}};
+      gauges.add("disk_up", disk_status.is_up(), labels);
+      gauges.add("disk_capacity_bytes", disk_status.capacity_bytes(), labels);
+      gauges.add("disk_used_bytes", disk_status.used_bytes(), labels);
+    }
+    gauges.add("capacity_bytes", status.usage().total_bytes());
+    gauges.add("free_bytes", status.usage().free_bytes());
+    gauges.add("degraded_regions", status.degraded_region_count());
+    gauges.add("repair_backlog_bytes", status.repair_backlog_bytes());
+    gauges.add("lost_bytes", status.lost_bytes());
   }
 
   TaskGroup tasks;
@@ -79,6 +101,8 @@ struct SpaceManager::Components {
   Placement placement;
   ReservationService reservations;
   RepairService repairs;
+  GaugeRegistration gauge_registration =
+      environment.metrics.register_gauges(std::bind_front(&Components::collect_gauges, this));
   RpcService service;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 
 #include "base/types.h"
@@ -17,6 +18,10 @@ enum class TokenKind : uint8_t {
 
 // Read tokens are shared, and a write token is exclusive and includes the right to read.
 enum class TokenMode : uint8_t { kNone, kRead, kWrite };
+
+// Indexed by the enumerators, for commands.
+constexpr std::array kTokenKindNames{"open", "data", "rename", "attributes", "metanode"};
+constexpr std::array kTokenModeNames{"none", "read", "write"};
 
 // The tokens of one inode are in one shard.
 struct TokenKey {

@@ -72,6 +72,8 @@ class TokenClient::Implementation : ShardClient::Handler {
     return wait;
   }
 
+  const IntrusiveList<RemoteWait>& get_remote_waits() const { return context_.remote_waits; }
+
   CachedToken* find_token(TokenKey key) {
     const auto entry = tokens_.find(key);
     return entry == tokens_.end() ? nullptr : &entry->second;
@@ -180,5 +182,9 @@ size_t TokenClient::get_range_count(TokenKey key) const {
 }
 
 std::unique_ptr<RemoteWait> TokenClient::begin_remote_wait() { return implementation_->begin_remote_wait(); }
+
+const IntrusiveList<RemoteWait>& TokenClient::get_remote_waits() const {
+  return implementation_->get_remote_waits();
+}
 
 }  // namespace gyrefs

@@ -45,6 +45,12 @@ struct RemoteWait : ListHook {
   TimePoint start_time;
   // The token that is awaited, if any.
   std::optional<TokenKey> key;
+
+  // For `gyrefs waiters`: the member whose answer about `inode` is awaited, if it is known.
+  Incarnation peer = kNoIncarnation;
+  InodeId inode = 0;
+  // `peer` is asked as the metanode, and not as the holder of a write token.
+  bool is_metanode_call = false;
 };
 
 // A node's token cache. Tokens stay cached until they are revoked or released. No call fails: each waits
@@ -90,6 +96,8 @@ class TokenClient {
   // process. Waits for tokens are known here. Keep the result of this call around any other wait for a
   // member, retries included, that a pin or prepare_revoke can depend on.
   [[nodiscard]] std::unique_ptr<RemoteWait> begin_remote_wait();
+  // Includes the waits for tokens. Oldest first.
+  const IntrusiveList<RemoteWait>& get_remote_waits() const;
 
  private:
   class Implementation;

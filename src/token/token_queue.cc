@@ -84,6 +84,17 @@ void TokenQueue::list_waiters(std::vector<WaiterDescription>& descriptions) cons
   }
 }
 
+void TokenQueue::list_holders(std::vector<HolderDescription>& descriptions) const {
+  for (const auto& [client, holder] : holders_) {
+    std::vector<Range> ranges = table_.get_ranges_above(client, kWholeRange, TokenMode::kRead);
+    const TokenMode mode = ranges.empty() ? TokenMode::kRead : TokenMode::kWrite;
+    if (ranges.empty()) ranges = table_.get_ranges_above(client, kWholeRange, TokenMode::kNone);
+    if (ranges.empty()) continue;
+    descriptions.push_back(
+        {client, key_.kind, mode, {ranges.front().begin, ranges.back().end}, ranges.size()});
+  }
+}
+
 void TokenQueue::add_claim(Incarnation client, const TokenMessage& claim) {
   Holder& holder = add_holder(client);
   table_.raise_mode(client, claim.range, claim.mode);

@@ -37,6 +37,7 @@ class TokenQueue {
   // number of consecutive checks, which `visit` may reset.
   void check_revokes(absl::FunctionRef<void(Incarnation holder, uint32_t& check_count)> visit);
   void list_waiters(std::vector<WaiterDescription>& descriptions) const;
+  void list_holders(std::vector<HolderDescription>& descriptions) const;
 
  private:
   struct Waiter;

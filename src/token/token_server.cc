@@ -11,8 +11,13 @@ class TokenServer::Implementation {
   Implementation(const Environment& environment, Membership& membership, RpcServer& server)
       : tokens_(environment, membership, server),
         locks_(environment, membership, server),
+        gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
+          gauges.add("token_waiters", tokens_.list_waiters().size());
+          gauges.add("lock_waiters", locks_.list_waiters().size());
+        })),
         service_(environment, server) {
     service_.add_method(this, &Implementation::list_waiters);
+    service_.add_method(this, &Implementation::list_holders);
   }
 
  private:
@@ -32,8 +37,22 @@ class TokenServer::Implementation {
     co_return reply;
   }
 
+  Task<Result<proto::ListTokenHoldersReply>> list_holders(const proto::ListTokenHoldersRequest& request,
+                                                          CallContext&) {
+    proto::ListTokenHoldersReply reply;
+    for (const HolderDescription& holder : tokens_.list_holders(request.inode())) {
+      proto::ListTokenHoldersReply::Entry& entry = *reply.add_entries();
+      encode_message(
+          {.kind = holder.kind, .mode = holder.mode, .range = holder.span, .holder = holder.holder},
+          *entry.mutable_claim());
+      entry.set_range_count(holder.range_count);
+    }
+    co_return reply;
+  }
+
   TokenService tokens_;
   LockService locks_;
+  GaugeRegistration gauges_;
   RpcService service_;
 };
 

@@ -24,6 +24,15 @@ std::vector<WaiterDescription> TokenService::list_waiters() const {
   return waiters;
 }
 
+std::vector<HolderDescription> TokenService::list_holders(InodeId inode) const {
+  std::vector<HolderDescription> holders;
+  for (auto entry = queues_.lower_bound({inode}); entry != queues_.end() && entry->first.inode == inode;
+       ++entry) {
+    entry->second.list_holders(holders);
+  }
+  return holders;
+}
+
 void TokenService::handle_message(Incarnation client, const TokenMessage& message) {
   if (message.type == MessageType::kStillWaiting) {
     waiting_holders_.insert(client);
@@ -104,7 +113,8 @@ void TokenService::check_stalled_holders() {
   waiting_holders_.clear();
   for (const Incarnation holder : stalled_holders) {
     environment_.count_event("probe_token_holder_stalled");
-    environment_.logger.warn("incarnation {} has not completed a token revoke in 20 s", holder);
+    environment_.logger.warn("{} has not completed a token revoke in 20 s",
+                             membership_.get_view().describe_member(holder));
     membership_.report_stalled(holder);
   }
 }

@@ -11,6 +11,7 @@ class TokenService : ShardServer::Handler {
   TokenService(const Environment& environment, Membership& membership, RpcServer& server);
 
   std::vector<WaiterDescription> list_waiters() const;
+  std::vector<HolderDescription> list_holders(InodeId inode) const;
 
  private:
   void handle_message(Incarnation client, const TokenMessage& message) override;

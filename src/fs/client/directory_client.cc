@@ -25,8 +25,8 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   record.set_group_id(properties.group_id);
   record.set_device(properties.device);
   record.set_symlink_target(std::move(properties.symlink_target));
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, std::move(name), request));
-  inodes_.get(reply.created_inode())->type = properties.mode & S_IFMT;
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request));
+  inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
   co_return co_await get_result_attributes(reply.created_inode(), record);
 }

@@ -2,6 +2,12 @@
 
 namespace gyrefs {
 
+void CachedInode::record_entry(InodeId directory, const std::string& name, uint32_t file_type) {
+  last_directory = directory;
+  last_name = name;
+  type = file_type;
+}
+
 void CachedInode::drop_attributes() {
   record.reset();
   mode.reset();

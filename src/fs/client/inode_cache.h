@@ -17,6 +17,8 @@ struct CachedInode : ListHook {
   explicit CachedInode(InodeId inode) : id(inode) {}
 
   TokenKey get_key(TokenKind kind) const { return {id, kind}; }
+  // Records the directory entry through which the inode was reached.
+  void record_entry(InodeId directory, const std::string& name, uint32_t file_type);
   // Drops what the attribute token protects.
   void drop_attributes();
   // Drops what depends on `range` having no writer. Keeps the mappings.
@@ -29,6 +31,9 @@ struct CachedInode : ListHook {
   Incarnation metanode = kNoIncarnation;
   // The file type bits of the mode, or 0 before they are known.
   uint32_t type = 0;
+  // The directory and the name under which this node last looked up or created the inode, for diagnostics.
+  InodeId last_directory = 0;
+  std::string last_name;
   // From the last reply of the metanode.
   bool is_stable = false;
 

@@ -76,7 +76,7 @@ Task<Result<Attributes>> MetadataReader::lookup(InodeId directory, std::string n
     CO_ASSIGN_OR_RETURN(const auto entry, parse_stored<proto::DirectoryRecord>(*value));
     if (entry.inode() == deleted_inode)
       co_return make_error(EIO, "a directory entry refers to a deleted inode");
-    inodes_.get(entry.inode())->type = entry.type();
+    inodes_.get(entry.inode())->record_entry(directory, name, entry.type());
     Result<Attributes> attributes = co_await get_attributes(entry.inode());
     if (get_error_number(attributes.status()) != ESTALE) co_return attributes;
     deleted_inode = entry.inode();

@@ -8,6 +8,8 @@ Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation hol
   request.set_inode(inode);
   request.set_flush_first(flush_first);
   const auto remote_wait = context.tokens.begin_remote_wait();
+  remote_wait->peer = holder;
+  remote_wait->inode = inode;
   while (!context.is_recovered(holder)) {
     if (context.is_active(holder)) {
       auto reply = co_await context.membership.call_member<proto::DirtyState>(holder, request);

@@ -11,10 +11,13 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
                                   Prepare prepare_attempt) {
   request.set_inode(inode.id);
   const auto remote_wait = context.tokens.begin_remote_wait();
+  remote_wait->inode = inode.id;
+  remote_wait->is_metanode_call = true;
   bool is_in_doubt = false;
   for (Duration backoff{};; backoff = std::min<Duration>(backoff * 2 + 50us, 20ms)) {
     if (inode.metanode == kNoIncarnation) inode.metanode = co_await context.tokens.locate_metanode(inode.id);
     const Incarnation metanode = inode.metanode;
+    remote_wait->peer = metanode;
     prepare_attempt(request, is_in_doubt);
     Result<Reply> reply = co_await context.membership.call_member<Reply>(metanode, request);
     const int error_number = get_error_number(reply.status());

@@ -44,8 +44,13 @@ MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, 
 template <typename Request, typename Reply,
           Task<Result<Reply>> (MetanodeService::*handler)(const Request&, Incarnation)>
 Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& call) {
+  const TimePoint start_time = context_.runtime.get_time();
+  // A handler is cancelled only together with this object.
+  ++request_count_;
   Result<Reply> reply = co_await (this->*handler)(request, call.caller);
   co_await context_.membership.wait_for_lease();
+  --request_count_;
+  latency_.record(context_.runtime.get_time() - start_time);
   co_return reply;
 }
 

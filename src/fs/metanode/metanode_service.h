@@ -39,6 +39,11 @@ class MetanodeService {
   Appender appender_;
   SizeResolver size_resolver_;
   DirectoryEditor directory_editor_;
+  // The requests in progress.
+  uint64_t request_count_ = 0;
+  Histogram& latency_ = context_.metrics.get_histogram("metanode_latency");
+  GaugeRegistration gauges_ = context_.metrics.register_gauges(
+      [this](GaugeList& gauges) { gauges.add("metanode_queue_length", request_count_); });
   RpcService service_;
 };
 

@@ -29,7 +29,7 @@ class ClusterScenario : public testing::TestWithParam<uint64_t> {
   MemberProcess& get_follower() {
     return cluster_.get_manager(&get_leader() == &cluster_.get_manager(0) ? 1 : 0);
   }
-  uint64_t get_expulsion_count() const { return simulator_.get_counter_total("expulsion_count"); }
+  uint64_t get_expulsion_count() const { return simulator_.get_counter_total("committed_expulsion_count"); }
 
   // Returns the time until `incarnation` is fenced, or Duration::max().
   Duration measure_time_to_fence(Incarnation incarnation) {

@@ -154,7 +154,7 @@ TEST(ClusterScaleTest, ManyNodesJoinInFewCommitsAndIdleCheaply) {
   const Incarnation leader = cluster.find_leader()->get_incarnation();
   cluster.find_leader()->get_process().crash(CrashKind::kPowerLoss);
   cluster.wait_for_state(leader, MemberState::kFenced, 5s);
-  EXPECT_EQ(simulator.get_counter_total("expulsion_count"), 1);
+  EXPECT_EQ(simulator.get_counter_total("committed_expulsion_count"), 1);
 }
 
 }  // namespace

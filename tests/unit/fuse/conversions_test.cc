@@ -65,7 +65,7 @@ TEST(QueryTest, FormatsCountersAndPercentiles) {
 }
 
 TEST(QueryTest, RejectsOtherFileSystem) {
-  EXPECT_EQ(query_mount_statistics("/proc").status().message(), "/proc is not a GyreFS mount");
+  EXPECT_EQ(query_mount("/proc", kStatisticsAttribute).status().message(), "/proc is not a GyreFS mount");
 }
 
 }  // namespace

@@ -100,6 +100,25 @@ TEST(RepairTest, ScrubsParityThatNoReaderUses) {
   cluster.expect_consistent({stored, in_open_region});
 }
 
+TEST(RepairTest, ScrubsEachRegionOnceInSteps) {
+  SpaceCluster cluster;
+  for (int index = 0; index < 3; ++index) {
+    cluster.write(0, 100 * kKiB);
+    cluster.release_all_regions();
+  }
+  proto::SpaceScrubRequest request;
+  request.set_max_nanoseconds(1);
+  for (const uint64_t remaining_count : {2, 1, 0}) {
+    const proto::SpaceScrubReply reply = cluster.scrub(request);
+    EXPECT_GE(reply.scrubbed_bytes(), 100 * kKiB);
+    EXPECT_EQ(reply.remaining_bytes(), remaining_count * reply.scrubbed_bytes());
+    EXPECT_EQ(reply.next_region() > reply.last_region(), remaining_count == 0);
+    request.set_next_region(reply.next_region());
+    request.set_last_region(reply.last_region());
+    cluster.write(1, kKiB);
+  }
+}
+
 TEST(RepairTest, ReportsLostRows) {
   SpaceCluster cluster;
   const StoredData stored = cluster.write(0, 100 * kKiB);

@@ -59,7 +59,9 @@ class SpaceCluster {
   void expect_consistent(const std::vector<StoredData>& writes);
   SpaceUsage get_usage(size_t node = 0) { return get_process(node).run(get_store(node).get_usage()); }
   proto::SpaceStatusReply get_status() { return call<proto::SpaceStatusReply>(proto::SpaceStatusRequest()); }
-  proto::SpaceScrubReply scrub() { return call<proto::SpaceScrubReply>(proto::SpaceScrubRequest()); }
+  proto::SpaceScrubReply scrub(const proto::SpaceScrubRequest& request = {}) {
+    return call<proto::SpaceScrubReply>(request);
+  }
   void wait_for_status(const std::function<bool(const proto::SpaceStatusReply&)>& predicate);
   void wait_for_repair();
   void release_all_regions();

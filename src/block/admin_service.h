@@ -1,0 +1,34 @@
+#pragma once
+
+#include "block/metadata_store.h"
+#include "block/monitored_disk.h"
+#include "rpc/rpc_server.h"
+
+namespace gyrefs {
+
+// Reports the state of a block server, and scrubs its metadata area on request and once in each
+// Config::scrub_interval. Each start of the block server verifies the metadata area too.
+class AdminService {
+ public:
+  AdminService(const Environment& environment, RpcServer& server, MonitoredDisk& disk, MetadataStore& store,
+               std::function<bool()> is_caught_up);
+
+ private:
+  Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest& request,
+                                                            CallContext& context);
+  Task<Result<proto::ScrubMetadataReply>> handle_scrub(const proto::ScrubMetadataRequest& request,
+                                                       CallContext& context);
+  // Verifies the entries at the log `positions`, one at a time, until `deadline`.
+  Task<proto::ScrubMetadataReply> scrub_entries(Range positions, TimePoint deadline);
+  Task<> run_background_scrubs();
+
+  Environment environment_;
+  MonitoredDisk& disk_;
+  MetadataStore& store_;
+  std::function<bool()> is_caught_up_;
+  GaugeRegistration gauges_;
+  TaskGroup tasks_;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "fs/file_inspection.h"
+
+namespace gyrefs {
+
+// The prefix of the query (see query.h) of `gyrefs inspect`. A decimal file offset follows.
+constexpr std::string_view kInspectionAttributePrefix = "system.gyrefs.inspection.";
+
+// Returns the JSON object that docs/commands.md describes.
+std::string format_inspection(const Config& config, InodeId inode, const FileInspection& inspection);
+
+}  // namespace gyrefs
