@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "cluster/block_server_role.h"
@@ -22,6 +23,7 @@ Status serve_disk(const BlockServerOptions& options) {
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, server_config.address));
+  RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "block-server"));
   const auto announce_service = [&] {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();

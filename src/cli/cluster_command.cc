@@ -42,7 +42,7 @@ void add_up_command(CLI::App& parent) {
       ->type_name("KEY=VALUE");
 }
 
-void add_status_command(CLI::App& parent) {
+void add_process_status_command(CLI::App& parent) {
   const auto prints_json = std::make_shared<bool>();
   add_directory_command(parent, "status", "List the processes", [prints_json](const auto& directory) {
     return print_cluster_status(directory, *prints_json);
@@ -69,7 +69,7 @@ void add_cluster_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("cluster", "Run a whole cluster on this machine");
   command.require_subcommand(1);
   add_up_command(command);
-  add_status_command(command);
+  add_process_status_command(command);
   add_start_command(command);
   add_directory_command(command, "down", "Unmount and stop everything", stop_cluster);
   add_directory_command(command, "fsck", "Stop the cluster and check it; exit with 0 only if it is clean",

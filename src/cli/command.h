@@ -17,6 +17,11 @@ void add_mount_command(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_stats_command(CLI::App& parent);
+void add_status_command(CLI::App& parent);
+void add_waiters_command(CLI::App& parent);
+void add_inspect_command(CLI::App& parent);
+void add_node_command(CLI::App& parent);
+void add_scrub_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
 // Runs `action` if `command` is selected. After a failure, the program prints its message and exits with 1.

@@ -25,6 +25,11 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::add_fsck_command(app);
   gyrefs::add_cluster_command(app);
   gyrefs::add_stats_command(app);
+  gyrefs::add_status_command(app);
+  gyrefs::add_waiters_command(app);
+  gyrefs::add_inspect_command(app);
+  gyrefs::add_node_command(app);
+  gyrefs::add_scrub_command(app);
   gyrefs::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "manager/manager_role.h"
@@ -18,6 +19,7 @@ Status serve_manager(const ManagerOptions& options) {
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, config.managers[index].address));
+  RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));
   Event& termination_event = context.get_termination_event();
   environment.logger.info("Listening on {}", server->get_address().to_string());
   notify_readiness();

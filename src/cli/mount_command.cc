@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
+#include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
@@ -65,6 +66,7 @@ Status run_node(const MountOptions& options) {
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, address));
+  RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "node"));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   Node node(environment, *server, options.name);
   const absl::Cleanup cancel_tasks = [&] { context.cancel_tasks(); };

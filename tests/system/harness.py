@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import mmap
 import os
 import queue
 import re
@@ -94,6 +95,13 @@ def open_descriptor(path, flags=os.O_RDWR | os.O_CREAT):
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def corrupt_data_area(path):
+    """Flips one bit in every sector of the data area, which follows the metadata area in the first eighth."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+        for offset in range(len(disk) // 8 + 100, len(disk), 4096):
+            disk[offset] ^= 1
 
 
 def list_mount_points(directory):

@@ -1,11 +1,10 @@
 """`gyrefs cluster fsck` on damaged disk files."""
 
 import errno
-import mmap
 import random
 
 import pytest
-from harness import MIB, get_error_message
+from harness import MIB, corrupt_data_area, get_error_message
 
 pytestmark = pytest.mark.sanitizer
 
@@ -17,13 +16,6 @@ def cluster(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
     (cluster.mounts[0] / "file").write_bytes(CONTENTS)
     return cluster
-
-
-def corrupt_data_area(path):
-    """Flips one bit in every sector of the data area, which follows the metadata area in the first eighth."""
-    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
-        for offset in range(len(disk) // 8 + 100, len(disk), 4096):
-            disk[offset] ^= 1
 
 
 def test_clean_cluster_is_stopped_and_passes(cluster):

@@ -1,0 +1,143 @@
+#include "base/range.h"
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "cli/report_format.h"
+#include "proto/block.pb.h"
+#include "proto/space.pb.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kStepDuration = 1s;
+constexpr Duration kRetryDelay = 500ms;
+// Allows for a change of the leader, in addition to two lease periods.
+constexpr Duration kRetryTimeout = 30s;
+
+struct ScrubOptions {
+  std::string config_path;
+  bool prints_json = false;
+};
+
+// Drives a scrub in short steps, so that it ends with the command.
+class ScrubDriver {
+ public:
+  explicit ScrubDriver(const AdminClient& client) : client_(client) {}
+
+  Task<Result<Json>> run() {
+    CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_, client_.rpc));
+    TaskGroup metadata_scrubs(client_.runtime);
+    for (const BlockServerConfig& server : client_.config.block_servers)
+      metadata_scrubs.spawn(scrub_metadata(server));
+    co_await metadata_scrubs.join();
+    CO_RETURN_IF_ERROR(co_await scrub_data());
+    co_return std::move(report_);
+  }
+
+ private:
+  void add_count(const char* key, uint64_t count) { report_[key] = report_[key].get<uint64_t>() + count; }
+
+  Task<> scrub_metadata(const BlockServerConfig& server) {
+    proto::ScrubMetadataRequest request;
+    do {
+      const auto reply = co_await client_.rpc.call<proto::ScrubMetadataReply>(Peer{server.address}, request,
+                                                                              {.timeout = kRetryTimeout});
+      if (!reply.ok()) {
+        report_["skipped_block_servers"].push_back(server.name);
+        co_return;
+      }
+      add_count("verified_metadata_entry_count", reply->verified_entry_count());
+      add_count("corrupt_metadata_entry_count", reply->corrupt_entry_count());
+      request.set_position(reply->position());
+      request.set_end_position(reply->end_position());
+      if (is_progress_due()) {
+        fmt::print(stderr, "Metadata: {} entries verified\n",
+                   report_["verified_metadata_entry_count"].dump());
+      }
+    } while (request.position() < request.end_position());
+  }
+
+  Task<Status> scrub_data() {
+    proto::SpaceScrubRequest request;
+    request.set_max_nanoseconds(kStepDuration.count());
+    do {
+      CO_ASSIGN_OR_RETURN(const proto::SpaceScrubReply reply, co_await run_data_step(request));
+      add_count("scrubbed_bytes", reply.scrubbed_bytes());
+      add_count("repaired_sector_count", reply.repaired_sector_count());
+      add_count("incomplete_region_count", reply.incomplete_region_count());
+      report_["lost_bytes"] = std::max(report_["lost_bytes"].get<uint64_t>(), reply.lost_bytes());
+      request.set_next_region(reply.next_region());
+      request.set_last_region(reply.last_region());
+      const uint64_t total_bytes = report_["scrubbed_bytes"].get<uint64_t>() + reply.remaining_bytes();
+      fmt::print(stderr, "Data: {} of {} ({}%), {} sectors repaired\n",
+                 format_bytes(report_["scrubbed_bytes"]), format_bytes(total_bytes),
+                 100 - divide_rounding_up(100 * reply.remaining_bytes(), std::max<uint64_t>(total_bytes, 1)),
+                 report_["repaired_sector_count"].dump());
+    } while (request.next_region() <= request.last_region());
+    co_return Status();
+  }
+
+  Task<Result<proto::SpaceScrubReply>> run_data_step(const proto::SpaceScrubRequest& request) {
+    const Duration timeout = kRetryTimeout + 2 * client_.config.lease_duration;
+    for (std::optional<TimePoint> deadline;;) {
+      auto reply = co_await client_.call_leader<proto::SpaceScrubReply>(view_, request, Duration::max());
+      if (!deadline) deadline = client_.runtime.get_time() + timeout;
+      if (reply.ok() || client_.runtime.get_time() > *deadline) co_return reply;
+      co_await client_.runtime.sleep_for(kRetryDelay);
+      CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_, client_.rpc, timeout));
+    }
+  }
+
+  bool is_progress_due() {
+    if (client_.runtime.get_time() < progress_time_) return false;
+    progress_time_ = client_.runtime.get_time() + kStepDuration;
+    return true;
+  }
+
+  const AdminClient client_;
+  ClusterView view_;
+  TimePoint progress_time_ = client_.runtime.get_time() + kStepDuration;
+  Json report_{{"verified_metadata_entry_count", 0},
+               {"corrupt_metadata_entry_count", 0},
+               {"skipped_block_servers", Json::array()},
+               {"scrubbed_bytes", 0},
+               {"repaired_sector_count", 0},
+               {"incomplete_region_count", 0},
+               {"lost_bytes", 0}};
+};
+
+Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
+  CO_ASSIGN_OR_RETURN(const Json report, co_await ScrubDriver(client).run());
+  if (options.prints_json) {
+    print_json(report);
+  } else {
+    fmt::print("Metadata: {} entries verified, {} corrupt\n", report["verified_metadata_entry_count"].dump(),
+               report["corrupt_metadata_entry_count"].dump());
+    fmt::print("Data: {} verified, {} sectors repaired, {} regions incomplete, {} lost\n",
+               format_bytes(report["scrubbed_bytes"]), report["repaired_sector_count"].dump(),
+               report["incomplete_region_count"].dump(), format_bytes(report["lost_bytes"]));
+  }
+  if (report["lost_bytes"] != 0) {
+    co_return make_error(EIO, format_bytes(report["lost_bytes"]) + " of file data cannot be recovered");
+  }
+  if (!report["skipped_block_servers"].empty()) {
+    co_return make_error(
+        EIO, "the scrub is incomplete: no answer from " + format_text(report["skipped_block_servers"]));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+void add_scrub_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "scrub", "Verify and repair all data and metadata, while the file system is in use");
+  const auto options = std::make_shared<ScrubOptions>();
+  add_config_argument(command, options->config_path);
+  command.add_flag("--json", options->prints_json, "Print the result as JSON");
+  set_action(command, [options] {
+    return run_admin_command(options->config_path,
+                             [&](AdminClient client) { return run_scrub(client, *options); });
+  });
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,200 @@
+#include "cli/status_report.h"
+
+#include <set>
+
+#include "cluster/lease_timing.h"
+#include "proto/block.pb.h"
+#include "proto/cluster.pb.h"
+#include "proto/space.pb.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kLowFreeSpacePercent = 10;
+
+class StatusCollector {
+ public:
+  StatusCollector(const AdminClient& client, Duration timeout)
+      : client_(client), config_(client.config), timeout_(timeout) {}
+
+  Task<Json> collect() {
+    TaskGroup queries(client_.runtime);
+    queries.spawn(query_leader());
+    for (DiskId disk = 0; disk < disks_.size(); ++disk) queries.spawn(query_block_server(disk));
+    co_await queries.join();
+
+    report_ = {{"cluster", config_.cluster_name},
+               {"health", "healthy"},
+               {"problems", Json::array()},
+               {"epoch", nullptr},
+               {"members", Json::array()},
+               {"capacity", nullptr},
+               {"repair", nullptr}};
+    if (membership_.ok()) {
+      add_members();
+      add_space();
+    } else {
+      add_critical_problem("no cluster manager answers; it needs one manager and most of the block servers");
+    }
+    for (const ManagerConfig& manager : config_.managers) add_manager(manager);
+    add_disks();
+    co_return std::move(report_);
+  }
+
+ private:
+  Task<> query_leader() {
+    membership_ = co_await fetch_membership_status(client_, client_.rpc, timeout_);
+    if (membership_.ok()) {
+      space_ = co_await client_.call_leader<proto::SpaceStatusReply>(membership_->view,
+                                                                     proto::SpaceStatusRequest(), timeout_);
+      co_return;
+    }
+    for (const ManagerConfig& manager : config_.managers) {
+      const auto reply = co_await client_.rpc.call<proto::FetchClusterViewReply>(
+          Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout_});
+      if (reply.ok() || get_error_number(reply.status()) == EAGAIN) running_managers_.insert(manager.name);
+    }
+  }
+
+  Task<> query_block_server(DiskId disk) {
+    disks_[disk] = co_await client_.rpc.call<proto::BlockServerStatusReply>(
+        Peer{config_.block_servers[disk].address}, proto::BlockServerStatusRequest(), {.timeout = timeout_});
+  }
+
+  void add_problem(const std::string& description) {
+    report_["problems"].push_back(description);
+    if (report_["health"] == "healthy") report_["health"] = "degraded";
+  }
+
+  void add_critical_problem(const std::string& description) {
+    report_["problems"].insert(report_["problems"].begin(), description);
+    report_["health"] = "critical";
+  }
+
+  void add_members() {
+    const ClusterView& view = membership_->view;
+    report_["epoch"] = view.epoch;
+    for (const auto& [incarnation, member] : view.members) {
+      Json entry{{"name", member.name},
+                 {"role", kMemberRoleNames.at(static_cast<size_t>(member.role))},
+                 {"incarnation", incarnation},
+                 {"address", member.address.to_string()},
+                 {"state", kMemberStateNames.at(static_cast<size_t>(member.state))},
+                 {"silence_seconds", nullptr},
+                 {"lease_seconds", nullptr}};
+      const std::string description = view.describe_member(incarnation);
+      if (const auto lease = membership_->leases.find(incarnation); lease != membership_->leases.end()) {
+        add_lease(description, lease->second, entry);
+      } else {
+        add_problem(description + " is expelled, and its recovery is in progress");
+      }
+      report_["members"].push_back(std::move(entry));
+    }
+  }
+
+  void add_lease(const std::string& description, const LeaseStatus& lease, Json& entry) {
+    entry["silence_seconds"] = encode_seconds(lease.silence);
+    entry["lease_seconds"] = encode_seconds(lease.remaining_time);
+    if (!lease.expulsion_reason.empty()) {
+      entry["state"] = "expelling";
+      add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));
+    } else if (lease.silence >= LeaseTiming(config_).get_silence_threshold()) {
+      entry["state"] = "silent";
+      add_problem(fmt::format("{} has not renewed its lease for {}", description,
+                              format_seconds(entry["silence_seconds"])));
+    }
+  }
+
+  void add_manager(const ManagerConfig& manager) {
+    std::string state = running_managers_.contains(manager.name) ? "no_quorum" : "down";
+    Json shard_count;
+    // The members are in ascending order, so the newest incarnation determines the state.
+    for (const Json& member : report_["members"]) {
+      if (member["role"] != "manager" || member["name"] != manager.name) continue;
+      const Incarnation incarnation = member["incarnation"];
+      state = incarnation == membership_->view.leader ? "leader" : member["state"].get<std::string>();
+      shard_count = std::ranges::count(membership_->view.token_shards, incarnation, &TokenShard::server);
+    }
+    if (state == "down") add_problem(fmt::format("manager {} is down", manager.name));
+    report_["managers"].push_back({{"name", manager.name},
+                                   {"address", manager.address.to_string()},
+                                   {"state", state},
+                                   {"token_shard_count", shard_count}});
+  }
+
+  std::string get_disk_state(DiskId disk) const {
+    const bool is_down =
+        membership_.ok() && disk < membership_->view.disks.size() && !membership_->view.disks[disk].is_up;
+    if (is_down) return "down";
+    if (!disks_[disk].ok()) return "unreachable";
+    if (disks_[disk]->is_hung()) return "hung";
+    return disks_[disk]->is_caught_up() ? "up" : "catching_up";
+  }
+
+  void add_disks() {
+    std::set<std::string> failed_groups;
+    for (DiskId disk = 0; disk < disks_.size(); ++disk) {
+      const BlockServerConfig& server = config_.block_servers[disk];
+      const std::string state = get_disk_state(disk);
+      if (state != "up") add_problem(fmt::format("block server {} is {}", server.name, state));
+      if (state == "down" || state == "hung") failed_groups.insert(server.failure_group);
+      if (disks_[disk].ok() && disks_[disk]->is_metadata_nearly_full()) {
+        add_problem(fmt::format("the metadata area of block server {} is nearly full", server.name));
+      }
+      const bool has_usage = space_.ok() && disk < static_cast<DiskId>(space_->disks_size());
+      report_["disks"].push_back(
+          {{"name", server.name},
+           {"address", server.address.to_string()},
+           {"failure_group", server.failure_group},
+           {"state", state},
+           {"capacity_bytes", has_usage ? Json(space_->disks(disk).capacity_bytes()) : Json()},
+           {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()}});
+    }
+    report_["fault_tolerance"] = config_.fault_tolerance;
+    report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
+    if (failed_groups.size() > config_.fault_tolerance) {
+      add_critical_problem(fmt::format("{} failure groups have failed, and fault_tolerance is {}",
+                                       failed_groups.size(), config_.fault_tolerance));
+    }
+  }
+
+  void add_space() {
+    if (!space_.ok()) return add_problem("the leader does not report the capacity and redundancy");
+    const proto::SpaceUsageReply& usage = space_->usage();
+    report_["capacity"] = {{"total_bytes", usage.total_bytes()}, {"free_bytes", usage.free_bytes()}};
+    report_["repair"] = {{"region_count", space_->region_count()},
+                         {"degraded_region_count", space_->degraded_region_count()},
+                         {"backlog_bytes", space_->repair_backlog_bytes()},
+                         {"repaired_bytes", space_->repaired_bytes()},
+                         {"lost_bytes", space_->lost_bytes()}};
+    if (space_->lost_bytes() > 0) {
+      add_critical_problem(
+          fmt::format("{} of file data cannot be recovered", format_bytes(space_->lost_bytes())));
+    }
+    if (space_->repair_backlog_bytes() > 0) {
+      add_problem(fmt::format("{} of file data await repair", format_bytes(space_->repair_backlog_bytes())));
+    }
+    if (usage.free_bytes() < usage.total_bytes() / 100 * kLowFreeSpacePercent) {
+      add_problem(fmt::format("less than {}% of the capacity is free", kLowFreeSpacePercent));
+    }
+  }
+
+  const AdminClient client_;
+  const Config& config_;
+  const Duration timeout_;
+  Result<MembershipStatus> membership_;
+  Result<proto::SpaceStatusReply> space_;
+  std::vector<Result<proto::BlockServerStatusReply>> disks_{config_.block_servers.size()};
+  // Known only if no cluster manager answers.
+  std::set<std::string> running_managers_;
+  Json report_;
+};
+
+}  // namespace
+
+Task<Json> collect_status_report(AdminClient client, Duration timeout) {
+  co_return co_await StatusCollector(client, timeout).collect();
+}
+
+}  // namespace gyrefs
