@@ -21,16 +21,22 @@ Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Ba
 
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
   proto::DirtyState dirty;
+  bool searches_for_data = false;
   for (bool is_current = false; !is_current;) {
     const proto::Inode before = inode.record;
     // The role is not pinned while holders are asked: the recovery of a dead one needs the metanode.
     inode = {};
     context_.count_event("size_round_count");
-    dirty = co_await query_writers(id, before.size(), dirty_callers);
+    dirty =
+        co_await query_writers(id, searches_for_data ? 0 : before.size(), dirty_callers, searches_for_data);
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
     is_current = inode.record.generation() == before.generation();
     if (!is_current) context_.count_event("probe_size_round_repeated");
+    // tar --sparse does not read a file without blocks, so the writers below the size must confirm that.
+    const bool has_only_holes = std::max(inode.record.size(), dirty.end()) > 0 &&
+                                inode.record.allocated_bytes() + dirty.byte_count() == 0;
+    if (has_only_holes && !std::exchange(searches_for_data, true)) is_current = false;
   }
 
   const std::string committed = inode.record.SerializeAsString();
@@ -47,17 +53,18 @@ Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Ba
 }
 
 // Asks `holders`, and then ever more writers in descending order, until no token ends above the known size.
-Task<proto::DirtyState> SizeResolver::query_writers(InodeId id, uint64_t committed_size,
-                                                    std::set<Incarnation> holders) {
+// With `searches_for_data`, it also continues until one has a dirty byte.
+Task<proto::DirtyState> SizeResolver::query_writers(InodeId id, uint64_t offset,
+                                                    std::set<Incarnation> holders, bool searches_for_data) {
   std::vector<TokenWriter> writers{{context_.membership.get_incarnation(), kInfinity}};
-  if (context_.tokens.get_held_range({id, TokenKind::kData}, TokenMode::kRead, committed_size).end !=
-      kInfinity) {
-    writers = co_await context_.tokens.list_writers(id, committed_size);
+  if (context_.tokens.get_held_range({id, TokenKind::kData}, TokenMode::kRead, offset).end != kInfinity) {
+    writers = co_await context_.tokens.list_writers(id, offset);
   }
   proto::DirtyState total;
   auto writer = writers.begin();
   for (size_t step_count = 2;; step_count *= 4) {
-    for (size_t count = 0; count < step_count && writer != writers.end() && writer->end > total.end();
+    const uint64_t known_end = searches_for_data && total.byte_count() == 0 ? 0 : total.end();
+    for (size_t count = 0; count < step_count && writer != writers.end() && writer->end > known_end;
          ++count) {
       holders.insert((writer++)->holder);
     }

@@ -12,7 +12,8 @@ class SizeResolver {
   SizeResolver(const NodeContext& context, InodeOwner& owner);
 
   // Returns the record, including every write that returned before the call, and the time of the dirty writes
-  // of `dirty_caller`, if that is an incarnation.
+  // of `dirty_caller`, if that is an incarnation. Its allocated bytes are an estimate, but 0 only without
+  // data.
   Task<Result<proto::Inode>> resolve(InodeId id, Incarnation dirty_caller);
 
  private:
@@ -22,7 +23,8 @@ class SizeResolver {
   };
 
   Task<Status> run_round(InodeId id, const RequestBatcher<Query>::Batch& queries);
-  Task<proto::DirtyState> query_writers(InodeId id, uint64_t committed_size, std::set<Incarnation> holders);
+  Task<proto::DirtyState> query_writers(InodeId id, uint64_t offset, std::set<Incarnation> holders,
+                                        bool searches_for_data);
 
   NodeContext context_;
   InodeOwner& owner_;
