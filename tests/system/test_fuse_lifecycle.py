@@ -1,6 +1,5 @@
 """Mounting, unmounting, and what applications see when the daemon or the cluster fails."""
 
-import contextlib
 import errno
 import fcntl
 import json
@@ -12,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, get_error_message, list_mount_points, make_command, open_descriptor, wait_until
+from system_calls import open_doomed_descriptor
 
 MAX_PAGES_LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
 SENDFILE_LOOP = """
@@ -27,17 +27,6 @@ def get_error_number(function, *arguments):
     with pytest.raises(OSError) as error:
         function(*arguments)
     return error.value.errno
-
-
-@contextlib.contextmanager
-def open_doomed_descriptor(path):
-    """For a descriptor whose close is expected to fail."""
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
-    try:
-        yield descriptor
-    finally:
-        with contextlib.suppress(OSError):
-            os.close(descriptor)
 
 
 def mount_with_replaced_file(cluster, tmp_path, target, content, mode):

@@ -14,18 +14,10 @@ import threading
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
-from system_calls import LIBC, UNPRIVILEGED_ID, call_fcntl_lock, drop_privileges
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, RENAME_EXCHANGE, RENAME_NOREPLACE,
+                          UNPRIVILEGED_ID, call_fcntl_lock, drop_privileges, expect_error)
 
 pytestmark = pytest.mark.sanitizer
-RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
-FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
-
-
-@contextlib.contextmanager
-def expect_error(error_number):
-    with pytest.raises(OSError) as error:
-        yield
-    assert error.value.errno == error_number
 
 
 def test_largest_atomic_write_is_one_request(cluster):
