@@ -50,7 +50,7 @@ def make_region_options(size: int) -> list[str]:
 
 
 def measure_checkpoint(cluster: Cluster) -> Metrics:
-    report = run_checkpoint(cluster)
+    report = run_checkpoint(cluster, size=CHECKPOINT_SIZE // cluster.system.monitored_size_divisor)
     latencies = report["latencies"]
     metrics = get_throughput(report) | {"read_mb_per_second": report["verify_mb_per_second"],
                                         "append_p50_ms": latencies["append"]["p50_ms"]}

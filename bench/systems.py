@@ -21,6 +21,7 @@ class System:
     cases: list[str] = field(default_factory=list)
     node_count: int = 16
     size_divisor: int = 1
+    monitored_size_divisor: int = 1
     binary: str = str(GYREFS_BINARY)
     settings: list[str] = field(default_factory=list)
     mounts: list[str] = field(default_factory=list)

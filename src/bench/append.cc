@@ -17,7 +17,7 @@ class AppendWorker {
         path_(worker.get_mount() / fmt::format("append-{}.log", workload.seed)) {}
 
   Status append_records() const {
-    ASSIGN_OR_RETURN(File log, File::open(path_, O_WRONLY | O_CREAT | O_APPEND));
+    ASSIGN_OR_RETURN(File log, File::create_shared(path_, O_WRONLY | O_APPEND));
     const auto deadline = Clock::now() + duration_;
     for (uint64_t step = 0; Clock::now() < deadline; ++step) {
       const std::string record = format_record(format_, {worker_.get_rank(), step});

@@ -24,6 +24,13 @@ Result<File> File::open(std::filesystem::path path, int flags) {
   return File(std::move(path), descriptor);
 }
 
+Result<File> File::create_shared(const std::filesystem::path& path, int flags) {
+  Result<File> file = open(path, flags | O_CREAT);
+  if (get_error_number(file.status()) != EEXIST) return file;
+  fmt::print(stderr, "warning: {}, without O_EXCL\n", std::string(file.status().message()));
+  return open(path, flags | O_CREAT);
+}
+
 File::~File() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }

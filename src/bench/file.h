@@ -15,6 +15,9 @@ constexpr int kWrongResult = EBADMSG;
 class File {
  public:
   static Result<File> open(std::filesystem::path path, int flags);
+  // Opens with O_CREAT a path that other nodes create at the same time. MooseFS can then fail with EEXIST,
+  // which is reported on standard error and retried once.
+  static Result<File> create_shared(const std::filesystem::path& path, int flags);
   File(File&& other) noexcept
       : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
   ~File();

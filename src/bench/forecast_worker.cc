@@ -29,7 +29,7 @@ Status ForecastWorker::create_directory() {
 }
 
 Status ForecastWorker::write_terrain() {
-  ASSIGN_OR_RETURN(File file, File::open(layout_.get_terrain_path(), O_WRONLY | O_CREAT));
+  ASSIGN_OR_RETURN(File file, File::create_shared(layout_.get_terrain_path(), O_WRONLY));
   const DataPattern pattern = layout_.get_terrain_pattern();
   const uint64_t stride = workload_.rank_count * kTerrainChunkSize;
   for (uint64_t offset = rank_ * kTerrainChunkSize; offset < workload_.terrain_size; offset += stride) {
@@ -53,7 +53,7 @@ Status ForecastWorker::read_terrain() {
 
 Status ForecastWorker::write_checkpoint() {
   const auto open_for_writing = [&](const std::filesystem::path& path, int flags) {
-    return worker_.measure_latency("open", [&] { return File::open(path, O_WRONLY | O_CREAT | flags); });
+    return worker_.measure_latency("open", [&] { return File::create_shared(path, O_WRONLY | flags); });
   };
   ASSIGN_OR_RETURN(File checkpoint, open_for_writing(layout_.get_checkpoint_path(rank_), 0));
   std::optional<File> log;
