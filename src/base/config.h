@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -33,9 +34,14 @@ struct ManagerConfig {
 // (journal/token-grant-policy.md).
 enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
 
+using ClusterKey = std::array<uint8_t, 32>;
+
 // The settings that every process of one cluster shares.
 struct Config {
   std::string cluster_name;
+  std::string key_path;
+  // Every connection proves it. ProcessContext loads it from key_path.
+  ClusterKey cluster_key{};
   std::vector<BlockServerConfig> block_servers;
   std::vector<ManagerConfig> managers;
 

@@ -122,6 +122,10 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
   TableReader reader(table, path);
   reader.require_keys({"cluster_name"});
   reader.read_string("cluster_name", config.cluster_name);
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  config.key_path = config.cluster_name + ".key";
+  reader.read_string("key_file", config.key_path);
+  config.key_path = (directory / config.key_path).lexically_normal();
   reader.read_integer("fault_tolerance", config.fault_tolerance, {0, 4});
   read_tuning_settings(reader, config);
   std::vector<TableReader> manager_readers = reader.read_table_array("manager");
@@ -134,7 +138,6 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
     read_identity(manager_reader, unique_values, manager.name, manager.address);
     RETURN_IF_ERROR(manager_reader.finish());
   }
-  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   for (TableReader& server_reader : server_readers) {
     ASSIGN_OR_RETURN(config.block_servers.emplace_back(),
                      read_block_server(server_reader, unique_values, directory));

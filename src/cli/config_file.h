@@ -11,7 +11,7 @@
 namespace gyrefs {
 
 Result<toml::table> parse_toml_file(const std::filesystem::path& path);
-// Validates `table`. Relative disk paths are resolved against the directory of `path`.
+// Validates `table`. Relative paths are resolved against the directory of `path`.
 Result<Config> convert_to_config(const toml::table& table, const std::filesystem::path& path);
 Result<Config> load_config(const std::filesystem::path& path);
 

@@ -1,5 +1,6 @@
 #include <spdlog/fmt/fmt.h>
 
+#include "cli/cluster_key.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
@@ -19,6 +20,11 @@ Status run_format(const FormatOptions& options) {
   if (options.name) {
     ASSIGN_OR_RETURN(disk_id, find_block_server(config, *options.name));
   }
+  ASSIGN_OR_RETURN(const bool is_key_new, create_key_file(config.key_path));
+  if (is_key_new) {
+    fmt::print("Created the cluster key {}; copy it to every other host before running gyrefs there\n",
+               config.key_path);
+  }
   RETURN_IF_ERROR(format_disks(config, disk_id, options.overwrite));
   fmt::print("Formatted {} of the {} disks of cluster {}\n", disk_id ? 1 : config.block_servers.size(),
              config.block_servers.size(), config.cluster_name);
@@ -28,7 +34,7 @@ Status run_format(const FormatOptions& options) {
 }  // namespace
 
 void add_format_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("format", "Prepare the disks of a new cluster");
+  CLI::App& command = *parent.add_subcommand("format", "Prepare the disks and the key of a new cluster");
   const auto options = std::make_shared<FormatOptions>();
   add_config_argument(command, options->config_path);
   command.add_option("NAME", options->name, "The name of a [[block_server]] in CONFIG; all by default");

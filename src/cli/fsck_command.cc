@@ -1,3 +1,4 @@
+#include "cli/cluster_key.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kConnectTimeout = 60s;
 
 Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
+  CO_RETURN_IF_ERROR(co_await check_credentials(environment));
   RpcClient rpc(environment, kNoIncarnation);
   if (!(co_await fetch_cluster_view(environment, rpc, kConnectTimeout)).ok()) {
     co_return make_error(ETIMEDOUT,

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "cli/cluster_key.h"
+
 namespace gyrefs {
 namespace {
 
@@ -24,6 +26,9 @@ Task<Status> succeed_after(Task<> task) {
 ProcessContext::ProcessContext(Config config, const std::string& name)
     : config_(std::move(config)),
       logger_(std::make_shared<spdlog::logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>())) {
+  const Result<ClusterKey> key = load_cluster_key(config_.key_path);
+  if (!key.ok()) throw std::runtime_error(std::string(key.status().message()));
+  config_.cluster_key = *key;
   spdlog::cfg::load_env_levels();
   logger_->set_level(spdlog::get_level());
   // A closed log pipe must not end a daemon.

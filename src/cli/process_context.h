@@ -9,6 +9,7 @@ namespace gyrefs {
 // $SPDLOG_LEVEL selects.
 class ProcessContext {
  public:
+  // Loads the cluster key, and throws std::runtime_error if that fails.
   ProcessContext(Config config, const std::string& name);
 
   LinuxRuntime& get_runtime() { return runtime_; }

@@ -1,6 +1,6 @@
 #include "rpc/client_channel.h"
 
-#include "proto/rpc.pb.h"
+#include "rpc/handshake.h"
 
 namespace gyrefs {
 namespace {
@@ -37,25 +37,17 @@ Task<Status> ClientChannel::connect() {
   const Environment& environment = client_.environment_;
   CO_ASSIGN_OR_RETURN(connection_, co_await environment.runtime.get_network().connect(address, lane));
   proto::RpcHello hello;
-  hello.set_protocol_version(kProtocolVersion);
-  hello.set_cluster_name(environment.config.cluster_name);
   hello.set_client_id(client_.client_id_);
   hello.set_lane(static_cast<uint32_t>(lane));
-  hello.set_server_address(address.to_string());
   hello.set_connection_number(++client_.connection_count_);
   hello.set_incarnation(client_.incarnation_);
-  connection_->send({encode_message({.type = FrameType::kHello}, hello)});
-
-  const std::optional<Frame> frame = co_await connection_->receive();
-  proto::RpcHelloReply reply;
-  if (!frame || !parse_frame(*frame, FrameType::kHelloReply, reply)) {
-    co_return make_error(EPROTO, "the peer did not answer the hello");
+  const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
+  if (get_error_number(status) == EACCES) {
+    client_.refusal_log_.add_refusal(
+        environment,
+        fmt::format("The handshake with {} failed: {}", address.to_string(), std::string(status.message())));
   }
-  if (reply.refusal_reason().empty()) co_return Status();
-  if (std::exchange(client_.last_logged_refusal_, reply.refusal_reason()) != reply.refusal_reason()) {
-    environment.logger.error("{} refused the connection: {}", address.to_string(), reply.refusal_reason());
-  }
-  co_return make_error(EPROTO, reply.refusal_reason());
+  co_return status;
 }
 
 Task<> ClientChannel::receive_frames() {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "rpc/refusal_log.h"
 #include "rpc/wire_format.h"
 #include "runtime/environment.h"
 #include "runtime/network.h"
@@ -79,7 +80,7 @@ class RpcClient {
   Incarnation incarnation_;
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
-  std::string last_logged_refusal_;
+  RefusalLog refusal_log_;
   // The channels that have not failed. Each is owned by its coroutine.
   std::map<ChannelKey, ClientChannel*> channels_;
   TaskGroup tasks_;

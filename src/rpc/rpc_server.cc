@@ -3,14 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/check.h"
-#include "proto/rpc.pb.h"
+#include "rpc/handshake.h"
 #include "rpc/server_session.h"
-#include "runtime/combinators.h"
 
 namespace gyrefs {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 60s;
 constexpr size_t kMaxSessionCalls = 65536;
 // The server stops reading from a session whose unfinished requests are larger than this.
 constexpr size_t kMaxSessionRequestSize = 256 * kMiB;
@@ -25,7 +23,10 @@ Result<std::unique_ptr<RpcServer>> RpcServer::create(const Environment& environm
 }
 
 RpcServer::RpcServer(const Environment& environment, Address address)
-    : environment_(environment), address_(std::move(address)), tasks_(environment.tasks) {}
+    : environment_(environment),
+      address_(std::move(address)),
+      handshake_limiter_(environment.runtime),
+      tasks_(environment.tasks) {}
 
 RpcServer::~RpcServer() = default;
 
@@ -39,18 +40,12 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
-  Runtime& runtime = environment_.runtime;
-  const auto hello = co_await run_with_timeout(runtime, kHandshakeTimeout, connection->receive());
-  if (!hello || !*hello) co_return;
-  const auto accepted = accept_hello(**hello, *connection);
-  proto::RpcHelloReply reply;
-  reply.set_refusal_reason(std::string(accepted.status().message()));
-  connection->send({encode_message({.type = FrameType::kHelloReply}, reply)});
-  if (!accepted.ok()) {
-    // The client closes the connection when it has read the refusal.
-    co_await run_with_timeout(runtime, kHandshakeTimeout, connection->receive());
-    co_return;
-  }
+  const auto client =
+      co_await handshake_limiter_.run(connection->get_peer_host(), run_handshake(*connection));
+  if (!client || !client->ok()) co_return;
+  const auto accepted = attach_session((*client)->hello, *connection);
+  if (!accepted.ok()) co_return send_refusal(*connection, accepted.status());
+  send_acceptance(*connection, **client);
 
   ServerSession& session = **accepted;
   const absl::Cleanup detach_connection = [&] {
@@ -66,20 +61,22 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
   }
 }
 
-Result<std::shared_ptr<ServerSession>> RpcServer::accept_hello(const Frame& frame, Connection& connection) {
-  proto::RpcHello hello;
-  if (!parse_frame(frame, FrameType::kHello, hello)) return make_error(EPROTO, "malformed hello");
-  if (hello.protocol_version() != kProtocolVersion) {
-    return make_error(EPROTO, fmt::format("the client has protocol version {}, but the server has version {}",
-                                          hello.protocol_version(), kProtocolVersion));
+Task<Result<AuthenticatedClient>> RpcServer::run_handshake(Connection& connection) {
+  auto client = co_await authenticate_client(environment_, connection, address_);
+  if (get_error_number(client.status()) == EACCES) {
+    refusal_log_.add_refusal(environment_,
+                             fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
+                                         std::string(client.status().message())));
+    send_refusal(connection, client.status());
+    // The client closes the connection when it has read the refusal.
+    co_await connection.receive();
   }
-  if (hello.cluster_name() != environment_.config.cluster_name) {
-    return make_error(EPROTO,
-                      fmt::format("the client belongs to cluster '{}', but the server to cluster '{}'",
-                                  hello.cluster_name(), environment_.config.cluster_name));
-  }
+  co_return client;
+}
 
-  const auto entry = sessions_.try_emplace({hello.client_id(), hello.lane(), hello.server_address()}).first;
+Result<std::shared_ptr<ServerSession>> RpcServer::attach_session(const proto::RpcHello& hello,
+                                                                 Connection& connection) {
+  const auto entry = sessions_.try_emplace({hello.client_id(), hello.lane()}).first;
   std::shared_ptr<ServerSession> session = entry->second.lock();
   if (session == nullptr) {
     session.reset(new ServerSession{.caller = hello.incarnation()}, [this, entry](ServerSession* ended) {

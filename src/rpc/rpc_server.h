@@ -2,15 +2,21 @@
 
 #include <functional>
 #include <map>
-#include <tuple>
 
+#include "rpc/refusal_log.h"
 #include "rpc/wire_format.h"
 #include "runtime/environment.h"
+#include "runtime/handshake_limiter.h"
 #include "runtime/network.h"
 
 namespace gyrefs {
 
+namespace proto {
+class RpcHello;
+}  // namespace proto
+
 class RpcService;
+struct AuthenticatedClient;
 struct ServerSession;
 
 struct CallContext {
@@ -42,15 +48,17 @@ class RpcServer {
     RpcService* service;
     Handler handler;
   };
-  // The client id, the lane, and the address that the client connected to.
-  using SessionKey = std::tuple<uint64_t, uint32_t, std::string>;
+  // The client id and the lane.
+  using SessionKey = std::pair<uint64_t, uint32_t>;
 
   RpcServer(const Environment& environment, Address address);
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);
   Task<> serve_connection(std::unique_ptr<Connection> connection);
+  // Sends and logs a refusal.
+  Task<Result<AuthenticatedClient>> run_handshake(Connection& connection);
   // Returns the session that `connection` now belongs to.
-  Result<std::shared_ptr<ServerSession>> accept_hello(const Frame& frame, Connection& connection);
+  Result<std::shared_ptr<ServerSession>> attach_session(const proto::RpcHello& hello, Connection& connection);
   // Returns false after a protocol violation.
   bool dispatch_frame(const std::shared_ptr<ServerSession>& session, Frame frame);
   Result<const Method*> find_method(const ServerSession& session, const FramePrefix& prefix) const;
@@ -62,6 +70,8 @@ class RpcServer {
   std::map<uint64_t, Method> methods_;
   // A session exists while it has a connection or a running call.
   std::map<SessionKey, std::weak_ptr<ServerSession>> sessions_;
+  HandshakeLimiter handshake_limiter_;
+  RefusalLog refusal_log_;
   TaskGroup tasks_;
 };
 

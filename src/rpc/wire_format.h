@@ -9,7 +9,7 @@
 
 namespace gyrefs {
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 
 enum class FrameType : uint8_t {
   kHello = 1,       // Body: RpcHello.
@@ -19,6 +19,7 @@ enum class FrameType : uint8_t {
   kDrain = 5,       // Answered by kReply once the earlier calls of the session have finished.
   kPing = 6,
   kPong = 7,
+  kClientProof = 8,  // Body: RpcClientProof.
 };
 
 // The start of Frame::header. The body follows it.

@@ -35,6 +35,11 @@ class Connection {
   virtual void send(Frame frame) = 0;
   // Returns the next frame, or nullopt once the connection is broken. One caller at a time.
   virtual Task<std::optional<Frame>> receive() = 0;
+  // Lowers or restores Frame::kMaxPartSize for the frames that arrive from now on; none is read before the
+  // first receive. A transport within one address space has no untrusted peer, and ignores it.
+  virtual void limit_frame_size(size_t /*max_part_size*/) {}
+  // For log messages and per-host limits.
+  virtual std::string get_peer_host() const = 0;
 };
 
 class Listener {

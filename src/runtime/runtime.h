@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
@@ -39,6 +40,8 @@ class Runtime : public Scheduler {
   virtual TimePoint get_time() = 0;
   virtual WallTime get_wall_time() = 0;
   virtual uint64_t get_random_number() = 0;
+  // Unpredictable in a real process, unlike get_random_number.
+  virtual void fill_secure_random_bytes(std::span<uint8_t> bytes) = 0;
   virtual Network& get_network() = 0;
 
   // Runs `callback` on the event loop. Thread-safe.

@@ -63,6 +63,8 @@ class SimulatedNetwork::SocketConnection final : public Connection, public ListH
     co_return std::move(frame);
   }
 
+  std::string get_peer_host() const override { return socket_->peer_process.get_host(); }
+
   void close() {
     if (std::exchange(socket_->is_closed, true)) return;
     socket_->received.clear();

@@ -142,6 +142,14 @@ WallTime SimulatedProcess::get_wall_time() {
 
 uint64_t SimulatedProcess::get_random_number() { return simulator_.get_random_number(); }
 
+void SimulatedProcess::fill_secure_random_bytes(std::span<uint8_t> bytes) {
+  uint64_t number = 0;
+  for (size_t index = 0; index < bytes.size(); ++index, number >>= 8) {
+    if (index % sizeof number == 0) number = get_random_number();
+    bytes[index] = static_cast<uint8_t>(number);
+  }
+}
+
 void SimulatedProcess::post(std::function<void()> callback) {
   if (is_crashed()) return;
   callbacks_.push_back(std::move(callback));

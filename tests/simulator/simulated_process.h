@@ -63,6 +63,7 @@ class SimulatedProcess final : public Runtime, private Network {
   TimePoint get_time() override;
   WallTime get_wall_time() override;
   uint64_t get_random_number() override;
+  void fill_secure_random_bytes(std::span<uint8_t> bytes) override;
   Network& get_network() override { return *this; }
   void post(std::function<void()> callback) override;
   void post_to_worker(std::function<void()> work) override;

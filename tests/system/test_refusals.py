@@ -159,9 +159,10 @@ def test_disk_of_another_cluster(stopped_cluster, tmp_path):
 
 
 def test_missing_fuse_device(tmp_path):
-    # The empty /dev is private to the new mount namespace.
+    run_gyrefs("format", write_config(tmp_path), "b0")
+    # The empty /dev is private to the new mount namespace. It hides tmp_path if that is in /dev/shm.
     command = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /dev; exec "$@"', "sh",
-               *make_command("mount", write_config(tmp_path).name, ".")]
+               *make_command("mount", "/proc/self/cwd/gyrefs.toml", ".")]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 1
     assert "/dev/fuse" in result.stderr

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "cli/cluster_key.h"
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
 #include "cli/local_cluster/supervisor.h"
@@ -33,7 +34,9 @@ Result<toml::table> make_new_table(const ClusterDirectory& directory, const Clus
 Result<Config> create_cluster(const ClusterDirectory& directory, const ClusterSettings& settings) {
   ASSIGN_OR_RETURN(const toml::table table, make_new_table(directory, settings));
   ASSIGN_OR_RETURN(Config config, convert_to_config(table, directory.get_config_path()));
+  ASSIGN_OR_RETURN(const bool is_key_new, create_key_file(config.key_path));
   if (Status status = format_disks(config, std::nullopt, /*overwrite=*/false); !status.ok()) {
+    if (is_key_new) fs::remove(config.key_path);
     if (get_error_number(status) != EEXIST) return status;
     return make_error(
         EEXIST,

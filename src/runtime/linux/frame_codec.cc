@@ -53,7 +53,7 @@ bool FrameDecoder::advance(size_t byte_count, std::list<Frame>& frames) {
   filled_size_ += byte_count;
   if (!get_target().empty()) return true;
   filled_size_ = 0;
-  if (part_ == Part::kSizes && std::max(sizes_.header_size, sizes_.payload_size) > Frame::kMaxPartSize) {
+  if (part_ == Part::kSizes && std::max(sizes_.header_size, sizes_.payload_size) > max_part_size_) {
     return false;
   }
   if (part_ == Part::kSizes && sizes_.header_size > 0) {

@@ -45,14 +45,16 @@ class FrameDecoder {
  public:
   // The unfilled rest of the current part of a frame. Never empty.
   std::span<uint8_t> get_target();
-  // These two append complete frames to `frames`. They return false if a size exceeds Frame::kMaxPartSize.
+  // These two append complete frames to `frames`. They return false if a size exceeds the limit.
   bool advance(size_t byte_count, std::list<Frame>& frames);
   bool copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames);
+  void set_max_part_size(size_t size) { max_part_size_ = size; }
   bool is_inside_frame() const { return part_ != Part::kSizes; }
 
  private:
   enum class Part : uint8_t { kSizes, kHeader, kPayload };
 
+  size_t max_part_size_ = Frame::kMaxPartSize;
   Part part_ = Part::kSizes;
   size_t filled_size_ = 0;
   FrameSizes sizes_{};

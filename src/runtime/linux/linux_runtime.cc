@@ -1,5 +1,6 @@
 #include "runtime/linux/linux_runtime.h"
 
+#include <sodium.h>
 #include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
@@ -8,6 +9,7 @@
 #include <ctime>
 #include <random>
 
+#include "base/check.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/tcp_network.h"
 
@@ -69,6 +71,7 @@ struct LinuxRuntime::State {
 LinuxRuntime::LinuxRuntime(size_t worker_count, Duration spin_duration)
     : state_(std::make_unique<State>(*this, worker_count, spin_duration)) {
   raise_descriptor_limit();
+  GYREFS_CHECK(sodium_init() >= 0);
 }
 
 LinuxRuntime::~LinuxRuntime() = default;
@@ -107,6 +110,10 @@ TimePoint LinuxRuntime::get_time() { return TimePoint(read_clock(CLOCK_BOOTTIME)
 WallTime LinuxRuntime::get_wall_time() { return read_clock(CLOCK_REALTIME).count(); }
 
 uint64_t LinuxRuntime::get_random_number() { return state_->generator(); }
+
+void LinuxRuntime::fill_secure_random_bytes(std::span<uint8_t> bytes) {
+  randombytes_buf(bytes.data(), bytes.size());
+}
 
 Network& LinuxRuntime::get_network() { return state_->network; }
 

@@ -43,6 +43,8 @@ class LocalConnection final : public Connection {
     co_return std::move(frame);
   }
 
+  std::string get_peer_host() const override { return "localhost"; }
+
  private:
   std::shared_ptr<Pipe> input_;
   std::shared_ptr<Pipe> output_;

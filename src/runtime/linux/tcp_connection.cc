@@ -90,6 +90,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
     }
   }
 
+  void limit_frame_size(size_t max_part_size) { max_part_size_ = max_part_size; }
+
   // Wakes the reader and the writer, which then end.
   void shut_down() {
     if (!is_shut_down_.exchange(true)) ::shutdown(socket_, SHUT_RDWR);
@@ -137,6 +139,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
       const size_t size = std::max<ssize_t>(result, 0);
       const size_t direct_size = std::min(size, target.size());
       std::list<Frame> frames;
+      decoder_.set_max_part_size(max_part_size_);
       const bool is_open = size > 0 && decoder_.advance(direct_size, frames) &&
                            decoder_.copy_from({staging.data(), size - direct_size}, frames) && !is_shut_down_;
       if (!is_open) shut_down();
@@ -153,7 +156,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
     for (const Frame& frame : frames) receive_queue_size_ += get_memory_size(frame);
     receive_queue_.splice(receive_queue_.end(), frames);
     is_end_received_ = !is_open;
-    const bool has_reader = has_reader_ = is_open && receive_queue_size_ < kMaxReceiveQueueSize;
+    const bool has_reader = has_reader_ =
+        is_open && receive_queue_size_ < std::min(kMaxReceiveQueueSize, max_part_size_.load());
     if (!std::exchange(is_receiver_waiting_, false)) return has_reader;
     lock.unlock();
     if (lane_ == Lane::kControl) {
@@ -169,6 +173,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   const int socket_;
   std::atomic<bool> is_shut_down_ = false;
   std::atomic<size_t> unsent_size_ = 0;
+  std::atomic<size_t> max_part_size_ = Frame::kMaxPartSize;
 
   // Event loop only.
   std::list<Frame> unflushed_;
@@ -192,7 +197,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
 class TcpConnection final : public Connection {
  public:
-  explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
+  TcpConnection(std::shared_ptr<TcpStream> stream, std::string peer_host)
+      : stream_(std::move(stream)), peer_host_(std::move(peer_host)) {}
   ~TcpConnection() override {  // NOLINT(bugprone-exception-escape): only a failed allocation throws.
     stream_->flush();
     stream_->shut_down();
@@ -200,15 +206,20 @@ class TcpConnection final : public Connection {
 
   void send(Frame frame) override { stream_->send(std::move(frame)); }
   Task<std::optional<Frame>> receive() override { return stream_->receive(); }
+  void limit_frame_size(size_t max_part_size) override { stream_->limit_frame_size(max_part_size); }
+  std::string get_peer_host() const override { return peer_host_; }
 
  private:
   std::shared_ptr<TcpStream> stream_;
+  std::string peer_host_;
 };
 
 }  // namespace
 
-std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane) {
-  return std::make_unique<TcpConnection>(std::make_shared<TcpStream>(loop, socket, lane));
+std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane,
+                                                  std::string peer_host) {
+  return std::make_unique<TcpConnection>(std::make_shared<TcpStream>(loop, socket, lane),
+                                         std::move(peer_host));
 }
 
 }  // namespace gyrefs

@@ -6,6 +6,7 @@
 namespace gyrefs {
 
 // Takes ownership of `socket`, which is a connected, non-blocking TCP socket.
-std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane);
+std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane,
+                                                  std::string peer_host);
 
 }  // namespace gyrefs

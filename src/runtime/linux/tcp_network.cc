@@ -4,7 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <list>
 
-#include "runtime/combinators.h"
+#include "runtime/handshake_limiter.h"
 #include "runtime/linux/local_connection.h"
 #include "runtime/linux/tcp_connection.h"
 
@@ -16,7 +16,6 @@ using Resolver = asio::ip::tcp::resolver;
 using Preamble = std::array<char, 4>;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr Duration kPreambleTimeout = 60s;
 // The wait after accept fails, for example for lack of descriptors.
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -98,6 +97,7 @@ class TcpNetwork::TcpListener final : public Listener {
       : network_(network),
         address_(std::move(address)),
         socket_(std::move(socket)),
+        preamble_limiter_(network.runtime_),
         tasks_(network.runtime_) {
     network_.listeners_[address_] = this;
     tasks_.spawn(accept_sockets());
@@ -121,9 +121,14 @@ class TcpNetwork::TcpListener final : public Listener {
  private:
   Task<> accept_sockets() {
     while (true) {
-      const int socket = accept4(socket_.native_handle(), nullptr, nullptr, kSocketFlags);
+      Endpoint peer;
+      auto peer_size = static_cast<socklen_t>(peer.capacity());
+      const int socket = accept4(socket_.native_handle(), peer.data(), &peer_size, kSocketFlags);
       if (socket >= 0) {
-        tasks_.spawn(assign_lane(Descriptor(network_.loop_.get_context(), socket)));
+        tasks_.spawn(
+            assign_lane(Descriptor(network_.loop_.get_context(), socket), peer.address().to_string()));
+        // Lets the limiter close sockets during a burst of connections.
+        co_await network_.runtime_.yield();
       } else if (errno == EAGAIN) {
         co_await wait_until_ready(socket_, Descriptor::wait_read);
       } else {
@@ -132,9 +137,9 @@ class TcpNetwork::TcpListener final : public Listener {
     }
   }
 
-  Task<> assign_lane(Descriptor socket) {
-    const auto lane = co_await run_with_timeout(network_.runtime_, kPreambleTimeout, read_preamble(socket));
-    if (lane && *lane) add_connection(create_tcp_connection(network_.loop_, socket.release(), **lane));
+  Task<> assign_lane(Descriptor socket, std::string host) {
+    const auto lane = co_await preamble_limiter_.run(host, read_preamble(socket));
+    if (lane && *lane) add_connection(create_tcp_connection(network_.loop_, socket.release(), **lane, host));
   }
 
   TcpNetwork& network_;
@@ -142,6 +147,7 @@ class TcpNetwork::TcpListener final : public Listener {
   Descriptor socket_;
   std::list<std::unique_ptr<Connection>> connections_;
   Condition connection_added_;
+  HandshakeLimiter preamble_limiter_;
   TaskGroup tasks_;
 };
 
@@ -174,7 +180,7 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address, L
   Status status = make_unknown_host_error();
   for (const Endpoint& endpoint : co_await resolve_address(loop_.get_context(), address)) {
     auto socket = co_await open_connected_socket(loop_.get_context(), endpoint, lane);
-    if (socket.ok()) co_return create_tcp_connection(loop_, socket->release(), lane);
+    if (socket.ok()) co_return create_tcp_connection(loop_, socket->release(), lane, address.host);
     status = socket.status();
   }
   co_return status;

@@ -8,7 +8,6 @@ namespace gyrefs {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 
 class RpcFixture {
  public:
@@ -115,35 +114,6 @@ TEST_F(RpcTest, ChecksMethodIncarnationAndFence) {
   EXPECT_OK(simulator.run(call_echo(fenced_client, {address}, make_echo_request("any"))));
   EXPECT_OK(simulator.run(call_echo(client, {address, 7}, make_echo_request("match"))));
   EXPECT_THAT(history.started, ElementsAre("any", "match"));
-}
-
-TEST_F(RpcTest, RefusesOtherCluster) {
-  const Config other_config{.cluster_name = "other"};
-  const Environment environment = simulator.get_environment();
-  RpcClient other_client(
-      {environment.runtime, environment.tasks, other_config, environment.metrics, environment.logger}, 1);
-  const auto result = simulator.run(call_echo(other_client, {address}, make_echo_request("text")));
-  EXPECT_ERROR(ECONNRESET, result);
-  EXPECT_THAT(result.status().ToString(), HasSubstr("belongs to cluster 'other'"));
-}
-
-TEST_F(RpcTest, RefusesOtherVersionAndMalformedFrames) {
-  simulator.run([&]() -> Task<> {
-    for (const uint32_t version : {kProtocolVersion + 1, kProtocolVersion}) {
-      const auto connection =
-          (co_await simulator.get_driver().get_network().connect(address, Lane::kControl)).value();
-      proto::RpcHello hello;
-      hello.set_protocol_version(version);
-      connection->send({encode_message({.type = FrameType::kHello}, hello)});
-      proto::RpcHelloReply reply;
-      CO_ASSERT_TRUE(parse_frame((co_await connection->receive()).value(), FrameType::kHelloReply, reply));
-      EXPECT_EQ(reply.refusal_reason().find("protocol version 2") != std::string::npos,
-                version != kProtocolVersion);
-      connection->send({"short"});
-      EXPECT_FALSE((co_await connection->receive()).has_value());
-    }
-  });
-  EXPECT_OK(run_call("unaffected"));
 }
 
 TEST_F(RpcTest, CancelledServiceFailsItsCalls) {

@@ -1,0 +1,122 @@
+#include "cli/cluster_key.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "rpc/handshake.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr size_t kDigitCount = 2 * sizeof(ClusterKey);
+constexpr Duration kCredentialCheckTimeout = 2s;
+
+Status make_file_error(std::string_view action, const std::filesystem::path& path,
+                       std::string_view advice = {}) {
+  const int error_number = errno;
+  return make_error(error_number, fmt::format("cannot {} the cluster key {}: {}{}", action, path.string(),
+                                              std::strerror(error_number), advice));
+}
+
+bool sync_directory(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const absl::Cleanup close_descriptor = [&] { ::close(descriptor); };
+  return descriptor >= 0 && ::fsync(descriptor) == 0;
+}
+
+struct CredentialCheck {
+  size_t pending_count;
+  Status refusal;
+  Event finished;
+};
+
+Task<> check_manager(Environment environment, Address address, CredentialCheck& check) {
+  const auto connection = co_await environment.runtime.get_network().connect(address, Lane::kControl);
+  proto::RpcHello hello;
+  hello.set_client_id(environment.runtime.get_random_number());
+  if (connection.ok()) {
+    const Status status = co_await authenticate_to_server(environment, **connection, address, hello);
+    if (check.finished.is_set()) co_return;
+    if (status.ok()) {
+      check.refusal = status;
+      check.finished.set();
+    } else if (get_error_number(status) == EACCES) {
+      check.refusal = make_error(EACCES, fmt::format("the handshake with manager {} failed: {}",
+                                                     address.to_string(), std::string(status.message())));
+    }
+  }
+  if (--check.pending_count == 0) check.finished.set();
+}
+
+}  // namespace
+
+Result<bool> create_key_file(const std::filesystem::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) return false;
+  if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
+  ClusterKey key;
+  randombytes_buf(key.data(), key.size());
+  std::array<char, kDigitCount + 1> text;
+  sodium_bin2hex(text.data(), text.size(), key.data(), key.size());
+  text.back() = '\n';
+
+  // mkstemp selects mode 0600. Unlike rename, link keeps the key of a concurrent command.
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = ::mkstemp(temporary_path.data());
+  if (descriptor < 0) return make_file_error("create", path);
+  const absl::Cleanup remove_temporary_file = [&] {
+    ::close(descriptor);
+    ::unlink(temporary_path.c_str());
+  };
+  if (::write(descriptor, text.data(), text.size()) == std::ssize(text) && ::fsync(descriptor) == 0 &&
+      ::link(temporary_path.c_str(), path.c_str()) == 0 && sync_directory(path.parent_path())) {
+    return true;
+  }
+  if (errno == EEXIST) return false;
+  return make_file_error("create", path);
+}
+
+Result<ClusterKey> load_cluster_key(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_file_error(
+        "read", path, errno == ENOENT ? "; copy it from the host on which `gyrefs format` created it" : "");
+  }
+  const absl::Cleanup close_descriptor = [&] { ::close(descriptor); };
+  struct stat attributes{};
+  std::array<char, 4 * kDigitCount> text;
+  const ssize_t text_size = ::read(descriptor, text.data(), text.size());
+  if (text_size < 0 || ::fstat(descriptor, &attributes) != 0) return make_file_error("read", path);
+  if ((attributes.st_mode & (S_IWGRP | S_IRWXO)) != 0) {
+    return make_error(EACCES, fmt::format("the cluster key {0} has mode {1:04o}, which exposes it to other "
+                                          "users; run `chmod 600 {0}`",
+                                          path.string(), attributes.st_mode & ALLPERMS));
+  }
+  const absl::string_view digits = absl::StripAsciiWhitespace(absl::string_view(text.data(), text_size));
+  ClusterKey key;
+  if (digits.size() != kDigitCount ||
+      sodium_hex2bin(key.data(), key.size(), digits.data(), digits.size(), nullptr, nullptr, nullptr) != 0) {
+    return make_error(EINVAL,
+                      fmt::format("the cluster key {} is malformed: expected {} hexadecimal digits, but "
+                                  "it has {} characters, of which {} are such digits",
+                                  path.string(), kDigitCount, digits.size(),
+                                  std::ranges::count_if(digits, absl::ascii_isxdigit)));
+  }
+  return key;
+}
+
+Task<Status> check_credentials(Environment environment) {
+  CredentialCheck check{.pending_count = environment.config.managers.size()};
+  TaskGroup checks(environment.runtime);
+  for (const ManagerConfig& manager : environment.config.managers) {
+    checks.spawn(check_manager(environment, manager.address, check));
+  }
+  co_await check.finished.wait_until(environment.runtime.get_time() + kCredentialCheckTimeout);
+  co_return check.refusal;
+}
+
+}  // namespace gyrefs

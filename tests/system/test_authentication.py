@@ -1,0 +1,156 @@
+"""Wrong keys, malformed traffic and configuration typos are refused, and the cluster keeps serving."""
+
+import contextlib
+import random
+import shutil
+import socket
+import stat
+import struct
+from pathlib import Path
+
+import pytest
+from harness import KIB, MIB, get_error_message, list_mount_points, run_concurrently, run_gyrefs
+
+pytestmark = pytest.mark.sanitizer
+
+CONTROL_PREAMBLE = b"\0GYR"
+BULK_PREAMBLE = b"\1GYR"
+# Below the handshake timeout of 10 s, which closes every unauthenticated connection.
+REFUSAL_TIMEOUT = 8
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=2, disk_size="128MiB")
+
+
+def get_key_path(cluster):
+    return cluster.directory / f"{cluster.load_config()['cluster_name']}.key"
+
+
+def copy_credentials(cluster, directory):
+    """Returns the paths of copies of the configuration and the key."""
+    return [Path(shutil.copy(path, directory)) for path in (cluster.config_path, get_key_path(cluster))]
+
+
+def list_server_addresses(cluster):
+    config = cluster.load_config()
+    addresses = (entry["address"].split(":") for entry in config["manager"] + config["block_server"])
+    return [(host, int(port)) for host, port in addresses]
+
+
+def run_under_load(cluster, function):
+    """Calls `function` while one node verifies the writes of another."""
+    writer_path, reader_path = cluster.get_paths("file")
+    generator = random.Random(1)
+
+    def write_and_verify():
+        contents = generator.randbytes(100 * KIB)
+        writer_path.write_bytes(contents)
+        assert reader_path.read_bytes() == contents
+
+    run_concurrently([function], background=[write_and_verify])
+    write_and_verify()
+
+
+def send_until_refused(address, data):
+    """Sends `data`, and returns the reply once the server has closed the connection."""
+    reply = b""
+    with socket.create_connection(address, REFUSAL_TIMEOUT) as connection, contextlib.suppress(ConnectionError):
+        connection.sendall(data)
+        while part := connection.recv(KIB):
+            reply += part
+    return reply
+
+
+def encode_frame(header):
+    return struct.pack("<II", len(header), 0) + header
+
+
+def test_format_creates_a_private_key_and_never_replaces_it(cluster, tmp_path):
+    config_path, key_path = copy_credentials(cluster, tmp_path)
+    key_path.unlink()
+    assert f"Created the cluster key {key_path}" in run_gyrefs("format", config_path, "block-server-0").stdout
+    key = key_path.read_bytes()
+    assert key != get_key_path(cluster).read_bytes()
+    assert stat.S_IMODE(key_path.stat().st_mode) == 0o600
+    assert "Created" not in run_gyrefs("format", config_path, "block-server-0", "--force").stdout
+    assert key_path.read_bytes() == key
+    assert sorted(tmp_path.iterdir()) == sorted([config_path, key_path, tmp_path / "disk"])
+
+
+def test_each_role_refuses_an_unusable_key_file(cluster, tmp_path):
+    config_path, key_path = copy_credentials(cluster, tmp_path)
+
+    def check_refusal(expected_message):
+        for role, *arguments in (["block-server", "block-server-0"], ["manager", "manager-0"],
+                                 ["mount", tmp_path], ["fsck"]):
+            message = get_error_message(role, config_path, *arguments)
+            assert str(key_path) in message and expected_message in message
+
+    key_path.chmod(0o644)
+    check_refusal("chmod 600")
+    key_path.chmod(0o600)
+    for text in ("", "ab" * 16, "ab" * 33, "xy" * 32):
+        key_path.write_text(text)
+        check_refusal("expected 64 hexadecimal digits")
+    key_path.unlink()
+    check_refusal("copy it from")
+
+
+def test_wrong_credentials_and_typos(cluster, make_cluster, tmp_path):
+    other_cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
+    config_path, key_path = copy_credentials(cluster, tmp_path)
+    config_text = config_path.read_text()
+    cluster_name = cluster.load_config()["cluster_name"]
+
+    def check_refusal(expected_message):
+        assert expected_message in get_error_message("mount", config_path, tmp_path)
+        assert expected_message in get_error_message("fsck", config_path)
+        assert expected_message in get_error_message("node", "expel", config_path, "node-0")
+
+    def check_refusals():
+        for key in ("0" * 64, get_key_path(other_cluster).read_text()):
+            key_path.write_text(key)
+            check_refusal("different cluster keys")
+        shutil.copy(get_key_path(cluster), tmp_path / "other.key")
+        config_path.write_text(config_text.replace(cluster_name, "other"))
+        check_refusal(f"belongs to cluster 'other', but the server to cluster '{cluster_name}'")
+        config_path.write_text('keyfile = "other.key"\n' + config_text)
+        check_refusal(f"{config_path}:1: keyfile: unknown key")
+
+    run_under_load(cluster, check_refusals)
+    assert list_mount_points(tmp_path) == []
+    assert cluster.read_logs()["manager-0"].count("different cluster keys") in (1, 2)
+
+
+def test_garbage_oversized_frames_and_other_versions(cluster):
+    garbage = random.Random(2).randbytes(MIB)
+    # A frame prefix of type 1, and a hello with protocol_version 99.
+    newer_hello = encode_frame(struct.pack("<QQIHB", 0, 0, 0, 0, 1) + bytes([8, 99]))
+
+    def check_refusals():
+        for address in list_server_addresses(cluster):
+            assert send_until_refused(address, b"GET / HTTP/1.1\r\n\r\n") == b""
+            for preamble in (CONTROL_PREAMBLE, BULK_PREAMBLE):
+                assert send_until_refused(address, preamble + garbage) == b""
+                for sizes in ((4 * KIB + 1, 0), (0, 4 * KIB + 1), (64 * MIB, 64 * MIB), (2**32 - 1, 0)):
+                    assert send_until_refused(address, preamble + struct.pack("<II", *sizes)) == b""
+                # The frame after a refusal ends the connection.
+                assert b"malformed" in send_until_refused(address, preamble + encode_frame(garbage[:100]) * 2)
+                assert b"protocol version 99" in send_until_refused(address, preamble + newer_hello * 2)
+
+    run_under_load(cluster, check_refusals)
+    assert cluster.read_logs()["block-server-0"].count("the client has protocol version 99") in (1, 2)
+
+
+def test_idle_connections_expire_and_do_not_keep_a_node_out(cluster):
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(socket.create_connection(address, 60))
+                       for address in list_server_addresses(cluster) for _ in range(100)]
+        for connection in connections[::2]:
+            connection.sendall(CONTROL_PREAMBLE)
+        cluster.terminate("node-0")
+        cluster.start("node-0")
+        run_under_load(cluster, lambda: None)
+        assert {connection.recv(1) for connection in connections} == {b""}
