@@ -19,6 +19,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Applications on {{ $labels.process }} have received EIO."
+      - alert: GyreFSProcessDown
+        expr: up{job="gyrefs"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No daemon answers at {{ $labels.instance }}."
       - alert: GyreFSDiskDown
         expr: gyrefs_disk_up == 0
         for: 1m

@@ -10,6 +10,8 @@ namespace gyrefs {
 struct AdminClient : Environment {
   RpcClient& rpc;
 
+  const Environment& get_environment() const { return *this; }
+
   // Calls the leader of `view` once.
   template <typename Reply, typename Request>
   Task<Result<Reply>> call_leader(const ClusterView& view, const Request& request, Duration timeout) const {

@@ -34,17 +34,17 @@ Result<Incarnation> select_member(const ClusterView& view, const ExpelOptions& o
 }
 
 Task<Status> expel_and_wait(AdminClient client, const ExpelOptions& options) {
-  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client, client.rpc));
+  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client.get_environment(), client.rpc));
   CO_ASSIGN_OR_RETURN(const Incarnation member, select_member(view, options));
   const std::string description = view.describe_member(member);
   const Duration timeout = 2 * client.config.lease_duration + kStepTimeout;
   const TimePoint start_time = client.runtime.get_time();
   fmt::print(stderr, "Expelling {}; if it does not answer, its lease must end first\n", description);
-  CO_RETURN_IF_ERROR(co_await expel_member(client, client.rpc, member, timeout));
+  CO_RETURN_IF_ERROR(co_await expel_member(client.get_environment(), client.rpc, member, timeout));
 
   const TimePoint deadline = client.runtime.get_time() + timeout;
   for (MemberState state = MemberState::kActive; client.runtime.get_time() < deadline;) {
-    CO_ASSIGN_OR_RETURN(view, co_await fetch_cluster_view(client, client.rpc, timeout));
+    CO_ASSIGN_OR_RETURN(view, co_await fetch_cluster_view(client.get_environment(), client.rpc, timeout));
     if (std::exchange(state, view.get_state(member)) != view.get_state(member)) {
       fmt::print(stderr, "{}: {} after {} ms\n", description,
                  kMemberStateNames.at(static_cast<size_t>(state)),

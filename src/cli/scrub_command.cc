@@ -24,7 +24,9 @@ class ScrubDriver {
   explicit ScrubDriver(const AdminClient& client) : client_(client) {}
 
   Task<Result<Json>> run() {
-    CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_, client_.rpc));
+    CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_.get_environment(), client_.rpc));
+    fmt::print(stderr, "Scrubbing the metadata of {} block servers, and then the data\n",
+               client_.config.block_servers.size());
     TaskGroup metadata_scrubs(client_.runtime);
     for (const BlockServerConfig& server : client_.config.block_servers)
       metadata_scrubs.spawn(scrub_metadata(server));
@@ -83,7 +85,8 @@ class ScrubDriver {
       if (!deadline) deadline = client_.runtime.get_time() + timeout;
       if (reply.ok() || client_.runtime.get_time() > *deadline) co_return reply;
       co_await client_.runtime.sleep_for(kRetryDelay);
-      CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_, client_.rpc, timeout));
+      CO_ASSIGN_OR_RETURN(view_,
+                          co_await fetch_cluster_view(client_.get_environment(), client_.rpc, timeout));
     }
   }
 

@@ -44,7 +44,7 @@ class StatusCollector {
 
  private:
   Task<> query_leader() {
-    membership_ = co_await fetch_membership_status(client_, client_.rpc, timeout_);
+    membership_ = co_await fetch_membership_status(client_.get_environment(), client_.rpc, timeout_);
     if (membership_.ok()) {
       space_ = co_await client_.call_leader<proto::SpaceStatusReply>(membership_->view,
                                                                      proto::SpaceStatusRequest(), timeout_);

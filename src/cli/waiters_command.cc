@@ -135,7 +135,7 @@ void print_waiter_table(const Json& report) {
 }
 
 Task<Status> print_waiters(AdminClient client, const WaitersOptions& options) {
-  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client, client.rpc));
+  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client.get_environment(), client.rpc));
   WaiterCollector collector(client, std::move(view),
                             std::chrono::microseconds(options.min_wait_microseconds));
   CO_ASSIGN_OR_RETURN(const Json report, co_await collector.collect());

@@ -238,6 +238,19 @@ def test_scrub_repairs_silent_corruption_and_reports_loss(make_cluster):
     wait_for_health(cluster, "healthy")
 
 
+def test_scrub_continues_at_a_new_leader(cluster):
+    write_and_close_regions(cluster, os.urandom(MIB))
+    leader, = (manager["name"] for manager in get_status(cluster)["managers"] if manager["state"] == "leader")
+    # This holds the scrub in its metadata phase.
+    cluster.pause("block-server-0")
+    with subprocess.Popen(make_command("scrub", cluster.config_path, "--json"), stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as scrub:
+        assert scrub.stderr.readline().startswith(b"Scrubbing")
+        cluster.kill(leader)
+        cluster.resume("block-server-0")
+        assert json.loads(scrub.communicate()[0])["scrubbed_bytes"] >= MIB
+
+
 def corrupt_name(cluster, name, block_server):
     """Flips one bit in each copy of the directory entry `name` on one disk."""
     with cluster.get_disk_path(block_server).open("r+b") as disk:
