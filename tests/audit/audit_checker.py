@@ -1,0 +1,219 @@
+"""Checks a history against promises.md. Each violation starts with the id of its promise."""
+
+import bisect
+import graphlib
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from audit_history import INITIAL_VALUE, Call, Fault
+
+STALL_LIMIT = 60
+# A call that fails at the default operation_timeout of 55 s may still take effect later.
+MINIMUM_TIMEOUT = 54
+# A node may learn of its expulsion, and rejoin, this long after its fault has ended.
+REJOIN_TIME = 30
+# The errors of a node that is dead, is unmounting or has been expelled.
+FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+
+
+def select_calls(calls: Iterable[Call], *kinds: str) -> list[Call]:
+    return [call for call in calls if call.kind in kinds]
+
+
+def select_acknowledged(calls: Iterable[Call], *kinds: str) -> list[Call]:
+    return [call for call in select_calls(calls, *kinds) if call.is_acknowledged]
+
+
+def get_effect_deadline(write: Call) -> float:
+    """Returns the time after which `write` must not take effect. A failed data write is fenced (P4)."""
+    is_fenced = write.kind == "write" and write.end - write.start < MINIMUM_TIMEOUT
+    return write.end if write.is_acknowledged or is_fenced else math.inf
+
+
+class RunningMaximum:
+    """Finds the largest value among the calls that ended before a given time."""
+
+    def __init__(self, entries: Iterable[tuple[float, float]]) -> None:
+        ordered = sorted(entries)
+        self._times = [end for end, _ in ordered]
+        self._maxima = list(itertools.accumulate((value for _, value in ordered), max, initial=-math.inf))
+
+    def get_before(self, time: float) -> float:
+        return self._maxima[bisect.bisect_left(self._times, time)]
+
+
+def check_register(label: str, writes: list[Call], reads: list[tuple[Call, int]]) -> Iterator[str]:
+    """Tests the linearizability of a register in which each write has a unique value.
+
+    A value is current no later than the first end among its write and its reads, and still at their last
+    start. Two values conflict if each one's first end precedes the other's last start.
+    """
+    writes_by_value = {write.value: write for write in writes}
+    writes_by_value[INITIAL_VALUE] = Call("", "initial", label, -math.inf, -math.inf)
+    groups = {value: [write] for value, write in writes_by_value.items() if write.is_acknowledged}
+    for read, value in reads:
+        if value not in writes_by_value or writes_by_value[value].start > read.end:
+            yield f"P3 {label}: no earlier write produced the value {value} of {read}"
+        else:
+            groups.setdefault(value, [writes_by_value[value]]).append(read)
+    zones = sorted((min([get_effect_deadline(write), *(read.end for read in others)]),
+                    max(call.start for call in (write, *others)), write.value)
+                   for write, *others in groups.values())
+    first_ends = [zone[0] for zone in zones]
+    latest_starts: list[tuple[float, int]] = list(itertools.accumulate((zone[1:] for zone in zones), max))
+    for index, (first_end, last_start, value) in enumerate(zones):
+        count = min(index, bisect.bisect_left(first_ends, last_start))
+        if count > 0 and latest_starts[count - 1][0] > first_end:
+            stale_write, *stale_reads = groups[latest_starts[count - 1][1]]
+            promise = "P1/P2" if stale_write.is_acknowledged and groups[value][0].is_acknowledged else "P4"
+            yield (f"{promise} {label}: {stale_reads[-1:]} returned {stale_write}, which cannot be ordered "
+                   f"with {groups[value][0]}")
+            return
+
+
+def check_sizes(file: str, calls: list[Call], write_ends: list[tuple[Call, int]]) -> Iterator[str]:
+    observations = [(call, call.size) for call in select_acknowledged(calls, "stat", "read", "tail")
+                    if call.size is not None]
+    lower_bounds = RunningMaximum((call.end, size) for call, size in observations + write_ends
+                                  if call.is_acknowledged)
+    first_starts = {0: -math.inf}
+    for write, size in write_ends:
+        first_starts[size] = min(write.start, first_starts.get(size, math.inf))
+    for call, size in observations:
+        if size < lower_bounds.get_before(call.start):
+            yield f"P3 {file}: the size was {lower_bounds.get_before(call.start)} before {call}"
+        if first_starts.get(size, math.inf) > call.end:
+            yield f"P3 {file}: no earlier write ends at the size of {call}"
+
+
+def check_atomicity(file: str, writes: list[Call], reads: list[Call]) -> Iterator[str]:
+    """A read that shows a write orders it before every other value in the segments that both cover."""
+    ranges = {write.value: range(write.first, write.first + len(write.values)) for write in writes}
+    predecessors: dict[int, set[int]] = defaultdict(set, {value: {INITIAL_VALUE} for value in ranges})
+    for read in reads:
+        for shown in ranges.keys() & read.values:
+            for index, value in enumerate(read.values, read.first):
+                if value != shown and index in ranges[shown]:
+                    predecessors[value].add(shown)
+    try:
+        graphlib.TopologicalSorter(predecessors).prepare()
+    except graphlib.CycleError as error:
+        yield f"A1 {file}: reads show no consistent order of the writes {error.args[1]}"
+
+
+def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
+    writes, reads = select_calls(calls, "write"), select_acknowledged(calls, "read")
+    segment_writes, segment_reads = defaultdict(list), defaultdict(list)
+    for write in writes:
+        for index in range(write.first, write.first + len(write.values)):
+            segment_writes[index].append(write)
+    for read in reads:
+        for index, value in enumerate(read.values, read.first):
+            segment_reads[index].append((read, value))
+    for index, observations in segment_reads.items():
+        yield from check_register(f"{file} segment {index}", segment_writes[index], observations)
+    yield from check_atomicity(file, writes, reads)
+    yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
+
+
+def check_log(file: str, calls: list[Call]) -> Iterator[str]:
+    appends = {append.value: append for append in select_calls(calls, "append")}
+    records: dict[int, int] = {}
+    for tail in select_acknowledged(calls, "tail"):
+        offset = tail.first
+        for value in tail.values:
+            if value not in appends or records.setdefault(offset, value) != value:
+                yield f"P3 {file}: {tail} shows {value} at offset {offset}, not {records.get(offset)}"
+                return
+            offset += appends[value].size or 0
+    counts = Counter(records.values())
+    for value, append in appends.items():
+        if counts[value] > 1 or (append.is_acknowledged and counts[value] == 0):
+            yield f"{'A2' if counts[value] else 'P1/P2'} {file}: {append} occurs {counts[value]} times"
+    write_ends = [(appends[value], offset + (appends[value].size or 0)) for offset, value in records.items()]
+    earlier_ends = RunningMaximum((append.end, end) for append, end in write_ends if append.is_acknowledged)
+    for append, end in write_ends:
+        if end < earlier_ends.get_before(append.start):
+            yield f"A2 {file}: {append} precedes a record that was acknowledged before it began"
+    yield from check_sizes(file, calls, write_ends)
+
+
+def check_name(name: int, calls: list[Call], listings: list[tuple[Call, set[int]]]) -> Iterator[str]:
+    attempts, unlinks = select_calls(calls, "create"), select_calls(calls, "unlink")
+    for count, end in enumerate(sorted(call.end for call in attempts if call.is_acknowledged)):
+        if sum(unlink.start < end for unlink in unlinks) < count:
+            yield f"A4 O_EXCL succeeded twice for the name {name}"
+    possible_creations = [call for call in attempts if call.error != "EEXIST"]
+    if not possible_creations:
+        yield f"A4 the name {name} exists although no call created it"
+    created = min((call.end for call in attempts if call.error in (None, "EEXIST")), default=math.inf)
+    first_unlink_start = min((unlink.start for unlink in unlinks), default=math.inf)
+    removals = select_acknowledged(unlinks, "unlink")
+    for listing, names in listings:
+        if name not in names and created < listing.start and listing.end < first_unlink_start:
+            yield f"A4 the name {name} is missing on {listing.node} at {listing.start}"
+        if name in names and (sum(call.start < listing.end for call in possible_creations)
+                              <= sum(removal.end < listing.start for removal in removals)):
+            yield f"A4 the name {name} is wrongly listed on {listing.node} at {listing.start}"
+
+
+def check_entries(calls: list[Call]) -> Iterator[str]:
+    calls_by_name = defaultdict(list)
+    for call in select_calls(calls, "create", "unlink"):
+        calls_by_name[call.value].append(call)
+    listings = [(listing, set(listing.values)) for listing in select_acknowledged(calls, "list")]
+    for listing, names in listings:
+        # A name that is unlinked and created again during a listing may appear twice.
+        repeated_names = [name for name, count in Counter(listing.values).items()
+                          if count > 1 + len(select_calls(calls_by_name.get(name, []), "unlink"))]
+        if wrong_names := [*repeated_names, *(names - calls_by_name.keys())]:
+            yield f"A4 {listing.node} lists the repeated or unknown names {wrong_names} at {listing.start}"
+    for name, name_calls in calls_by_name.items():
+        yield from check_name(name, name_calls, listings)
+
+
+def check_counter(calls: list[Call]) -> Iterator[str]:
+    increments = select_acknowledged(calls, "increment")
+    for previous, call in itertools.pairwise(increments):
+        if call.value <= previous.value:
+            yield f"A5 the lock did not order {previous} and {call}"
+
+
+def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
+    return [fault for fault in faults
+            if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
+
+
+def check_availability(calls: list[Call], faults: list[Fault]) -> Iterator[str]:
+    for call in calls:
+        has_error = call.error is not None and (call.kind, call.error) != ("create", "EEXIST")
+        if call.end - call.start > STALL_LIMIT:
+            paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
+                              for fault in list_node_faults(call, faults) if fault.is_pause)
+            if call.end == math.inf or (call.kind != "lock"
+                                        and call.end - call.start - paused_time > STALL_LIMIT):
+                yield f"P5 {call} took more than {STALL_LIMIT} s"
+        if has_error and not list_node_faults(call, faults):
+            yield f"A6 {call} failed on a node without a fault"
+        elif has_error and call.error not in FAULT_ERRORS and call.kind != "attach":
+            yield f"P5 {call} failed with an error that is a wrong answer"
+    last_change = max((call.start for call in select_calls(calls, "write", "append", "set")), default=0)
+    final_nodes = {call.node for call in select_calls(calls, "final_pass") if call.start > last_change}
+    for node in sorted({call.node for call in calls} - final_nodes):
+        yield f"P1 {node} made no final pass over the files"
+
+
+def check_history(calls: list[Call], faults: list[Fault]) -> list[str]:
+    """`calls` must be sorted by start time."""
+    files = defaultdict(list)
+    for call in calls:
+        files[call.file].append(call)
+    violations = [*check_entries(files["entries"]), *check_counter(files["counter"])]
+    for file, file_calls in files.items():
+        violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
+        violations += check_log(file, file_calls) if file.startswith("log") else []
+        violations += check_register(file, select_calls(file_calls, "set"),
+                                     [(call, call.value) for call in select_acknowledged(file_calls, "get")])
+    return [*violations, *check_availability(calls, faults)]

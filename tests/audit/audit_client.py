@@ -1,0 +1,249 @@
+"""The workloads. Each client is one process that makes plain POSIX calls on one mount."""
+
+import contextlib
+import fcntl
+import os
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from audit_content import decode_log, decode_record, draw_size, get_boundaries, make_record
+from audit_history import CORRUPT_VALUE, Recorder
+
+# The growing files are replaced this often during a run, so that they grow throughout it.
+GENERATION_COUNT = 24
+OVERWRITTEN_FILES = ["small-0", "small-1", "large-0", "large-1"]
+PUBLISHED_FILES = ["published-0", "published-1"]
+LOG_READ_SIZE = 8 << 20
+
+
+@dataclass
+class Schedule:
+    seed: int
+    start: float
+    duration: float
+
+    def get_progress(self) -> float:
+        """Returns the generation number plus the elapsed fraction of that generation."""
+        return min((time.monotonic() - self.start) / self.duration, 0.9999) * GENERATION_COUNT
+
+
+def list_files() -> list[str]:
+    growing = [f"{kind}-{number}" for kind in ("checkpoint", "log") for number in range(GENERATION_COUNT)]
+    return [*OVERWRITTEN_FILES, *PUBLISHED_FILES, *growing, "truncated", "counter"]
+
+
+class Client:
+    def __init__(self, index: int, node: str, directory: Path, output_directory: Path, schedule: Schedule):
+        self._record = Recorder(output_directory / f"{index}.calls", node).record_call
+        self._directory = directory
+        self._schedule = schedule
+        self._random = random.Random(f"{schedule.seed} {index}")
+        self._last_id = (index + 1) * 10**7
+        self._descriptors: dict[str, int] = {}
+        self._log_offsets: dict[str, int] = {}
+        self._created_entries: list[int] = []
+
+    def run_workload(self, workload: Callable[["Client"], None]) -> None:
+        while time.monotonic() < self._schedule.start + self._schedule.duration:
+            try:
+                workload(self)
+                if self._random.random() < 0.03:
+                    self._close_files()
+            except OSError:
+                self._close_files()
+                time.sleep(0.2)
+            # The rare long delay lets tokens and attributes become cached.
+            time.sleep(self._random.expovariate(1 if self._random.random() < 0.01 else 100))
+        self._close_files()
+
+    def read_all_files(self) -> None:
+        with contextlib.suppress(OSError):
+            for file in list_files():
+                if file.startswith("log"):
+                    while self._read_log(file):
+                        pass
+                elif file in PUBLISHED_FILES:
+                    self._read_published_file(file)
+                elif file == "counter":
+                    self.increment_counter()
+                elif file == "truncated":
+                    self._read_size(file)
+                else:
+                    self._read_segments(file, 0, len(get_boundaries(file)) - 1)
+                    self._read_size(file)
+            self._list_entries()
+        self._close_files()
+        with self._record("final_pass", ""):
+            pass
+
+    def overwrite_segments(self) -> None:
+        file = self._random.choices(OVERWRITTEN_FILES, weights=[8, 1, 4, 1])[0]
+        self._access_segments(file, self._random.randrange(len(get_boundaries(file)) - 1), 16)
+
+    def write_checkpoint(self) -> None:
+        generation, fraction = divmod(self._schedule.get_progress(), 1)
+        file = f"checkpoint-{int(generation)}"
+        first = int(fraction * (len(get_boundaries(file)) - 1)) - self._random.randrange(4)
+        self._access_segments(file, max(first, 0), 2)
+
+    def append_record(self) -> None:
+        file = f"log-{int(self._schedule.get_progress())}"
+        choice = self._random.random()
+        if choice < 0.6:
+            size = draw_size(self._random, 300_000 if choice < 0.03 else 1000)
+            descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
+            with self._record("append", file, value=write_id, size=size):
+                assert os.write(descriptor, make_record(file, 0, write_id, size)) == size
+            self._sync_randomly(file)
+        elif choice < 0.8:
+            self._read_log(file)
+        else:
+            self._read_size(file)
+
+    def truncate_file(self) -> None:
+        """Each truncation sets a unique size, which makes the size a register."""
+        if self._random.random() < 0.3:
+            descriptor = self._open_file("truncated")
+            with self._record("set", "truncated", value=self._create_id()) as call:
+                os.ftruncate(descriptor, call.value)
+        else:
+            self._read_size("truncated")
+
+    def publish_file(self) -> None:
+        """Replaces a file by rename, which makes its name a register."""
+        file = self._random.choice(PUBLISHED_FILES)
+        if self._random.random() < 0.7:
+            self._read_published_file(file)
+            return
+        write_id, directory = self._create_id(), self._open_file(".")
+        source = f"temporary/{write_id}"
+        with self._record("prepare", file), open(source, "xb", opener=self._open_path) as output:
+            output.write(make_record(file, 0, write_id, draw_size(self._random, 1 << 20)))
+        with self._record("set", file, value=write_id):
+            os.rename(source, file, src_dir_fd=directory, dst_dir_fd=directory)
+
+    def change_entries(self) -> None:
+        """All clients compete for the same name with O_EXCL, and unlink some of the names that they won."""
+        directory = self._open_file(".")
+        choice = self._random.random()
+        if choice < 0.02:
+            self._list_entries()
+        elif choice < 0.1 and self._created_entries:
+            name = self._created_entries.pop(self._random.randrange(len(self._created_entries)))
+            with self._record("unlink", "entries", value=name):
+                os.unlink(f"entries/{name}", dir_fd=directory)
+        else:
+            name = int(self._schedule.get_progress() * 50)
+            with contextlib.suppress(FileExistsError):
+                with self._record("create", "entries", value=name):
+                    os.close(self._open_path(f"entries/{name}", os.O_CREAT | os.O_EXCL))
+                self._created_entries.append(name)
+
+    def increment_counter(self) -> None:
+        descriptor = self._open_file("counter")
+        with self._record("lock", "counter"):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        with self._record("increment", "counter") as call:
+            call.value = int.from_bytes(os.pread(descriptor, 8, 0), "little") + 1
+            os.pwrite(descriptor, call.value.to_bytes(8, "little"), 0)
+        with self._record("unlock", "counter"):
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
+
+    def _access_segments(self, file: str, first: int, maximum_count: int) -> None:
+        boundaries = get_boundaries(file)
+        count = self._random.randint(1, self._random.randint(1, maximum_count))
+        end = min(first + count, len(boundaries) - 1)
+        choice = self._random.random()
+        if choice < 0.4:
+            descriptor, write_id = self._open_file(file), self._create_id()
+            data = b"".join(make_record(file, index, write_id, boundaries[index + 1] - boundaries[index])
+                            for index in range(first, end))
+            with self._record("write", file, value=write_id, first=first, values=[write_id] * (end - first),
+                              size=boundaries[end]):
+                assert os.pwrite(descriptor, data, boundaries[first]) == len(data)
+            self._sync_randomly(file)
+        elif choice < 0.85:
+            self._read_segments(file, first, end)
+        else:
+            self._read_size(file)
+
+    def _read_segments(self, file: str, first: int, end: int) -> None:
+        descriptor, boundaries = self._open_file(file), get_boundaries(file)
+        offset, length = boundaries[first], boundaries[end] - boundaries[first]
+        with self._record("read", file, first=first) as call:
+            data = os.pread(descriptor, length, offset)
+            call.size = offset + len(data) if 0 < len(data) < length else None
+            call.values = [
+                decode_record(file, index, data[boundaries[index] - offset:boundaries[index + 1] - offset])
+                for index in range(first, end)]
+
+    def _read_log(self, file: str) -> bool:
+        """Reads on from the previous read. Returns whether more records may follow."""
+        descriptor, offset = self._open_file(file, os.O_APPEND), self._log_offsets.get(file, 0)
+        with self._record("tail", file, first=offset) as call:
+            data = os.pread(descriptor, LOG_READ_SIZE, offset)
+            call.values = decode_log(file, data)
+            if len(data) < LOG_READ_SIZE:
+                call.size = offset + len(data)
+            elif call.values[-1] == CORRUPT_VALUE:
+                call.values.pop()
+        consumed_size = 0
+        for _ in call.values:
+            consumed_size += int.from_bytes(data[consumed_size + 8:consumed_size + 12], "little")
+        self._log_offsets[file] = offset + consumed_size
+        return call.size is None and consumed_size > 0
+
+    def _read_size(self, file: str) -> None:
+        descriptor = self._open_file(file, os.O_APPEND if file.startswith("log") else 0)
+        with self._record("get" if file == "truncated" else "stat", file) as call:
+            call.size = call.value = os.fstat(descriptor).st_size
+
+    def _read_published_file(self, file: str) -> None:
+        self._open_file(".")
+        with self._record("get", file) as call, open(file, "rb", opener=self._open_path) as source:
+            call.value = (decode_log(file, source.read()) or [0])[0]
+
+    def _list_entries(self) -> None:
+        self._open_file(".")
+        with self._record("list", "entries") as call:
+            descriptor = self._open_path("entries", os.O_DIRECTORY)
+            try:
+                call.values = [int(name) for name in os.listdir(descriptor)]
+            finally:
+                os.close(descriptor)
+
+    def _sync_randomly(self, file: str) -> None:
+        if self._random.random() < 0.1:
+            with self._record("fsync", file):
+                os.fsync(self._descriptors[file])
+
+    def _open_file(self, file: str, flags: int = 0) -> int:
+        """Returns a cached descriptor. Paths are relative to ".", so none resolves below a dead mount."""
+        if "." not in self._descriptors:
+            with self._record("attach", "."):
+                self._descriptors["."] = os.open(self._directory, os.O_DIRECTORY)
+        if file not in self._descriptors:
+            with self._record("open", file):
+                self._descriptors[file] = self._open_path(file, os.O_RDWR | flags)
+        return self._descriptors[file]
+
+    def _open_path(self, path: str, flags: int) -> int:
+        return os.open(path, flags, 0o644, dir_fd=self._descriptors["."])
+
+    def _close_files(self) -> None:
+        while self._descriptors:
+            file, descriptor = self._descriptors.popitem()
+            with contextlib.suppress(OSError), self._record("close", file):
+                os.close(descriptor)
+
+    def _create_id(self) -> int:
+        self._last_id += 1
+        return self._last_id
+
+
+WORKLOADS = [Client.overwrite_segments, Client.overwrite_segments, Client.write_checkpoint,
+             Client.append_record, Client.truncate_file, Client.publish_file, Client.change_entries,
+             Client.increment_counter]

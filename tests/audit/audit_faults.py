@@ -1,0 +1,143 @@
+"""Seeded faults within the fault model of a cluster with 6 block servers, which tolerates 2."""
+
+import contextlib
+import random
+import shutil
+import time
+from collections.abc import Callable
+from typing import Any
+
+from audit_history import Fault
+
+FAULT_TOLERANCE = 2
+SECTOR_SIZE = 4096
+# Below, near and above the default lease of 10 s.
+DURATIONS = [0.1, 1, 4, 9, 11, 14, 25]
+PROCESS_FAULTS = ["kill", "pause", "terminate"]
+NETWORK_FAULTS = ["isolate", "partition"]
+DISK_FAULTS = ["wipe", "roll_back", "corrupt"]
+ROLES = ["node", "manager", "block-server"]
+MIXES = {
+    "nodes": (["node"], [*PROCESS_FAULTS, "isolate"]),
+    "processes": (ROLES, [*PROCESS_FAULTS, "kill", "pause", "kill_role"]),
+    "network": (ROLES, NETWORK_FAULTS),
+    "disks": (["block-server"], [*DISK_FAULTS, "kill", "pause"]),
+    "all": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS]),
+}
+
+
+class FaultInjector:
+    """Each round starts up to three faults on a NamespaceCluster, waits, and ends them."""
+
+    def __init__(self, cluster: Any, mix: str, seed: int) -> None:
+        self.faults: list[Fault] = []
+        self._cluster = cluster
+        self._roles, self._kinds = MIXES[mix]
+        self._random = random.Random(seed)
+        self._nodes: list[str] = cluster.get_names("node")
+        self._faulty_names: set[str] = set()
+        # Clients cannot see when repair ends, so the same disks count as failed for the whole run.
+        self._damaged_names: list[str] = []
+        if "wipe" in self._kinds:
+            self._damaged_names = self._random.sample(cluster.get_names("block-server"), FAULT_TOLERANCE)
+
+    def run_round(self, deadline: float) -> None:
+        def wait(duration: float) -> None:
+            time.sleep(max(0, min(duration, deadline - time.monotonic())))
+
+        wait(self._random.uniform(1, 6))
+        for _ in range(self._random.choice([1, 1, 2, 3])):
+            kind = self._random.choice(self._kinds)
+            names = self._list_candidates("block-server" if kind in DISK_FAULTS else
+                                          self._random.choice(self._roles))
+            if names:
+                inject: Callable[[str], None] = getattr(self, f"_inject_{kind}")
+                inject(self._random.choice(names))
+            wait(self._random.choice([0, 0.5, 3, 11]))
+        wait(self._random.choice(DURATIONS))
+        self.end_faults()
+
+    def restart_all_processes(self) -> None:
+        self._add_fault("kill", list(self._cluster.pids))
+        self._cluster.kill_all()
+        self.end_faults()
+
+    def end_faults(self) -> None:
+        self._cluster.heal()
+        self._cluster.resume(*self._cluster.pids)
+        dead_names = [name for name in self._cluster.addresses if name not in self._cluster.pids]
+        if dead_names:
+            self._cluster.run_command("start", *dead_names)
+        self._faulty_names.clear()
+        for fault in self.faults:
+            fault.end = min(fault.end, time.monotonic())
+
+    def _list_candidates(self, role: str) -> list[str]:
+        names = self._cluster.get_names(role)
+        maximum_count = FAULT_TOLERANCE if role == "block-server" else len(names) - 1
+        if len(self._faulty_names.intersection(names)) >= maximum_count:
+            return []
+        if role == "block-server" and self._damaged_names:
+            names = self._damaged_names
+        return [name for name in names if name not in self._faulty_names]
+
+    def _add_fault(self, kind: str, names: list[str], peers: list[str] | None = None) -> None:
+        self._faulty_names.update(names)
+        nodes = [name for name in [*names, *(peers or [])] if name in self._nodes]
+        description = " ".join([kind, *names, *(["from", *peers] if peers else [])])
+        self.faults.append(Fault(description, time.monotonic(), nodes=nodes, is_pause=kind == "pause"))
+
+    def _inject_kill(self, name: str, kind: str = "kill") -> None:
+        self._add_fault(kind, [name])
+        self._cluster.kill(name)
+
+    def _inject_kill_role(self, name: str) -> None:
+        """Exceeds the fault tolerance without damage, which may stall service but must lose nothing."""
+        names = [other for other in self._cluster.pids if other.startswith(name.rsplit("-", 1)[0])]
+        self._add_fault("kill", names, self._nodes)
+        self._cluster.kill(*names)
+
+    def _inject_terminate(self, name: str) -> None:
+        self._add_fault("terminate", [name])
+        self._cluster.terminate(name)
+
+    def _inject_pause(self, name: str) -> None:
+        self._add_fault("pause", [name])
+        self._cluster.pause(name)
+
+    def _inject_isolate(self, name: str) -> None:
+        self._add_fault("isolate", [name])
+        self._cluster.isolate(name)
+
+    def _inject_partition(self, name: str) -> None:
+        """Drops one direction of the links from `name` to some processes of one role."""
+        peers = [peer for peer in self._cluster.get_names(self._random.choice(ROLES)) if peer != name]
+        peers = self._random.sample(peers, self._random.randint(1, len(peers)))
+        is_outgoing = self._random.random() < 0.5
+        self._add_fault("drop_output" if is_outgoing else "drop_input", [name], peers)
+        self._cluster.partition(*(([name], peers) if is_outgoing else (peers, [name])), is_one_way=True)
+
+    def _inject_wipe(self, name: str) -> None:
+        self._inject_kill(name, "wipe")
+        with self._cluster.get_disk_path(name).open("r+b") as disk:
+            size = disk.seek(0, 2)
+            disk.truncate(0)
+            disk.truncate(size)
+
+    def _inject_roll_back(self, name: str) -> None:
+        """Exchanges the disk with its image from the previous call. The first call only saves an image."""
+        self._inject_kill(name, "roll_back")
+        disk = self._cluster.get_disk_path(name)
+        shutil.copyfile(disk, disk.with_suffix(".new"))
+        with contextlib.suppress(FileNotFoundError):
+            disk.with_suffix(".old").replace(disk)
+        disk.with_suffix(".new").replace(disk.with_suffix(".old"))
+
+    def _inject_corrupt(self, name: str) -> None:
+        """Overwrites bytes in 2% of the sectors of a running block server, except for the superblock."""
+        self._add_fault("corrupt", [name])
+        with self._cluster.get_disk_path(name).open("r+b", buffering=0) as disk:
+            size = disk.seek(0, 2)
+            for _ in range(size // SECTOR_SIZE // 50):
+                disk.seek(self._random.randrange(2 * SECTOR_SIZE, size - 8))
+                disk.write(self._random.randbytes(8))

@@ -1,0 +1,87 @@
+"""The history format. All times are CLOCK_MONOTONIC seconds of one machine."""
+
+import errno
+import json
+import math
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+# The value of a hole, of a range beyond the end of the file, and of an absent name.
+INITIAL_VALUE = 0
+# The value of bytes that match no write.
+CORRUPT_VALUE = -1
+
+
+@dataclass
+class Call:
+    """One system call. `end` is infinite if it never returned, and `error` is an errno name."""
+
+    node: str
+    kind: str
+    file: str
+    start: float
+    end: float = math.inf
+    error: str | None = None
+    # The id of the write, or the number that was written or read.
+    value: int = 0
+    # The index of the first segment, or the offset in a log.
+    first: int = 0
+    # The write id for each segment or log record.
+    values: list[int] = field(default_factory=list)
+    # The end offset of a write, the length of an append, or the file size that a read revealed.
+    size: int | None = None
+
+    @property
+    def is_acknowledged(self) -> bool:
+        return self.error is None and self.end < math.inf
+
+
+@dataclass
+class Fault:
+    description: str
+    start: float
+    end: float = math.inf
+    # The nodes that may be expelled because of this fault.
+    nodes: list[str] = field(default_factory=list)
+    is_pause: bool = False
+
+
+class Recorder:
+    """Appends each call to a file twice: before it starts and after it returns."""
+
+    def __init__(self, path: Path, node: str) -> None:
+        self._output = path.open("a", buffering=1)
+        self._node = node
+
+    @contextmanager
+    def record_call(self, kind: str, file: str, **fields: Any) -> Iterator[Call]:
+        call = Call(self._node, kind, file, time.monotonic(), **fields)
+        print(json.dumps(vars(call)), file=self._output)
+        try:
+            yield call
+        except OSError as error:
+            call.error = errno.errorcode.get(error.errno or 0, f"errno {error.errno}")
+            raise
+        finally:
+            call.end = time.monotonic()
+            print(json.dumps(vars(call)), file=self._output)
+
+
+def load_calls(directory: Path) -> list[Call]:
+    calls: list[Call] = []
+    for path in sorted(directory.glob("*.calls")):
+        entries = map(json.loads, path.read_text().splitlines())
+        calls.extend(Call(**entry) for entry in {entry["start"]: entry for entry in entries}.values())
+    return sorted(calls, key=lambda call: call.start)
+
+
+def save_faults(directory: Path, faults: list[Fault]) -> None:
+    (directory / "faults.json").write_text(json.dumps([vars(fault) for fault in faults], indent=1))
+
+
+def load_faults(directory: Path) -> list[Fault]:
+    return [Fault(**entry) for entry in json.loads((directory / "faults.json").read_text())]

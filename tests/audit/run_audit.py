@@ -1,0 +1,143 @@
+#!/usr/bin/python3
+"""Records POSIX calls on a real cluster under seeded faults, and checks them against promises.md."""
+
+import argparse
+import itertools
+import multiprocessing
+import os
+import shutil
+import sys
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+from audit_checker import STALL_LIMIT, check_history, list_node_faults
+from audit_client import WORKLOADS, Client, Schedule, list_files
+from audit_faults import MIXES, FaultInjector
+from audit_history import Call, Fault, load_calls, load_faults, save_faults
+
+PRINTED_VIOLATION_COUNT = 5
+# Open regions of the nodes count as used space.
+LEAK_LIMIT = 64 << 20
+
+
+def start_clients(cluster: Any, output_directory: Path, schedule: Schedule, first_index: int,
+                  functions: list[Callable[[Client], None]]) -> list[multiprocessing.Process]:
+    """Calls each of `functions` on each mount, each in its own process."""
+    processes = []
+    mounts = zip(cluster.get_names("node"), cluster.mounts)
+    for index, ((node, mount), function) in enumerate(itertools.product(mounts, functions), first_index):
+        client = Client(index, node, mount / "audit", output_directory, schedule)
+        processes.append(multiprocessing.Process(target=function, args=[client], daemon=True))
+        processes[-1].start()
+    return processes
+
+
+def join_clients(processes: list[multiprocessing.Process]) -> None:
+    deadline = time.monotonic() + 2 * STALL_LIMIT
+    for process in processes:
+        process.join(max(0, deadline - time.monotonic()))
+    exit_codes = [process.exitcode for process in processes]
+    if set(exit_codes) != {0}:
+        raise RuntimeError(f"a client failed or is blocked; the exit codes are {exit_codes}")
+
+
+def get_used_size(mount: Path) -> int:
+    statistics = os.statvfs(mount)
+    return (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize
+
+
+def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
+    """Returns the violations that the history does not show."""
+    cluster.up(nodes=arguments.nodes, disk_size=arguments.disk_size)
+    directory = cluster.mounts[0] / "audit"
+    for name in ("temporary", "entries"):
+        (directory / name).mkdir(parents=True)
+    for name in list_files():
+        (directory / name).touch()
+    schedule = Schedule(arguments.seed, time.monotonic(), arguments.duration)
+    injector = FaultInjector(cluster, arguments.mix, arguments.seed)
+    try:
+        clients = start_clients(cluster, arguments.output_directory, schedule, 0,
+                                [partial(Client.run_workload, workload=workload) for workload in WORKLOADS])
+        while time.monotonic() < schedule.start + schedule.duration:
+            injector.run_round(schedule.start + schedule.duration)
+        join_clients(clients)
+        injector.restart_all_processes()
+        join_clients(start_clients(cluster, arguments.output_directory, schedule, len(clients),
+                                   [Client.read_all_files]))
+    finally:
+        save_faults(arguments.output_directory, injector.faults)
+
+    violations = []
+    shutil.rmtree(directory)
+    deadline = time.monotonic() + STALL_LIMIT
+    while (used_size := get_used_size(cluster.mounts[0])) > LEAK_LIMIT and time.monotonic() < deadline:
+        time.sleep(0.5)
+    if used_size > LEAK_LIMIT:
+        violations.append(f"A7 {used_size} bytes are in use after the removal of all files")
+    result = cluster.fsck()
+    if result.returncode != 0:
+        violations.append(f"A7 fsck failed: {result.stdout}{result.stderr}")
+    return violations
+
+
+def run_cluster(arguments: argparse.Namespace) -> list[str]:
+    sys.path.append(str(Path(__file__).parents[1] / "system"))
+    arguments.output_directory.mkdir(parents=True)
+    cluster = import_module("namespace_cluster").NamespaceCluster(arguments.output_directory / "cluster")
+    try:
+        violations = record_history(cluster, arguments)
+    except (AssertionError, OSError, RuntimeError):
+        violations = [f"A8 the run did not finish: {traceback.format_exc()}"]
+    finally:
+        cluster.down()
+        for disk in cluster.directory.glob("block-server-*"):
+            disk.unlink()
+    return violations + [f"A8 {description}" for description in cluster.unexpected_exits]
+
+
+def print_summary(calls: list[Call], faults: list[Fault]) -> None:
+    print("Calls:", dict(Counter(call.kind for call in calls if call.is_acknowledged)))
+    print("Errors:", dict(Counter(call.error for call in calls if call.error)))
+    stalls = [call for call in calls if call.end - call.start > 1 and not list_node_faults(call, faults)]
+    print(f"{'start':>9} {'duration':>8} {'stall':>6}  fault (stall: the longest on nodes without a fault)")
+    for fault in faults:
+        stall = max((call.end - call.start for call in stalls if call.kind != "lock"
+                     and call.start < fault.end and call.end > fault.start), default=0)
+        print(f"{fault.start:9.1f} {fault.end - fault.start:8.1f} {stall:6.1f}  {fault.description}")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=lambda text: Path(text).resolve(),
+                        help="receives the disks, the logs and the history; must not exist")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=120, help="seconds under load")
+    parser.add_argument("--mix", choices=MIXES, default="all")
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--disk-size", default="256MiB")
+    parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    violations = [] if arguments.check_only else run_cluster(arguments)
+    calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
+    violations += check_history(calls, faults)
+    print_summary(calls, faults)
+    for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):
+        lines = list(group)
+        print(f"{len(lines)} violations of {promise}:", *lines[:PRINTED_VIOLATION_COUNT], sep="\n")
+    print("FAILED" if violations else "PASSED")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

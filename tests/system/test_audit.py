@@ -1,0 +1,95 @@
+"""A short run of the audit in tests/audit, and proof that its checker rejects doctored histories."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+AUDIT_DIRECTORY = Path(__file__).parents[1] / "audit"
+sys.path.append(str(AUDIT_DIRECTORY))
+
+from audit_checker import check_history  # noqa: E402
+from audit_content import decode_log, decode_record, make_record  # noqa: E402
+from audit_history import CORRUPT_VALUE, Call, Fault  # noqa: E402
+
+FAULTS = [Fault("kill b", 20, 25, ["b"])]
+VALID_HISTORY = {
+    "first_write": Call("a", "write", "small", 1, 4, value=1, values=[1, 1], size=20),
+    "second_write": Call("b", "write", "small", 2, 4, value=2, values=[2, 2], size=20),
+    "read": Call("a", "read", "small", 5, 6, values=[2, 2, 0], size=20),
+    "failed_write": Call("b", "write", "small", 19, 21, "EIO", value=3, first=2, values=[3], size=30),
+    "third_write": Call("a", "write", "small", 22, 23, value=4, first=2, values=[4], size=30),
+    "last_read": Call("a", "read", "small", 24, 25, first=2, values=[4]),
+    "stat": Call("a", "stat", "small", 26, 27, size=30),
+    "first_append": Call("a", "append", "log", 1, 2, value=1, size=16),
+    "second_append": Call("b", "append", "log", 3, 4, value=2, size=20),
+    "tail": Call("a", "tail", "log", 5, 6, values=[1, 2], size=36),
+    "first_rename": Call("a", "set", "published", 1, 2, value=1),
+    "second_rename": Call("a", "set", "published", 3, 9, value=2),
+    "first_get": Call("b", "get", "published", 4, 5, value=2),
+    "second_get": Call("b", "get", "published", 6, 7, value=2),
+    "create": Call("a", "create", "entries", 1, 2, value=7),
+    "refused_create": Call("b", "create", "entries", 1, 2, "EEXIST", value=7),
+    "first_listing": Call("b", "list", "entries", 3, 4, values=[7]),
+    "unlink": Call("a", "unlink", "entries", 5, 6, value=7),
+    "second_listing": Call("b", "list", "entries", 7, 8),
+    "first_increment": Call("a", "increment", "counter", 1, 2, value=1),
+    "second_increment": Call("b", "increment", "counter", 3, 4, value=2),
+    "final_pass_a": Call("a", "final_pass", "", 100, 100),
+    "final_pass_b": Call("b", "final_pass", "", 100, 100),
+}
+
+
+def list_violated_promises(history):
+    calls = sorted(history.values(), key=lambda call: call.start)
+    return {violation.split()[0] for violation in check_history(calls, FAULTS)}
+
+
+def test_checker_accepts_valid_history():
+    assert list_violated_promises(VALID_HISTORY) == set()
+
+
+@pytest.mark.parametrize("name, changes, expected_promise", [
+    ("last_read", {"values": [0]}, "P1/P2"),
+    ("second_write", {"start": 0, "end": 0.5}, "P1/P2"),
+    ("second_get", {"value": 1}, "P1/P2"),
+    ("tail", {"values": [1], "size": 16}, "P1/P2"),
+    ("final_pass_b", {"start": 0}, "P1"),
+    ("last_read", {"values": [CORRUPT_VALUE]}, "P3"),
+    ("last_read", {"values": [1]}, "P3"),
+    ("read", {"values": [2, 2, 4]}, "P3"),
+    ("stat", {"size": 20}, "P3"),
+    ("stat", {"size": 31}, "P3"),
+    ("tail", {"values": [1, 2, CORRUPT_VALUE]}, "P3"),
+    ("last_read", {"values": [3]}, "P4"),
+    ("stat", {"end": 87}, "P5"),
+    ("failed_write", {"error": "ENOENT"}, "P5"),
+    ("read", {"values": [1, 2, 0]}, "A1"),
+    ("tail", {"values": [1, 2, 2], "size": 56}, "A2"),
+    ("tail", {"values": [2, 1]}, "A2"),
+    ("refused_create", {"error": None}, "A4"),
+    ("create", {"error": "EEXIST"}, "A4"),
+    ("first_listing", {"values": []}, "A4"),
+    ("first_listing", {"values": [7, 7, 7]}, "A4"),
+    ("second_listing", {"values": [7]}, "A4"),
+    ("second_increment", {"value": 1}, "A5"),
+    ("stat", {"error": "EIO"}, "A6"),
+])
+def test_checker_rejects_doctored_history(name, changes, expected_promise):
+    history = copy.deepcopy(VALID_HISTORY)
+    vars(history[name]).update(changes)
+    assert expected_promise in list_violated_promises(history)
+
+
+def test_decoder_rejects_foreign_misplaced_and_torn_data():
+    record = make_record("log", 0, 5, 100)
+    assert decode_log("log", record + record[:50]) == [5, CORRUPT_VALUE]
+    for file, index, data in [("other", 0, record), ("log", 1, record), ("log", 0, record[:50] + bytes(50))]:
+        assert decode_record(file, index, data) == CORRUPT_VALUE
+
+
+def test_short_audit_passes(tmp_path):
+    subprocess.run([sys.executable, AUDIT_DIRECTORY / "run_audit.py", tmp_path / "audit", "--duration=40"],
+                   check=True)
