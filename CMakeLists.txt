@@ -29,6 +29,7 @@ foreach(directory base runtime rpc block storage cluster space token fs manager 
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench)
+add_subdirectory(packaging)
 
 include(CTest)
 if(BUILD_TESTING)

@@ -1,8 +1,10 @@
 #include <sys/resource.h>
 
 #include <cstdio>
+#include <filesystem>
 
 #include "cli/command.h"
+#include "cli/mount_helper.h"
 
 namespace {
 
@@ -47,6 +49,9 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   raise_descriptor_limit();
   try {
+    if (argument_count > 0 && std::filesystem::path(arguments[0]).filename() == gyrefs::kMountHelperName) {
+      return gyrefs::run_mount_helper(argument_count, arguments);
+    }
     return run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "gyrefs: %s\n", error.what());

@@ -46,6 +46,12 @@ TEST(ConfigFileTest, ReadsSettingsAndKeepsDefaults) {
   EXPECT_EQ(config->block_servers.at(2).disk_path, file.get_path().parent_path() / "disk2");
 }
 
+TEST(ConfigFileTest, ResolvesKeyPath) {
+  const TemporaryFile file(make_text(""));
+  EXPECT_EQ(load_config(file.get_path())->key_path, file.get_path().parent_path() / "lab.key");
+  EXPECT_EQ(load_text(make_text("key_file = '/keys/a'"))->key_path, "/keys/a");
+}
+
 TEST(ConfigFileTest, ReadsTokenPolicy) {
   EXPECT_EQ(load_text(make_text("token_policy = 'classic'"))->token_policy, TokenPolicy::kClassic);
   EXPECT_THAT(get_error(make_text("token_policy = 'wide'")),
