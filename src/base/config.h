@@ -22,6 +22,8 @@ struct BlockServerConfig {
   std::string failure_group;
   std::string disk_path;
   uint64_t disk_size = 0;
+  // It holds no versioned blocks, so it can be added and removed.
+  bool is_data_only = false;
 };
 
 struct ManagerConfig {
@@ -42,7 +44,11 @@ struct Config {
   std::string key_path;
   // Every connection proves it. ProcessContext loads it from key_path.
   ClusterKey cluster_key{};
+  // The data-only ones come last. Once the cluster has started, its DiskTable lists the disks, and this list
+  // only gives a block server its own settings, and the addresses to use until a cluster manager answers.
   std::vector<BlockServerConfig> block_servers;
+  // Raised while the whole cluster is stopped, it makes the DiskTable take the addresses in block_servers.
+  uint32_t address_generation = 0;
   std::vector<ManagerConfig> managers;
 
   // Number of failure groups that may fail together.

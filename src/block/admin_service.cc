@@ -9,10 +9,11 @@ constexpr Duration kMinScrubInterval = 1s;
 }  // namespace
 
 AdminService::AdminService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
-                           MetadataStore& store, std::function<bool()> is_caught_up)
+                           MetadataStore& store, uint64_t boot_id, std::function<bool()> is_caught_up)
     : environment_(environment),
       disk_(disk),
       store_(store),
+      boot_id_(boot_id),
       is_caught_up_(std::move(is_caught_up)),
       gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
         gauges.add("disk_hung", disk_.is_hung());
@@ -32,6 +33,7 @@ AdminService::AdminService(const Environment& environment, RpcServer& server, Mo
 Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
     const proto::BlockServerStatusRequest& /*request*/, CallContext& /*context*/) {
   proto::BlockServerStatusReply reply;
+  reply.set_boot_id(boot_id_);
   reply.set_is_hung(disk_.is_hung());
   reply.set_is_caught_up(is_caught_up_());
   reply.set_is_metadata_nearly_full(store_.is_nearly_full());

@@ -11,7 +11,7 @@ namespace gyrefs {
 class AdminService {
  public:
   AdminService(const Environment& environment, RpcServer& server, MonitoredDisk& disk, MetadataStore& store,
-               std::function<bool()> is_caught_up);
+               uint64_t boot_id, std::function<bool()> is_caught_up);
 
  private:
   Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest& request,
@@ -25,6 +25,7 @@ class AdminService {
   Environment environment_;
   MonitoredDisk& disk_;
   MetadataStore& store_;
+  uint64_t boot_id_;
   std::function<bool()> is_caught_up_;
   GaugeRegistration gauges_;
   TaskGroup tasks_;

@@ -2,6 +2,7 @@
 
 #include "block/backoff.h"
 #include "block/disk_layout.h"
+#include "block/disk_peer.h"
 #include "proto/block.pb.h"
 #include "runtime/combinators.h"
 
@@ -18,7 +19,7 @@ Task<Status> BlockClient::wait_until_hung(DiskId disk) {
   const proto::ProbeDiskRequest request;
   while (true) {
     co_await environment_.runtime.sleep_for(kProbeInterval);
-    const auto reply = co_await rpc_.call<proto::ProbeDiskReply>(get_peer(disk), request);
+    const auto reply = co_await rpc_.call<proto::ProbeDiskReply>(get_disk_peer(environment_, disk), request);
     if (reply.ok() && reply->is_hung()) break;
   }
   environment_.count_event("probe_disk_hung");
@@ -28,7 +29,9 @@ Task<Status> BlockClient::wait_until_hung(DiskId disk) {
 template <typename Request>
 Task<Status> BlockClient::call_server(DiskId disk, const Request& request, CallOptions options) {
   options.lane = Lane::kBulk;
-  co_return (co_await rpc_.call<proto::SectorsReply>(get_peer(disk), request, std::move(options))).status();
+  co_return (
+      co_await rpc_.call<proto::SectorsReply>(get_disk_peer(environment_, disk), request, std::move(options)))
+      .status();
 }
 
 Task<Status> BlockClient::write_sectors(DiskId disk, uint64_t first_sector, Buffer data) {
@@ -59,7 +62,9 @@ Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_secto
 
 Task<> BlockClient::drain_writes(DiskId disk) {
   BlockRetryBackoff backoff;
-  while (!(co_await rpc_.drain(get_peer(disk).address, Lane::kBulk)).ok()) {
+  while (!(co_await rpc_.drain(get_disk_peer(environment_, disk).address, Lane::kBulk)).ok()) {
+    const std::vector<DiskEntry>& entries = environment_.disk_directory.get_table().entries;
+    if (disk < entries.size() && entries[disk].phase == DiskPhase::kRemoved) break;
     co_await environment_.runtime.sleep_for(backoff.take_delay());
   }
 }

@@ -20,7 +20,8 @@ class BlockClient {
   // `use_cache` allows an answer from the block server's read cache.
   Task<Result<Buffer>> read_sectors(DiskId disk, uint64_t first_sector, uint64_t sector_count,
                                     bool use_cache = true);
-  // Returns once no earlier write of this client can reach `disk`. Waits for as long as the disk is down.
+  // Returns once no earlier write of this client can reach `disk`. Waits for as long as the disk is down and
+  // not removed.
   Task<> drain_writes(DiskId disk);
 
  private:
@@ -28,7 +29,6 @@ class BlockClient {
   Task<Status> call_server(DiskId disk, const Request& request, CallOptions options);
   // Returns an error once the block server reports that its disk hangs.
   Task<Status> wait_until_hung(DiskId disk);
-  Peer get_peer(DiskId disk) const { return {environment_.config.block_servers.at(disk).address}; }
 
   Environment environment_;
   RpcClient& rpc_;

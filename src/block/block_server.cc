@@ -4,6 +4,7 @@
 
 #include "block/admin_service.h"
 #include "block/data_service.h"
+#include "block/disk_peer.h"
 #include "block/peer_service.h"
 #include "block/superblock.h"
 #include "block/synchronizer.h"
@@ -87,7 +88,7 @@ void BlockServer::Components::start_services(RpcServer& server, const DiskLayout
   data_service.emplace(environment, server, disk, layout, access);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
-  admin_service.emplace(environment, server, disk, store, [this] { return is_caught_up(); });
+  admin_service.emplace(environment, server, disk, store, boot_id, [this] { return is_caught_up(); });
 }
 
 void BlockServer::Components::handle_lost_entry(const StoreKey& key) {
@@ -110,6 +111,7 @@ Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environ
   CO_RETURN_IF_ERROR(co_await components->recover(disk_id, identity.cluster_id));
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
                                               components->disk.wait_for_failure()));
+  if (!environment.config.block_servers[disk_id].is_data_only) set_served_disk(server, disk_id);
   components->start_services(server, identity.layout);
   co_return std::unique_ptr<BlockServer>(new BlockServer(std::move(components)));
 }

@@ -1,5 +1,6 @@
 #include "block/placement.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/check.h"
@@ -8,9 +9,10 @@ namespace gyrefs {
 
 Placement::Placement(const Config& config)
     : replica_count_(2 * config.fault_tolerance + 1),
-      set_count_(config.block_servers.size() == replica_count_ ? 1 : config.block_servers.size()) {
+      disk_count_(std::ranges::count(config.block_servers, false, &BlockServerConfig::is_data_only)),
+      set_count_(disk_count_ == replica_count_ ? 1 : disk_count_) {
   std::map<std::string_view, size_t> group_by_name;
-  for (DiskId disk = 0; disk < config.block_servers.size(); ++disk) {
+  for (DiskId disk = 0; disk < disk_count_; ++disk) {
     const auto [group, is_new] =
         group_by_name.emplace(config.block_servers[disk].failure_group, groups_.size());
     if (is_new) groups_.emplace_back();

@@ -24,6 +24,8 @@ class Placement {
 
   // False if there are fewer than 2f + 1 failure groups.
   bool is_valid() const { return groups_.size() >= replica_count_; }
+  // Returns the number of disks that hold versioned blocks.
+  uint32_t get_disk_count() const { return disk_count_; }
   uint32_t get_set_count() const { return set_count_; }
   ReplicaSetId get_set(KeySpace space, uint64_t owner) const;
   std::vector<DiskId> get_disks(ReplicaSetId replica_set) const;
@@ -33,6 +35,7 @@ class Placement {
  private:
   std::vector<std::vector<DiskId>> groups_;
   uint32_t replica_count_;
+  uint32_t disk_count_;
   uint32_t set_count_;
 };
 

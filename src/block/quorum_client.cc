@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "block/backoff.h"
+#include "block/disk_peer.h"
 
 namespace gyrefs {
 
@@ -81,7 +82,7 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
 
 Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const Request& request) {
   environment_.metrics.get_counter("disk_write_bytes") += request.entry().value().size();
-  Result<Reply> reply = co_await rpc_.call<Reply>({environment_.config.block_servers[disk].address}, request);
+  Result<Reply> reply = co_await rpc_.call<Reply>(get_disk_peer(environment_, disk), request);
   if (!reply.ok()) {
     const int error_number = get_error_number(reply.status());
     if (error_number == EINVAL || error_number == EFBIG) {

@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'G', 'Y', 'R', 'E', 'D', 'I', 'S', 'K'};
 constexpr uint32_t kFormatVersion = 1;
+// A data-only block server has no fixed index in the configuration. This bit and a hash of its name take the
+// place of one.
+constexpr uint32_t kDataOnlyBit = uint32_t{1} << 31;
 
 struct Superblock {
   std::array<char, 8> magic;
@@ -40,20 +43,22 @@ Result<Superblock> make_superblock(const Config& config, const Disk& disk, DiskI
     return make_error(EINVAL, fmt::format("fault_tolerance {} needs {} failure groups",
                                           config.fault_tolerance, 2 * config.fault_tolerance + 1));
   }
-  const uint64_t disk_size = config.block_servers[disk_id].disk_size;
+  const BlockServerConfig& server = config.block_servers[disk_id];
+  const uint64_t disk_size = server.disk_size;
   if (disk_size < DiskLayout::kMinDiskSize || disk_size > disk.get_size()) {
     return make_error(EINVAL, fmt::format("disk_size {} must be between {} and the size of the disk, {}",
                                           disk_size, DiskLayout::kMinDiskSize, disk.get_size()));
   }
-  Superblock superblock{kMagic,
-                        kFormatVersion,
-                        disk_id,
-                        0,
-                        disk_size,
-                        config.block_servers.size(),
-                        config.fault_tolerance,
-                        placement.get_fingerprint(),
-                        {}};
+  Superblock superblock{
+      kMagic,
+      kFormatVersion,
+      server.is_data_only ? kDataOnlyBit | compute_crc32c(server.name.data(), server.name.size()) : disk_id,
+      0,
+      disk_size,
+      placement.get_disk_count(),
+      config.fault_tolerance,
+      placement.get_fingerprint(),
+      {}};
   if (config.cluster_name.size() > superblock.cluster_name.size()) {
     return make_error(EINVAL,
                       fmt::format("cluster_name is longer than {} bytes", superblock.cluster_name.size()));
@@ -71,10 +76,18 @@ Status check_setting(std::string_view name, T stored, T configured) {
 
 Status check_superblock(const Superblock& stored, const Superblock& expected) {
   RETURN_IF_ERROR(check_setting("cluster name", stored.get_cluster_name(), expected.get_cluster_name()));
+  if (stored.disk_id != expected.disk_id && ((stored.disk_id | expected.disk_id) & kDataOnlyBit) != 0) {
+    return make_error(EINVAL,
+                      "the disk was formatted for a block server with another name or data_only setting");
+  }
   RETURN_IF_ERROR(check_setting<uint64_t>("block server index", stored.disk_id, expected.disk_id));
   RETURN_IF_ERROR(check_setting<uint64_t>("disk_size", stored.disk_size, expected.disk_size));
-  RETURN_IF_ERROR(
-      check_setting<uint64_t>("block server count", stored.block_server_count, expected.block_server_count));
+  if (stored.block_server_count != expected.block_server_count) {
+    return make_error(EINVAL,
+                      fmt::format("the disk was formatted with block server count {}, but the configuration "
+                                  "has {}; an added block server needs data_only = true",
+                                  stored.block_server_count.value(), expected.block_server_count.value()));
+  }
   RETURN_IF_ERROR(
       check_setting<uint64_t>("fault_tolerance", stored.fault_tolerance, expected.fault_tolerance));
   return check_setting<uint64_t>("failure group fingerprint", stored.placement_fingerprint,

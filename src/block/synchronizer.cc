@@ -1,6 +1,7 @@
 #include "block/synchronizer.h"
 
 #include "block/backoff.h"
+#include "block/disk_peer.h"
 
 namespace gyrefs {
 
@@ -162,7 +163,7 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
 
 template <typename Reply, typename Request>
 Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request, Lane lane) {
-  const Peer peer{environment_.config.block_servers[replica_.get_disks()[slot]].address};
+  const Peer peer = get_disk_peer(environment_, replica_.get_disks()[slot]);
   return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = MonitoredDisk::kHangTimeout});
 }
 

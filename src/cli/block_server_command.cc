@@ -31,6 +31,10 @@ Status serve_disk(const BlockServerOptions& options) {
   Status status =
       context.run_until_terminated(run_block_server(environment, *server, *disk, disk_id, announce_service));
   context.cancel_tasks();
+  if (get_error_number(status) == EIDRM) {
+    environment.logger.warn("{}", std::string(status.message()));
+    return {};
+  }
   if (status.ok()) environment.logger.info("Stopped");
   return status;
 }

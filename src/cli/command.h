@@ -15,6 +15,7 @@ void add_block_server_command(CLI::App& parent);
 void add_manager_command(CLI::App& parent);
 void add_mount_command(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);
+void add_disk_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_stats_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/disk_table.h"
 #include "cli/table_reader.h"
 
 namespace gyrefs {
@@ -62,6 +63,11 @@ Result<BlockServerConfig> read_block_server(TableReader& reader, UniqueValues& u
   reader.require_keys({"disk", "disk_size"});
   server.failure_group = server.address.host;
   reader.read_string("failure_group", server.failure_group);
+  if (server.name.size() + server.address.host.size() + server.failure_group.size() > kMaxDiskLabelLength) {
+    reader.reject("name", fmt::format("the name, host and failure_group exceed {} bytes in total",
+                                      kMaxDiskLabelLength));
+  }
+  reader.read_boolean("data_only", server.is_data_only);
   reader.read_string("disk", server.disk_path);
   reader.read_size("disk_size", server.disk_size, kDiskSizeBounds);
   server.disk_size -= server.disk_size % kSectorSize;
@@ -76,7 +82,10 @@ Result<BlockServerConfig> read_block_server(TableReader& reader, UniqueValues& u
 // Applies the default if the key is absent, and checks that the 2f + 1 replicas fit in distinct groups.
 void resolve_fault_tolerance(TableReader& reader, Config& config) {
   std::set<std::string> groups;
-  for (const BlockServerConfig& server : config.block_servers) groups.insert(server.failure_group);
+  for (const BlockServerConfig& server : config.block_servers) {
+    if (!server.is_data_only) groups.insert(server.failure_group);
+  }
+  if (groups.empty()) return reader.reject("block_server", "every block server has data_only = true");
   if (!reader.has_key("fault_tolerance")) config.fault_tolerance = groups.size() >= 5 ? 2 : 1;
   const size_t required_count = 2 * config.fault_tolerance + 1;
   if (groups.size() >= required_count) return;
@@ -127,6 +136,7 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
   reader.read_string("key_file", config.key_path);
   config.key_path = (directory / config.key_path).lexically_normal();
   reader.read_integer("fault_tolerance", config.fault_tolerance, {0, 4});
+  reader.read_integer("address_generation", config.address_generation, {0, 1'000'000});
   read_tuning_settings(reader, config);
   std::vector<TableReader> manager_readers = reader.read_table_array("manager");
   std::vector<TableReader> server_readers = reader.read_table_array("block_server");
@@ -142,6 +152,9 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
     ASSIGN_OR_RETURN(config.block_servers.emplace_back(),
                      read_block_server(server_reader, unique_values, directory));
   }
+  if (config.block_servers.size() > kMaxDiskCount)
+    reader.reject("block_server", fmt::format("there are more than {} block servers", kMaxDiskCount));
+  std::ranges::stable_sort(config.block_servers, {}, &BlockServerConfig::is_data_only);
   resolve_fault_tolerance(reader, config);
   RETURN_IF_ERROR(reader.finish());
   return config;

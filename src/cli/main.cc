@@ -25,6 +25,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::add_manager_command(app);
   gyrefs::add_mount_command(app);
   gyrefs::add_fsck_command(app);
+  gyrefs::add_disk_command(app);
   gyrefs::add_cluster_command(app);
   gyrefs::add_stats_command(app);
   gyrefs::add_status_command(app);

@@ -26,11 +26,12 @@ class ProcessContext {
  private:
   Config config_;
   Metrics metrics_;
+  DiskDirectory disk_directory_;
   std::shared_ptr<spdlog::logger> logger_;
   LinuxRuntime runtime_;
   std::optional<Event> termination_event_;
   TaskGroup tasks_{runtime_};
-  Environment environment_{runtime_, &tasks_, config_, metrics_, *logger_};
+  Environment environment_{runtime_, &tasks_, config_, metrics_, *logger_, disk_directory_};
 };
 
 }  // namespace gyrefs

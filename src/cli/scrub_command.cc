@@ -26,10 +26,11 @@ class ScrubDriver {
   Task<Result<Json>> run() {
     CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_.get_environment(), client_.rpc));
     fmt::print(stderr, "Scrubbing the metadata of {} block servers, and then the data\n",
-               client_.config.block_servers.size());
+               std::ranges::count(view_.disk_table.entries, false, &DiskEntry::is_data_only));
     TaskGroup metadata_scrubs(client_.runtime);
-    for (const BlockServerConfig& server : client_.config.block_servers)
-      metadata_scrubs.spawn(scrub_metadata(server));
+    for (const DiskEntry& server : view_.disk_table.entries) {
+      if (!server.is_data_only) metadata_scrubs.spawn(scrub_metadata(server));
+    }
     co_await metadata_scrubs.join();
     CO_RETURN_IF_ERROR(co_await scrub_data());
     co_return std::move(report_);
@@ -38,7 +39,7 @@ class ScrubDriver {
  private:
   void add_count(const char* key, uint64_t count) { report_[key] = report_[key].get<uint64_t>() + count; }
 
-  Task<> scrub_metadata(const BlockServerConfig& server) {
+  Task<> scrub_metadata(DiskEntry server) {
     proto::ScrubMetadataRequest request;
     do {
       const auto reply = co_await client_.rpc.call<proto::ScrubMetadataReply>(Peer{server.address}, request,

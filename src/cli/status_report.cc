@@ -19,6 +19,13 @@ class StatusCollector {
       : client_(client), config_(client.config), timeout_(timeout) {}
 
   Task<Json> collect() {
+    membership_ = co_await fetch_membership_status(client_.get_environment(), client_.rpc, timeout_);
+    if (membership_.ok()) {
+      disk_table_ = membership_->view.disk_table;
+    } else {
+      disk_table_.apply_config(config_);
+    }
+    disks_.resize(disk_table_.entries.size());
     TaskGroup queries(client_.runtime);
     queries.spawn(query_leader());
     for (DiskId disk = 0; disk < disks_.size(); ++disk) queries.spawn(query_block_server(disk));
@@ -44,7 +51,6 @@ class StatusCollector {
 
  private:
   Task<> query_leader() {
-    membership_ = co_await fetch_membership_status(client_.get_environment(), client_.rpc, timeout_);
     if (membership_.ok()) {
       space_ = co_await client_.call_leader<proto::SpaceStatusReply>(membership_->view,
                                                                      proto::SpaceStatusRequest(), timeout_);
@@ -59,7 +65,7 @@ class StatusCollector {
 
   Task<> query_block_server(DiskId disk) {
     disks_[disk] = co_await client_.rpc.call<proto::BlockServerStatusReply>(
-        Peer{config_.block_servers[disk].address}, proto::BlockServerStatusRequest(), {.timeout = timeout_});
+        Peer{disk_table_.entries[disk].address}, proto::BlockServerStatusRequest(), {.timeout = timeout_});
   }
 
   void add_problem(const std::string& description) {
@@ -129,13 +135,15 @@ class StatusCollector {
     if (is_down) return "down";
     if (!disks_[disk].ok()) return "unreachable";
     if (disks_[disk]->is_hung()) return "hung";
+    if (disk_table_.entries[disk].phase == DiskPhase::kDraining) return "draining";
     return disks_[disk]->is_caught_up() ? "up" : "catching_up";
   }
 
   void add_disks() {
     std::set<std::string> failed_groups;
     for (DiskId disk = 0; disk < disks_.size(); ++disk) {
-      const BlockServerConfig& server = config_.block_servers[disk];
+      const DiskEntry& server = disk_table_.entries[disk];
+      if (server.phase == DiskPhase::kRemoved) continue;
       const std::string state = get_disk_state(disk);
       if (state != "up") add_problem(fmt::format("block server {} is {}", server.name, state));
       if (state == "down" || state == "hung") failed_groups.insert(server.failure_group);
@@ -185,7 +193,9 @@ class StatusCollector {
   const Duration timeout_;
   Result<MembershipStatus> membership_;
   Result<proto::SpaceStatusReply> space_;
-  std::vector<Result<proto::BlockServerStatusReply>> disks_{config_.block_servers.size()};
+  // From the configuration if no cluster manager answers.
+  DiskTable disk_table_;
+  std::vector<Result<proto::BlockServerStatusReply>> disks_;
   // Known only if no cluster manager answers.
   std::set<std::string> running_managers_;
   Json report_;

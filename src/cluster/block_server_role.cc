@@ -1,13 +1,23 @@
 #include "cluster/block_server_role.h"
 
 #include "block/block_server.h"
+#include "block/disk_peer.h"
+#include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
+#include "cluster/view_codec.h"
 #include "cluster/vote_service.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs {
 namespace {
 
-Task<> renew_disk_lease(Environment environment, BlockServer& block_server, DiskId disk_id) {
+// Returns once the disk table does not list this block server. `config_index` is in Config::block_servers.
+Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockServer& block_server,
+                              size_t config_index) {
+  const DiskEntry settings = make_disk_entry(environment.config.block_servers[config_index]);
+  std::optional<DiskId> served_disk;
+  if (!settings.is_data_only) served_disk = config_index;
+  Epoch table_epoch = 0;
   const LeasePeriod period = LeaseTiming(environment.config).disk;
   RpcClient rpc(environment, kNoIncarnation);
   LeaderClient leader(environment, rpc);
@@ -18,7 +28,8 @@ Task<> renew_disk_lease(Environment environment, BlockServer& block_server, Disk
   });
   const auto make_request = [&] {
     proto::RenewDiskLeaseRequest request;
-    request.set_disk(disk_id);
+    *request.mutable_disk() = encode_disk_entry(settings);
+    request.set_disk_table_epoch(table_epoch);
     request.set_boot_id(block_server.get_boot_id());
     request.set_fence_epoch(applied_epoch);
     request.set_max_wait_time(period.get_max_wait_time(lease_end - environment.runtime.get_time()).count());
@@ -27,6 +38,20 @@ Task<> renew_disk_lease(Environment environment, BlockServer& block_server, Disk
   while (true) {
     const auto [reply, send_time] =
         co_await leader.call<proto::RenewDiskLeaseReply>(make_request, period.renewal_interval);
+    if (reply.has_disk_table()) {
+      CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(reply.disk_table()));
+      CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(table, settings));
+      if (disk != served_disk.value_or(disk)) {
+        co_return make_error(ESTALE,
+                             fmt::format("{} is disk {} of the cluster, but this process serves disk {}",
+                                         settings.name, disk, *served_disk));
+      }
+      served_disk = disk;
+      set_served_disk(server, disk);
+      environment.disk_directory.adopt_table(table);
+      table_epoch = table.epoch;
+      continue;
+    }
     if (reply.lease_duration() > 0) {
       lease_end =
           std::max(lease_end, send_time + std::min(Duration(reply.lease_duration()), period.duration));
@@ -51,9 +76,8 @@ Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& 
                       co_await BlockServer::open(environment, server, disk, disk_id));
   if (on_open) on_open();
   VoteService votes(environment, server);
-  TaskGroup group(environment.tasks);
-  group.spawn(renew_disk_lease(environment.with_tasks(group), *block_server, disk_id));
-  co_return co_await block_server->wait_for_failure();
+  co_return co_await run_until_first(environment.runtime, block_server->wait_for_failure(),
+                                     renew_disk_lease(environment, server, *block_server, disk_id));
 }
 
 }  // namespace gyrefs

@@ -27,6 +27,7 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
                                             environment, rpc, proto::FetchClusterViewRequest(), timeout));
   MembershipStatus status;
   CO_ASSIGN_OR_RETURN(status.view, decode_view(reply.view()));
+  environment.disk_directory.adopt_table(status.view.disk_table);
   for (const auto& lease : reply.leases()) {
     status.leases[lease.incarnation()] = {Duration(lease.silence()), Duration(lease.remaining_time()),
                                           lease.expulsion_reason()};
@@ -47,6 +48,13 @@ Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation m
   proto::ExpelMemberRequest request;
   request.set_incarnation(member);
   co_return (co_await call_leader<proto::ExpelMemberReply>(environment, rpc, request, timeout)).status();
+}
+
+Task<Status> change_disk(Environment environment, RpcClient& rpc, proto::ChangeDiskRequest request,
+                         Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::ChangeDiskReply>(
+                                            environment, rpc, std::move(request), timeout));
+  co_return reply.error_number() == 0 ? Status() : make_error(reply.error_number(), reply.error_message());
 }
 
 }  // namespace gyrefs

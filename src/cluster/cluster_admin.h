@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "proto/cluster.pb.h"
 #include "rpc/rpc_client.h"
 
 // Requests to the cluster manager that need no membership. `rpc` may carry kNoIncarnation.
@@ -31,5 +32,10 @@ Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient&
 // Fails with ENOENT if `member` has never joined.
 Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member,
                           Duration timeout = 30s);
+
+// Returns once the change of the disk table is committed or refused. A change of an address takes half of
+// lease_duration.
+Task<Status> change_disk(Environment environment, RpcClient& rpc, proto::ChangeDiskRequest request,
+                         Duration timeout);
 
 }  // namespace gyrefs

@@ -16,6 +16,7 @@ class ClusterManager::Implementation {
     add_method<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
     add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
+    add_method<proto::ChangeDiskRequest, proto::ChangeDiskReply>();
     // An alert on the increase of a counter needs a sample from before the first event.
     environment.metrics.get_counter("forced_expulsion_count");
   }

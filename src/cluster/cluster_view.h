@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/config.h"
+#include "base/disk_table.h"
 
 namespace gyrefs {
 
@@ -69,7 +69,8 @@ struct ClusterView {
   std::map<Incarnation, Member> members;
   // The count is fixed.
   std::vector<TokenShard> token_shards;
-  // Indexed by DiskId.
+  DiskTable disk_table;
+  // One for each entry of disk_table.
   std::vector<DiskState> disks;
 
   // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.

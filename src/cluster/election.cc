@@ -75,6 +75,19 @@ Task<> Election::wait_for_vacancy() {
   }
 }
 
+void Election::report_changed_addresses(const DiskTable& disks) {
+  if (std::exchange(has_compared_addresses_, true)) return;
+  for (const BlockServerConfig& server : environment_.config.block_servers) {
+    const std::optional<DiskId> disk = disks.find_disk(server.name);
+    if (!disk || disks.entries[*disk].address == server.address) continue;
+    environment_.logger.error(
+        "{} has the address {} in the cluster record, but {} in the configuration file; to use the file's "
+        "addresses, stop every process and raise address_generation above {}",
+        server.name, disks.entries[*disk].address.to_string(), server.address.to_string(),
+        disks.address_generation);
+  }
+}
+
 Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   // These votes keep other candidates from outbidding the reserve.
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
@@ -89,7 +102,10 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   const CandidateId owner = (*record)->owner;
   is_incumbent_ = owner == candidate_.id;
   needs_certain_votes_ = !is_incumbent_ && owner != kNoCandidate;
-  const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE);
+  DiskTable disks = (*record)->view.disk_table;
+  disks.apply_config(environment_.config);
+  const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
+  if (!tally.has_quorum) report_changed_addresses(disks);
   if (!is_sufficient(tally)) co_return nullptr;
   if (is_incumbent_) environment_.count_event("probe_leader_role_regained");
   if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");
@@ -105,7 +121,8 @@ Task<> Election::renew_votes(LeaderTerm& term) {
   while (true) {
     co_await runtime.sleep_until(renewal_time);
     const TimePoint start_time = runtime.get_time();
-    const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE);
+    const VoteTally tally =
+        co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &term.get_view().disk_table);
     if (tally.is_certain || (tally.has_majority && co_await term.commit_change([](ClusterView&) {}))) {
       term.extend_lease(tally.lease_end);
     }

@@ -29,6 +29,8 @@ class Election {
  private:
   Task<> run_campaigns();
   Task<> wait_for_vacancy();
+  // Logs, once, the addresses in the configuration that differ from those in `disks`.
+  void report_changed_addresses(const DiskTable& disks);
   bool is_sufficient(const VoteTally& tally) const;
   // Returns nullptr if the campaign has failed.
   Task<std::shared_ptr<LeaderTerm>> run_campaign();
@@ -54,6 +56,7 @@ class Election {
   Condition term_started_;
   TimePoint polling_end_ = TimePoint::min();
   Condition polling_started_;
+  bool has_compared_addresses_ = false;
   TaskGroup tasks_;
 };
 

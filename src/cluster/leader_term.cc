@@ -87,6 +87,7 @@ bool LeaderTerm::has_pending_changes() const {
 ClusterView LeaderTerm::build_next_view() {
   ClusterView view = view_;
   ++view.epoch;
+  if (view.disk_table.apply_config(environment_.config)) view.disk_table.epoch = view.epoch;
   leases_.update_view(view);
   if (needs_leader_member(view) && !is_resigning_) view.leader = candidate_.server.get_incarnation();
   if (view.find_active_member(view.leader) == nullptr) view.leader = kNoIncarnation;
@@ -112,6 +113,7 @@ void LeaderTerm::publish_view(ClusterView view) {
     view_ = std::move(view);
     leases_.record_commit(view_);
   }
+  environment_.disk_directory.adopt_table(view_.disk_table);
   if (++finished_commit_count_ == 1) {
     environment_.logger.info("became the cluster manager in epoch {}", view_.epoch);
     environment_.count_event("leader_term_count");

@@ -55,6 +55,7 @@ class LeaderTerm {
   Task<Result<proto::RenewDiskLeaseReply>> handle(const proto::RenewDiskLeaseRequest& request);
   Task<Result<proto::FetchClusterViewReply>> handle(const proto::FetchClusterViewRequest& request);
   Task<Result<proto::ExpelMemberReply>> handle(const proto::ExpelMemberRequest& request);
+  Task<Result<proto::ChangeDiskReply>> handle(const proto::ChangeDiskRequest& request);
 
  private:
   bool has_lease() const;
@@ -71,6 +72,8 @@ class LeaderTerm {
   // Returns the granted duration.
   Duration accept_renewal(const proto::RenewMemberLeaseRequest& request);
   void add_deltas(Epoch base_epoch, proto::RenewMemberLeaseReply& reply) const;
+  // Returns false if the term ends first.
+  Task<bool> wait_for_old_disk_leases();
   TimePoint get_poll_deadline(int64_t max_wait_time) const;
 
   Environment environment_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/disk_changes.h"
 #include "cluster/leader_term.h"
 #include "cluster/view_codec.h"
 
@@ -80,13 +81,15 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
 }
 
 Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDiskLeaseRequest& request) {
-  if (request.disk() >= view_.disks.size()) {
-    co_return make_error(EINVAL, fmt::format("disk {} is not in the configuration", request.disk()));
-  }
   proto::RenewDiskLeaseReply reply;
-  reply.set_lease_duration(
-      leases_.renew_disk(request.disk(), request.boot_id(), request.fence_epoch()).count());
-  if (leases_.is_fencing() || view_.disks[request.disk()] != DiskState{true, request.boot_id()}) {
+  if (request.disk_table_epoch() < view_.disk_table.epoch) {
+    *reply.mutable_disk_table() = encode_disk_table(view_.disk_table);
+    co_return reply;
+  }
+  CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
+  CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(view_.disk_table, server));
+  reply.set_lease_duration(leases_.renew_disk(disk, request.boot_id(), request.fence_epoch()).count());
+  if (leases_.is_fencing() || view_.disks[disk] != DiskState{true, request.boot_id()}) {
     work_added_.notify_all();
   }
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
@@ -122,6 +125,40 @@ Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMembe
     co_await changed_.wait();
   }
   co_return proto::ExpelMemberReply();
+}
+
+// The process at a disk's previous address may hold a lease, and may have given its vote to this term.
+Task<bool> LeaderTerm::wait_for_old_disk_leases() {
+  if (environment_.has_injected_bug("skip_replace_wait")) co_return true;
+  const TimePoint deadline = environment_.runtime.get_time() +
+                             add_drift_margin(std::max(timing_.disk.duration, timing_.leader.duration));
+  while (!outcome_ && co_await changed_.wait_until(deadline)) {
+  }
+  co_return !outcome_;
+}
+
+Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskRequest& request) {
+  proto::ChangeDiskReply reply;
+  while (is_serving()) {
+    const Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
+    if (!table.ok()) {
+      reply.set_error_number(get_error_number(table.status()));
+      reply.set_error_message(std::string(table.status().message()));
+    }
+    if (!table.ok() || *table == view_.disk_table) co_return reply;
+    const std::optional<DiskId> disk = view_.disk_table.find_disk(request.disk().name());
+    const bool assigns_address =
+        disk && !view_.disk_table.entries[*disk].has_address() && table->entries[*disk].has_address();
+    if (assigns_address && !co_await wait_for_old_disk_leases()) break;
+    environment_.logger.info("an administrator changes the disk table entry of {}", request.disk().name());
+    co_await commit_change([table = *table](ClusterView& view) {
+      if (view.disk_table.epoch != table.epoch) return;
+      view.disk_table = table;
+      view.disk_table.epoch = view.epoch;
+      view.disks.resize(table.entries.size());
+    });
+  }
+  co_return make_not_leader_error();
 }
 
 }  // namespace gyrefs

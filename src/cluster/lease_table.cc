@@ -12,7 +12,7 @@ LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
       fence_epoch_(std::max<Epoch>(view.epoch, 1)),
       disk_states_(view.disks) {
   const TimePoint now = environment_.runtime.get_time();
-  disk_states_.resize(environment.config.block_servers.size());
+  if (disk_states_.empty()) disk_states_.resize(environment.config.block_servers.size());
   disk_leases_.resize(disk_states_.size(), {.end = now + add_drift_margin(timing_.disk.duration)});
   for (const auto& [incarnation, member] : view.members) {
     if (member.state == MemberState::kActive) add_member(incarnation, view, 0);
@@ -66,8 +66,9 @@ bool LeaseTable::is_isolated(Incarnation local_member) const {
   }
   std::set<std::string_view> silent_groups;
   for (size_t disk = 0; disk < disk_leases_.size(); ++disk) {
-    if (disk_leases_[disk].has_renewed && is_silent(disk_leases_[disk]))
-      silent_groups.insert(config.block_servers[disk].failure_group);
+    const DiskEntry& entry = environment_.disk_directory.get_table().entries.at(disk);
+    if (entry.has_address() && disk_leases_[disk].has_renewed && is_silent(disk_leases_[disk]))
+      silent_groups.insert(entry.failure_group);
   }
   return silent_counts[MemberRole::kNode] > std::max<size_t>(renewing_counts[MemberRole::kNode], 1) ||
          silent_groups.size() > config.fault_tolerance;
@@ -156,13 +157,15 @@ void LeaseTable::update_view(ClusterView& view) const {
   for (size_t disk = 0; disk < view.disks.size() && disk < disk_states_.size(); ++disk) {
     if (view.disks[disk].is_up && !disk_states_[disk].is_up) environment_.count_event("probe_disk_down");
     if (view.disks[disk].is_up == disk_states_[disk].is_up) continue;
-    environment_.logger.info("block server {} is {}", environment_.config.block_servers[disk].name,
+    environment_.logger.info("block server {} is {}", view.disk_table.entries[disk].name,
                              disk_states_[disk].is_up ? "up" : "down");
   }
   view.disks = disk_states_;
 }
 
 void LeaseTable::record_commit(const ClusterView& view) {
+  disk_states_.resize(view.disks.size());
+  disk_leases_.resize(view.disks.size(), {.end = TimePoint::min()});
   const TimePoint now = environment_.runtime.get_time();
   for (const auto& [incarnation, member] : view.members) {
     const auto lease = members_.find(incarnation);

@@ -38,6 +38,7 @@ class LeasedMembership final : public Membership {
         peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
     server_.set_incarnation(
         incarnation, [this](Incarnation caller) { return view_.get_state(caller) != MemberState::kActive; });
+    environment_.disk_directory.adopt_table(view_.disk_table);
     restart_renewals();
   }
 
@@ -110,6 +111,7 @@ class LeasedMembership final : public Membership {
       const Status status = apply_view_delta(delta, view_);
       if (!status.ok()) environment_.logger.error("ignoring a view: {}", std::string(status.message()));
     }
+    environment_.disk_directory.adopt_table(view_.disk_table);
     view_changed_.notify_all();
     interrupt_member_calls();
   }

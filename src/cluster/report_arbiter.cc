@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_changes.h"
 #include "cluster/peer_monitor.h"
 #include "runtime/combinators.h"
 
@@ -47,10 +48,7 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
 
 void ReportArbiter::sample_impairment() {
   const TimePoint now = environment_.runtime.get_time();
-  std::set<std::string_view> failed_groups;
-  for (size_t disk = 0; disk < view_.disks.size(); ++disk) {
-    if (!view_.disks[disk].is_up) failed_groups.insert(environment_.config.block_servers[disk].failure_group);
-  }
+  const std::set<std::string_view> failed_groups = find_failed_groups(view_);
   const bool is_recovering = std::ranges::any_of(view_.members, [](const auto& entry) {
     return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
   });

@@ -33,6 +33,50 @@ Result<Member> decode_member(const proto::ClusterMember& message) {
                 static_cast<MemberState>(message.state()), message.join_id()};
 }
 
+proto::ClusterDiskEntry encode_disk_entry(const DiskEntry& entry) {
+  proto::ClusterDiskEntry message;
+  message.set_name(entry.name);
+  message.set_host(entry.address.host);
+  message.set_port(entry.address.port);
+  message.set_failure_group(entry.failure_group);
+  message.set_size(entry.size);
+  message.set_is_data_only(entry.is_data_only);
+  message.set_phase(static_cast<uint32_t>(entry.phase));
+  return message;
+}
+
+proto::ClusterDiskTable encode_disk_table(const DiskTable& table) {
+  proto::ClusterDiskTable message;
+  message.set_epoch(table.epoch);
+  message.set_address_generation(table.address_generation);
+  for (const DiskEntry& entry : table.entries) *message.add_entries() = encode_disk_entry(entry);
+  return message;
+}
+
+Result<DiskEntry> decode_disk_entry(const proto::ClusterDiskEntry& message) {
+  if (message.name().size() + message.host().size() + message.failure_group().size() > kMaxDiskLabelLength) {
+    return make_error(EINVAL,
+                      fmt::format("the name, host and failure_group of a disk exceed {} bytes in total",
+                                  kMaxDiskLabelLength));
+  }
+  if (message.phase() > static_cast<uint32_t>(DiskPhase::kRemoved) ||
+      message.port() > std::numeric_limits<uint16_t>::max()) {
+    return make_error(
+        EINVAL, fmt::format("disk phase {} or port {} is out of range", message.phase(), message.port()));
+  }
+  return DiskEntry{message.name(),          Address{message.host(), static_cast<uint16_t>(message.port())},
+                   message.failure_group(), message.size(),
+                   message.is_data_only(),  static_cast<DiskPhase>(message.phase())};
+}
+
+Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message) {
+  DiskTable table{message.epoch(), message.address_generation(), {}};
+  for (const proto::ClusterDiskEntry& entry : message.entries()) {
+    ASSIGN_OR_RETURN(table.entries.emplace_back(), decode_disk_entry(entry));
+  }
+  return table;
+}
+
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {
   proto::ClusterViewDelta delta;
   delta.set_base_epoch(base.epoch);
@@ -62,6 +106,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
       message.set_boot_id(disk.boot_id);
     }
   }
+  if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
   return delta;
 }
 
@@ -79,7 +124,13 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
     ASSIGN_OR_RETURN(Member member, decode_member(message));
     changed_members.emplace_back(message.incarnation(), std::move(member));
   }
+  ASSIGN_OR_RETURN(DiskTable disk_table, decode_disk_table(delta.disk_table()));
+  const size_t entry_count = (delta.has_disk_table() ? disk_table : view.disk_table).entries.size();
+  if (entry_count > (delta.disks().empty() ? view.disks.size() : delta.disks_size())) {
+    return make_error(EINVAL, fmt::format("the view lacks the states of some of its {} disks", entry_count));
+  }
 
+  if (delta.has_disk_table()) view.disk_table = std::move(disk_table);
   if (is_complete) view.members.clear();
   view.epoch = delta.epoch();
   view.leader = delta.leader();

@@ -13,6 +13,12 @@ proto::ClusterMember encode_member(Incarnation incarnation, const Member& member
 // Fails with EINVAL if a field is out of range.
 Result<Member> decode_member(const proto::ClusterMember& message);
 
+proto::ClusterDiskEntry encode_disk_entry(const DiskEntry& entry);
+proto::ClusterDiskTable encode_disk_table(const DiskTable& table);
+// Each fails with EINVAL if a field is out of range.
+Result<DiskEntry> decode_disk_entry(const proto::ClusterDiskEntry& message);
+Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message);
+
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view);
 // Fails with EINVAL and leaves `view` unchanged if `delta` is malformed or has another base.
 Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view);

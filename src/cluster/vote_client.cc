@@ -1,5 +1,7 @@
 #include "cluster/vote_client.h"
 
+#include "block/disk_peer.h"
+
 namespace gyrefs {
 
 struct VoteClient::Round {
@@ -18,7 +20,7 @@ VoteClient::VoteClient(const Environment& environment, RpcClient& rpc, Candidate
       timing_(environment.config),
       replicas_(get_replica_set(environment.config, kClusterRecordKey.space, kClusterRecordKey.owner)) {}
 
-Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action action) {
+Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action action, const DiskTable* disks) {
   Runtime& runtime = environment_.runtime;
   const TimePoint start_time = runtime.get_time();
   proto::LeaderVoteRequest request;
@@ -27,7 +29,9 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
   request.set_sequence(++sequence_);
   Round round;
   TaskGroup group(runtime);
-  for (const DiskId disk : replicas_) group.spawn(ask_replica(disk, request, round));
+  const DiskTable& table = disks != nullptr ? *disks : environment_.disk_directory.get_table();
+  for (const DiskId disk : replicas_)
+    group.spawn(ask_replica(get_disk_peer(environment_.config, table, disk), request, round));
 
   const size_t majority = replicas_.size() / 2 + 1;
   const size_t& usable_count =
@@ -48,9 +52,8 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
       .retry_time = runtime.get_time() + (has_retry_delay ? round.retry_delay : timing_.retry_interval)};
 }
 
-Task<> VoteClient::ask_replica(DiskId disk, const proto::LeaderVoteRequest& request, Round& round) {
-  const Result<proto::LeaderVoteReply> reply = co_await rpc_.call<proto::LeaderVoteReply>(
-      Peer{environment_.config.block_servers[disk].address}, request);
+Task<> VoteClient::ask_replica(Peer replica, const proto::LeaderVoteRequest& request, Round& round) {
+  const Result<proto::LeaderVoteReply> reply = co_await rpc_.call<proto::LeaderVoteReply>(replica, request);
   ++round.finished_count;
   round.changed.notify_all();
   if (!reply.ok()) co_return;

@@ -27,12 +27,14 @@ class VoteClient {
   VoteClient(const Environment& environment, RpcClient& rpc, CandidateId candidate);
 
   // Returns as soon as the outcome is known, and after half of the lease period at the latest.
-  Task<VoteTally> collect_votes(proto::LeaderVoteRequest::Action action);
+  // Votes that support a term come from the addresses in its record, `disks`: the process at a replaced
+  // address may still vote.
+  Task<VoteTally> collect_votes(proto::LeaderVoteRequest::Action action, const DiskTable* disks = nullptr);
 
  private:
   struct Round;
 
-  Task<> ask_replica(DiskId disk, const proto::LeaderVoteRequest& request, Round& round);
+  Task<> ask_replica(Peer replica, const proto::LeaderVoteRequest& request, Round& round);
 
   Environment environment_;
   RpcClient& rpc_;

@@ -57,7 +57,7 @@ Task<Status> Inspector::load_layouts(FileInspection& inspection) {
   const auto reply = co_await space.call<proto::SpaceLookupReply>(std::move(request));
   for (const proto::SpaceLookupResult& result : reply.results()) {
     if (!result.has_layout()) continue;
-    CO_ASSIGN_OR_RETURN(const RegionLayout layout, decode_layout(context_.config, result.layout()));
+    CO_ASSIGN_OR_RETURN(const RegionLayout layout, decode_layout(result.layout()));
     inspection.layouts[layout.id] = layout;
   }
   co_return Status();

@@ -1,5 +1,6 @@
 #include "fsck/fsck.h"
 
+#include "cluster/disk_changes.h"
 #include "fs/node.h"
 #include "fs/node_instance.h"
 #include "fsck/inode_checker.h"
@@ -54,13 +55,25 @@ class Checker {
       }
       // Repair is awaited only if it can finish.
       const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
-      const bool are_disks_up = std::ranges::all_of(view_.disks, &DiskState::is_up);
+      const bool are_disks_up = find_failed_groups(view_).empty();
       if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
                        : context_.runtime.get_time() < deadline) {
         continue;
       }
+      if (are_disks_up && co_await is_moving_shards()) continue;
       if ((co_await space_.call_once<proto::QuiesceReply>(proto::QuiesceRequest())).ok()) co_return Status();
     }
+  }
+
+  Task<bool> is_moving_shards() {
+    for (DiskId disk = 0; disk < view_.disk_table.entries.size(); ++disk) {
+      if (view_.disk_table.entries[disk].phase != DiskPhase::kDraining) continue;
+      proto::SpaceInspectDiskRequest request;
+      request.set_disk(disk);
+      const auto reply = co_await space_.call<proto::SpaceInspectDiskReply>(request);
+      if (reply.used_bytes() > reply.unmovable_bytes() + reply.unrecoverable_bytes()) co_return true;
+    }
+    co_return false;
   }
 
   template <typename Map, typename Visit>
@@ -88,7 +101,7 @@ class Checker {
     }
     if (!object.exists) co_return;
     if (id != kRegionTableObject) co_return inodes_.add_inode(id, object.header, object.entries);
-    auto table = parse_region_table(context_.config, object.header, object.entries);
+    auto table = parse_region_table(view_.disk_table, object.header, object.entries);
     if (table.ok()) {
       table_ = *std::move(table);
     } else {
@@ -111,7 +124,7 @@ class Checker {
 
   Task<> check_space() {
     report_.region_count = table_.regions.size();
-    add_problems(check_region_table(context_.config, table_));
+    add_problems(check_region_table(view_.disk_table, table_));
     std::map<RegionId, RangeSet> live_bytes;
     for (const auto& [id, region] : table_.regions) live_bytes[id] = region.live_bytes;
     inodes_.check_allocation(live_bytes);

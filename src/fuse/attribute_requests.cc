@@ -103,7 +103,7 @@ Task<Reply> Session::get_extended_attribute(const Request& request) {
                            absl::SimpleAtoi(name.substr(kInspectionAttributePrefix.size()), &offset)) {
     const InodeId inode = request.header.nodeid;
     CO_ASSIGN_OR_RETURN(const auto inspection, co_await call(&FileSystem::inspect_file, inode, offset));
-    co_return make_sized_reply(format_inspection(environment_.config, inode, inspection), input.size);
+    co_return make_sized_reply(format_inspection(inode, inspection), input.size);
   }
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   CO_ASSIGN_OR_RETURN(const std::string value,

@@ -20,7 +20,7 @@ Json encode_holder(const ClusterView& view, const HolderDescription& holder) {
           {"range_count", holder.range_count}};
 }
 
-Json encode_mapping(const Config& config, const FileInspection& inspection, const Mapping& mapping) {
+Json encode_mapping(const FileInspection& inspection, const Mapping& mapping) {
   Json entry{{"offset", mapping.range.begin},
              {"length", mapping.range.get_length()},
              {"region", nullptr},
@@ -30,16 +30,18 @@ Json encode_mapping(const Config& config, const FileInspection& inspection, cons
   entry["region"] = mapping.region;
   const auto layout = inspection.layouts.find(mapping.region);
   if (layout == inspection.layouts.end()) return entry;
+  // The view may not list a disk that has just been added.
+  const std::vector<DiskEntry>& disks = inspection.view.disk_table.entries;
   for (size_t index = 0; const Shard& shard : layout->second.shards) {
     entry[index++ < layout->second.data_shard_count ? "data_disks" : "parity_disks"].push_back(
-        config.block_servers[shard.disk].name);
+        shard.disk < disks.size() ? disks[shard.disk].name : fmt::format("disk {}", shard.disk));
   }
   return entry;
 }
 
 }  // namespace
 
-std::string format_inspection(const Config& config, InodeId inode, const FileInspection& inspection) {
+std::string format_inspection(InodeId inode, const FileInspection& inspection) {
   const ClusterView& view = inspection.view;
   const TokenShard& shard = view.token_shards[get_shard_index(inode, view.token_shards.size())];
   Json report{{"inode", inode},
@@ -54,7 +56,7 @@ std::string format_inspection(const Config& config, InodeId inode, const FileIns
     if (report["tokens"].size() < kMaxHolderCount) report["tokens"].push_back(encode_holder(view, holder));
   }
   for (const Mapping& mapping : inspection.mappings) {
-    report["layout"].push_back(encode_mapping(config, inspection, mapping));
+    report["layout"].push_back(encode_mapping(inspection, mapping));
   }
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -21,6 +21,7 @@ Task<Status> RpcClient::drain(Address address, Lane lane) {
 Task<Result<std::string>> RpcClient::exchange_frames(Address address, std::string header,
                                                      CallOptions options) {
   if (tasks_.is_cancelled()) co_return make_error(ECONNRESET, "the client has shut down");
+  if (address.port == 0) co_return make_error(ECONNRESET, "the peer has no address");
   PendingCall call;
   call.frame = {std::move(header), std::move(options.payload)};
   CO_RETURN_IF_ERROR(check_frame_size(call.frame));

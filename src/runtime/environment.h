@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include "base/config.h"
+#include "base/disk_table.h"
 #include "base/metrics.h"
 #include "runtime/task_group.h"
 
@@ -16,8 +17,11 @@ struct Environment {
   const Config& config;
   Metrics& metrics;
   spdlog::logger& logger;
+  DiskDirectory& disk_directory;
 
-  Environment with_tasks(TaskGroup& group) const { return {runtime, &group, config, metrics, logger}; }
+  Environment with_tasks(TaskGroup& group) const {
+    return {runtime, &group, config, metrics, logger, disk_directory};
+  }
   // Counts an event. Rare recovery paths are counted too, so that the simulator can report their coverage.
   void count_event(std::string_view counter_name) const { ++metrics.get_counter(counter_name); }
   bool has_injected_bug(std::string_view name) const { return config.injected_bug == name; }

@@ -14,11 +14,7 @@ constexpr Duration kMaxHedgeDelay = 1s;
 }  // namespace
 
 DiskHealth::DiskHealth(const Environment& environment, Membership& membership, BlockClient& blocks)
-    : environment_(environment),
-      membership_(membership),
-      blocks_(blocks),
-      disks_(environment.config.block_servers.size()),
-      tasks_(environment.tasks) {}
+    : environment_(environment), membership_(membership), blocks_(blocks), tasks_(environment.tasks) {}
 
 void DiskHealth::record_write_failure(DiskId disk) {
   if (!std::exchange(disks_[disk].has_failed, true)) tasks_.spawn(clear_failure_after_drain(disk));
@@ -41,16 +37,16 @@ bool DiskHealth::record_write_latency(DiskId disk, bool is_outlier) {
 
 std::vector<DiskId> DiskHealth::get_failed_disks() const {
   std::vector<DiskId> disks;
-  for (DiskId disk = 0; disk < disks_.size(); ++disk) {
-    if (has_failed(disk)) disks.push_back(disk);
+  for (const auto& [disk, observations] : disks_) {
+    if (observations.has_failed) disks.push_back(disk);
   }
   return disks;
 }
 
 std::vector<DiskId> DiskHealth::get_slow_disks() const {
   std::vector<DiskId> disks;
-  for (DiskId disk = 0; disk < disks_.size(); ++disk) {
-    if (environment_.runtime.get_time() < disks_[disk].slow_until) disks.push_back(disk);
+  for (const auto& [disk, observations] : disks_) {
+    if (environment_.runtime.get_time() < observations.slow_until) disks.push_back(disk);
   }
   return disks;
 }
@@ -64,12 +60,19 @@ void DiskHealth::record_read_latency(Duration latency) {
 }
 
 bool DiskHealth::should_avoid_reading(DiskId disk) const {
-  return !membership_.get_view().disks[disk].is_up || has_failed(disk) ||
-         environment_.runtime.get_time() < std::max(disks_[disk].unreadable_until, disks_[disk].slow_until);
+  const std::vector<DiskState>& states = membership_.get_view().disks;
+  const Observations observations = get_observations(disk);
+  return disk >= states.size() || !states[disk].is_up || observations.has_failed ||
+         environment_.runtime.get_time() < std::max(observations.unreadable_until, observations.slow_until);
 }
 
 Duration DiskHealth::get_hedge_delay() const {
   return std::clamp(4 * mean_read_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+DiskHealth::Observations DiskHealth::get_observations(DiskId disk) const {
+  const auto entry = disks_.find(disk);
+  return entry == disks_.end() ? Observations() : entry->second;
 }
 
 Task<> DiskHealth::clear_failure_after_drain(DiskId disk) {

@@ -14,7 +14,7 @@ class DiskHealth {
 
   // The disk counts as failed until shortly after this node's writes to it have drained.
   void record_write_failure(DiskId disk);
-  bool has_failed(DiskId disk) const { return disks_[disk].has_failed; }
+  bool has_failed(DiskId disk) const { return get_observations(disk).has_failed; }
   // Records whether `disk` took much longer than the other disks of one write.
   // Returns true if that makes it a slow disk.
   bool record_write_latency(DiskId disk, bool is_outlier);
@@ -36,12 +36,13 @@ class DiskHealth {
     TimePoint unreadable_until = TimePoint::min();
   };
 
+  Observations get_observations(DiskId disk) const;
   Task<> clear_failure_after_drain(DiskId disk);
 
   Environment environment_;
   Membership& membership_;
   BlockClient& blocks_;
-  std::vector<Observations> disks_;
+  std::map<DiskId, Observations> disks_;
   Duration mean_read_latency_{};
   TaskGroup tasks_;
 };

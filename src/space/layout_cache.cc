@@ -11,7 +11,7 @@ constexpr size_t kMaxBatchSize = 1024;
 }  // namespace
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
-    : environment_(environment), manager_(manager), tasks_(environment.tasks) {}
+    : manager_(manager), tasks_(environment.tasks) {}
 
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
@@ -57,7 +57,7 @@ Task<> LayoutCache::send_lookups() {
         lookup->layout =
             make_error(ESTALE, absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
       } else {
-        lookup->layout = decode_layout(environment_.config, reply.results(index).layout());
+        lookup->layout = decode_layout(reply.results(index).layout());
       }
       if (lookup->layout.ok()) insert(*lookup->layout);
       lookup->finished.set();

@@ -31,7 +31,6 @@ class LayoutCache {
   void erase(RegionId id);
   Task<> send_lookups();
 
-  Environment environment_;
   SpaceClient& manager_;
   // Least recently used first.
   std::list<RegionLayout> layouts_;

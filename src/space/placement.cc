@@ -5,25 +5,31 @@
 
 namespace gyrefs {
 
-size_t get_rotation_length(const Config& config) {
+size_t get_rotation_length(const Config& config, const DiskTable& disks) {
   constexpr size_t kMaxRotationLength = 4;
-  return std::min(kMaxRotationLength, divide_rounding_up(config.block_servers.size(),
+  return std::min(kMaxRotationLength, divide_rounding_up(disks.count_active_disks(),
                                                          config.max_data_shards + config.fault_tolerance));
 }
 
 Placement::Placement(const Config& config, const ClusterView& view, RegionTable& table)
-    : config_(config), view_(view), table_(table) {
-  std::map<std::string, std::vector<DiskId>> disks_by_group;
-  for (DiskId disk = 0; disk < config.block_servers.size(); ++disk) {
-    disks_by_group[config.block_servers[disk].failure_group].push_back(disk);
+    : config_(config), view_(view), table_(table) {}
+
+const std::vector<std::vector<DiskId>>& Placement::get_groups() const {
+  if (std::exchange(groups_epoch_, view_.disk_table.epoch) == view_.disk_table.epoch) return groups_;
+  std::map<std::string_view, std::vector<DiskId>> disks_by_group;
+  for (DiskId disk = 0; const DiskEntry& entry : view_.disk_table.entries) {
+    disks_by_group[entry.failure_group].push_back(disk++);
   }
+  groups_.clear();
   for (auto& [name, disks] : disks_by_group) groups_.push_back(std::move(disks));
+  return groups_;
 }
 
 DiskMask Placement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
-  DiskMask disks(config_.block_servers.size());
+  DiskMask disks(view_.disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    disks[disk] = view_.disks[disk].is_up && std::ranges::find(excluded_disks, disk) == excluded_disks.end();
+    disks[disk] = is_active(disk) && view_.disks[disk].is_up &&
+                  std::ranges::find(excluded_disks, disk) == excluded_disks.end();
   }
   return disks;
 }
@@ -32,14 +38,14 @@ bool Placement::has_enough_groups(const DiskMask& disks) const {
   const auto has_disk = [&](const std::vector<DiskId>& group) {
     return std::ranges::any_of(group, [&](DiskId disk) { return disks[disk]; });
   };
-  return std::ranges::count_if(groups_, has_disk) > config_.fault_tolerance;
+  return std::ranges::count_if(get_groups(), has_disk) > config_.fault_tolerance;
 }
 
 uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {
   std::vector<uint64_t> group_sectors;
-  for (const std::vector<DiskId>& group : groups_) {
+  for (const std::vector<DiskId>& group : get_groups()) {
     uint64_t sum = 0;
-    for (const DiskId disk : group) sum += sector_counts[disk];
+    for (const DiskId disk : group) sum += is_active(disk) ? sector_counts[disk] : 0;
     if (sum > 0) group_sectors.push_back(sum);
   }
   std::ranges::sort(group_sectors, std::greater());
@@ -58,6 +64,14 @@ uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_count
     for (uint64_t& sectors : group_sectors) sectors -= std::min(sectors, row_count);
   }
   return data_sector_count * kSectorPayloadSize;
+}
+
+uint64_t Placement::count_total_bytes() const {
+  std::vector<uint64_t> sector_counts(view_.disks.size());
+  for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
+    sector_counts[disk] = table_.get_disk_space(disk).get_sector_count();
+  }
+  return count_usable_bytes(sector_counts);
 }
 
 uint64_t Placement::count_available_bytes(const DiskMask& disks) const {
@@ -92,8 +106,8 @@ std::optional<RegionLayout> Placement::place_region(const DiskMask& disks, uint6
 
 std::optional<Shard> Placement::place_shard(const RegionLayout& layout, size_t shard_index,
                                             Range rows) const {
-  DiskMask disks = get_usable_disks({});
-  for (const std::vector<DiskId>& group : groups_) {
+  DiskMask disks = get_usable_disks({layout.shards[shard_index].disk});
+  for (const std::vector<DiskId>& group : get_groups()) {
     const bool has_other_shard = std::ranges::any_of(group, [&](DiskId disk) {
       return disk != layout.shards[shard_index].disk && layout.uses_disk(disk);
     });
@@ -115,7 +129,7 @@ std::vector<DiskId> Placement::rank_disks(const DiskMask& disks) const {
     return static_cast<double>(sector_count) / static_cast<double>(open_shard_count + 1);
   };
   std::vector<std::pair<double, DiskId>> candidates;
-  for (const std::vector<DiskId>& group : groups_) {
+  for (const std::vector<DiskId>& group : get_groups()) {
     std::pair<double, DiskId> best{0, 0};
     uint64_t group_sector_count = 0;
     uint64_t group_shard_count = 0;

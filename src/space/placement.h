@@ -10,19 +10,21 @@ namespace gyrefs {
 using DiskMask = std::vector<bool>;
 
 // Returns the number of regions on different disks among which a node alternates its writes.
-size_t get_rotation_length(const Config& config);
+size_t get_rotation_length(const Config& config, const DiskTable& disks);
 
 // Chooses disks and sectors. It changes nothing.
 class Placement {
  public:
   Placement(const Config& config, const ClusterView& view, RegionTable& table);
 
-  // Returns the disks that are up and not in `excluded_disks`.
+  // Returns the disks that are active, up and not in `excluded_disks`.
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
   // Returns true if `disks` span the failure groups of the narrowest stripe.
   bool has_enough_groups(const DiskMask& disks) const;
-  // Returns the file data that fits into the given number of sectors of each disk.
+  // Returns the file data that fits into the given number of sectors of each active disk.
   uint64_t count_usable_bytes(const std::vector<uint64_t>& sector_counts) const;
+  // Returns the file data that fits into the active disks when they are empty.
+  uint64_t count_total_bytes() const;
   // Returns the file data that fits into the available sectors of `disks`.
   uint64_t count_available_bytes(const DiskMask& disks) const;
 
@@ -35,11 +37,16 @@ class Placement {
   // Returns the best disk with available sectors of each failure group, best group first.
   std::vector<DiskId> rank_disks(const DiskMask& disks) const;
   size_t get_max_width() const;
+  // Returns the disks of each failure group.
+  const std::vector<std::vector<DiskId>>& get_groups() const;
+  bool is_active(DiskId disk) const { return view_.disk_table.entries[disk].phase == DiskPhase::kActive; }
 
   const Config& config_;
   const ClusterView& view_;
   RegionTable& table_;
-  std::vector<std::vector<DiskId>> groups_;
+  // Derived from the disk table of groups_epoch_.
+  mutable std::vector<std::vector<DiskId>> groups_;
+  mutable Epoch groups_epoch_ = 0;
 };
 
 }  // namespace gyrefs

@@ -37,11 +37,11 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout) {
   return message;
 }
 
-Result<RegionLayout> decode_layout(const Config& config, const proto::SpaceLayout& message) {
+Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t disk_count) {
   RegionLayout layout{
       message.region(), message.row_count(), message.data_shard_count(), message.checksum_seed(), {}};
   for (const proto::SpaceShard& shard : message.shards()) {
-    if (shard.disk() >= config.block_servers.size()) {
+    if (shard.disk() >= disk_count) {
       return make_error(EIO, absl::StrCat("region ", layout.id, " names the unknown disk ", shard.disk()));
     }
     layout.shards.push_back({shard.disk(), shard.base_sector(), shard.verified_boot_id()});

@@ -3,7 +3,7 @@
 #include <bitset>
 #include <vector>
 
-#include "base/config.h"
+#include "base/disk_table.h"
 #include "base/range.h"
 #include "base/result.h"
 #include "proto/space.pb.h"
@@ -62,7 +62,8 @@ inline Range round_to_sectors(Range bytes) {
 proto::SpaceExtent encode_extent(const Extent& extent);
 Extent decode_extent(const proto::SpaceExtent& message);
 proto::SpaceLayout encode_layout(const RegionLayout& layout);
-// Fails with EIO if a count is out of range or a disk is not in `config`.
-Result<RegionLayout> decode_layout(const Config& config, const proto::SpaceLayout& message);
+// Fails with EIO if a count is out of range or a disk id is not below `disk_count`. The default suits a node,
+// whose view may not list a new disk yet.
+Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t disk_count = kMaxDiskCount);
 
 }  // namespace gyrefs

@@ -55,7 +55,8 @@ void RegionPool::add_region(RegionLayout layout) {
 }
 
 Allocation RegionPool::allocate(uint64_t size) {
-  const size_t candidate_count = std::min(writable_regions_.size(), get_rotation_length(environment_.config));
+  const size_t candidate_count = std::min(
+      writable_regions_.size(), get_rotation_length(environment_.config, membership_.get_view().disk_table));
   const std::shared_ptr<OpenRegion> region = writable_regions_[allocation_count_++ % candidate_count];
   const RegionLayout& layout = region->layout;
   if (size > kPieceSize + kPieceSize / 2) size = kPieceSize / layout.get_row_size() * layout.get_row_size();

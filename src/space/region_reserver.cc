@@ -100,7 +100,7 @@ Task<> RegionReserver::run_reservation(std::shared_ptr<Reservation> reservation)
 uint64_t RegionReserver::accept_regions(const proto::SpaceReserveReply& reply) {
   uint64_t granted_bytes = 0;
   for (const proto::SpaceLayout& message : reply.layouts()) {
-    Result<RegionLayout> layout = decode_layout(environment_.config, message);
+    Result<RegionLayout> layout = decode_layout(message);
     if (!layout.ok()) {
       environment_.logger.error("reservation ignored: {}", layout.status().ToString());
       continue;

@@ -10,13 +10,14 @@ namespace gyrefs {
 Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environment, Membership& membership,
                                                              ObjectStore& objects) {
   CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kRegionTableObject));
-  CO_ASSIGN_OR_RETURN(RegionTableContents contents, co_await load_region_table(environment.config, *object));
+  CO_ASSIGN_OR_RETURN(RegionTableContents contents,
+                      co_await load_region_table(membership.get_view().disk_table, *object));
   auto table = std::make_unique<RegionTable>(environment, membership, objects, *object);
   table->next_region_ = contents.next_region;
   for (auto& [id, region] : contents.regions) CO_RETURN_IF_ERROR(table->insert_region(std::move(region)));
   for (const Quarantine& quarantine : contents.quarantines) {
     table->quarantines_.insert(quarantine);
-    table->disks_[quarantine.disk].pin(quarantine.sectors);
+    table->get_disk_space(quarantine.disk).pin(quarantine.sectors);
   }
   CO_RETURN_IF_ERROR(co_await table->commit());
   co_return table;
@@ -24,14 +25,12 @@ Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environ
 
 RegionTable::RegionTable(const Environment& environment, Membership& membership, ObjectStore& objects,
                          Object& object)
-    : environment_(environment),
-      membership_(membership),
-      objects_(objects),
-      object_(object),
-      open_shard_counts_(environment.config.block_servers.size()) {
-  for (const BlockServerConfig& server : environment.config.block_servers) {
-    disks_.emplace_back(get_data_sector_count(server.disk_size));
-  }
+    : environment_(environment), membership_(membership), objects_(objects), object_(object) {}
+
+DiskSpace& RegionTable::get_disk_space(DiskId disk) {
+  const std::vector<DiskEntry>& entries = membership_.get_view().disk_table.entries;
+  while (disks_.size() <= disk) disks_.emplace_back(get_data_sector_count(entries.at(disks_.size()).size));
+  return disks_[disk];
 }
 
 const Region* RegionTable::find_region(RegionId id) const {
@@ -76,7 +75,8 @@ void RegionTable::free_bytes(RegionId id, Range bytes) {
     region.live_bytes.erase(freed);
     const Range rows = region.layout.get_rows(freed);
     for (const Range& dead_rows : region.get_live_rows(rows).get_gaps(rows)) {
-      for (const Shard& shard : region.layout.shards) disks_[shard.disk].vacate(shard.get_sectors(dead_rows));
+      for (const Shard& shard : region.layout.shards)
+        get_disk_space(shard.disk).vacate(shard.get_sectors(dead_rows));
     }
   }
   delete_region_if_dead(region);
@@ -99,8 +99,8 @@ void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& sh
   Region& region = regions_.at(id);
   Shard& stored = region.layout.shards[shard_index];
   for (const Range& rows : region.get_live_rows().get_ranges()) {
-    disks_[stored.disk].vacate(stored.get_sectors(rows));
-    GYREFS_CHECK(disks_[shard.disk].occupy(shard.get_sectors(rows)));
+    get_disk_space(stored.disk).vacate(stored.get_sectors(rows));
+    GYREFS_CHECK(get_disk_space(shard.disk).occupy(shard.get_sectors(rows)));
   }
   stored = shard;
   store_region(region);
@@ -108,13 +108,13 @@ void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& sh
 
 void RegionTable::add_quarantine(const Quarantine& quarantine) {
   if (!quarantines_.insert(quarantine).second) return;
-  disks_[quarantine.disk].pin(quarantine.sectors);
+  get_disk_space(quarantine.disk).pin(quarantine.sectors);
   put_entry(make_quarantine_key(quarantine), {});
 }
 
 void RegionTable::remove_quarantines(const Quarantine& first, const Quarantine& last) {
   for (auto entry = quarantines_.lower_bound(first); entry != quarantines_.end() && *entry < last;) {
-    disks_[entry->disk].unpin(entry->sectors);
+    get_disk_space(entry->disk).unpin(entry->sectors);
     erase_entry(make_quarantine_key(*entry));
     entry = quarantines_.erase(entry);
   }
@@ -148,7 +148,7 @@ Status RegionTable::insert_region(Region region) {
   const std::vector<Range> live_rows = region.get_live_rows().get_ranges();
   for (const Shard& shard : region.layout.shards) {
     for (const Range& rows : live_rows) {
-      if (!disks_[shard.disk].occupy(shard.get_sectors(rows))) {
+      if (!get_disk_space(shard.disk).occupy(shard.get_sectors(rows))) {
         return make_error(
             EIO, absl::StrCat("region ", id, " claims occupied or nonexistent sectors of disk ", shard.disk));
       }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "cluster/membership.h"
@@ -27,7 +28,8 @@ class RegionTable {
   // Returns the open regions of `owner` whose id is above `last_region`.
   std::vector<RegionId> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
   const std::set<Quarantine>& get_quarantines() const { return quarantines_; }
-  DiskSpace& get_disk_space(DiskId disk) { return disks_[disk]; }
+  // `disk` is in the view. The result stays valid.
+  DiskSpace& get_disk_space(DiskId disk);
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
 
@@ -63,8 +65,8 @@ class RegionTable {
   std::map<RegionId, Region> regions_;
   std::set<std::pair<Incarnation, RegionId>> open_regions_;
   std::set<Quarantine> quarantines_;
-  std::vector<DiskSpace> disks_;
-  std::vector<uint64_t> open_shard_counts_;
+  std::deque<DiskSpace> disks_;
+  std::vector<uint64_t> open_shard_counts_ = std::vector<uint64_t>(kMaxDiskCount);
 
   // The changes that are not applied to the object yet. nullopt erases the key.
   std::map<std::string, std::optional<std::string>> changed_entries_;

@@ -27,10 +27,10 @@ uint64_t get_key_number(const std::string& key, size_t index) {
   return decode_key_number(key, 1 + index * kNumberSize);
 }
 
-bool parse_region(const Config& config, const ObjectEntry& entry, RegionTableContents& table) {
+bool parse_region(const DiskTable& disks, const ObjectEntry& entry, RegionTableContents& table) {
   proto::SpaceRegionRecord record;
   if (!record.ParseFromString(entry.value)) return false;
-  Result<RegionLayout> layout = decode_layout(config, record.layout());
+  Result<RegionLayout> layout = decode_layout(record.layout(), disks.entries.size());
   const RegionId id = get_key_number(entry.key, 0);
   if (!layout.ok() || layout->id != id || id >= table.next_region) return false;
   table.regions[id] = {*std::move(layout), record.owner(), {}};
@@ -48,8 +48,8 @@ bool parse_live_range(const ObjectEntry& entry, RegionTableContents& table) {
   return true;
 }
 
-bool parse_quarantine(const Config& config, const std::string& key, RegionTableContents& table) {
-  if (get_key_number(key, 2) >= config.block_servers.size()) return false;
+bool parse_quarantine(const DiskTable& disks, const std::string& key, RegionTableContents& table) {
+  if (get_key_number(key, 2) >= disks.entries.size()) return false;
   table.quarantines.push_back({static_cast<Incarnation>(get_key_number(key, 0)),
                                get_key_number(key, 1),
                                static_cast<DiskId>(get_key_number(key, 2)),
@@ -57,15 +57,16 @@ bool parse_quarantine(const Config& config, const std::string& key, RegionTableC
   return true;
 }
 
-bool parse_entry(const Config& config, const ObjectEntry& entry, RegionTableContents& table) {
-  if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(config, entry, table);
+bool parse_entry(const DiskTable& disks, const ObjectEntry& entry, RegionTableContents& table) {
+  if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(disks, entry, table);
   if (has_key_format(entry.key, kRegionPrefix, 2)) return parse_live_range(entry, table);
-  return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(config, entry.key, table);
+  return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(disks, entry.key, table);
 }
 
-Status parse_entries(const Config& config, std::span<const ObjectEntry> entries, RegionTableContents& table) {
+Status parse_entries(const DiskTable& disks, std::span<const ObjectEntry> entries,
+                     RegionTableContents& table) {
   for (const ObjectEntry& entry : entries) {
-    if (!parse_entry(config, entry, table)) {
+    if (!parse_entry(disks, entry, table)) {
       return make_error(EIO,
                         absl::StrCat("malformed region table entry ", absl::BytesToHexString(entry.key)));
     }
@@ -107,26 +108,26 @@ std::string make_quarantine_key(const Quarantine& quarantine) {
                                       quarantine.sectors.begin, quarantine.sectors.end});
 }
 
-Result<RegionTableContents> parse_region_table(const Config& config, const std::string& header,
+Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
                                                std::span<const ObjectEntry> entries) {
   proto::SpaceTableHeader message;
   if (!message.ParseFromString(header) || message.next_region() == 0) {
     return make_error(EIO, "malformed region table header");
   }
   RegionTableContents table{.next_region = message.next_region()};
-  RETURN_IF_ERROR(parse_entries(config, entries, table));
+  RETURN_IF_ERROR(parse_entries(disks, entries, table));
   return table;
 }
 
-Task<Result<RegionTableContents>> load_region_table(const Config& config, Object& object) {
+Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, Object& object) {
   const Mutex::Permit permit = co_await object.lock();
   if (!object.exists()) co_return RegionTableContents{};
-  CO_ASSIGN_OR_RETURN(RegionTableContents table, parse_region_table(config, object.get_header(), {}));
+  CO_ASSIGN_OR_RETURN(RegionTableContents table, parse_region_table(disks, object.get_header(), {}));
   const std::string end_key(Object::kMaxKeySize, '\xff');
   for (std::string begin_key;;) {
     CO_ASSIGN_OR_RETURN(const std::vector<ObjectEntry> entries,
                         co_await object.scan(begin_key, end_key, kScanEntryCount));
-    CO_RETURN_IF_ERROR(parse_entries(config, entries, table));
+    CO_RETURN_IF_ERROR(parse_entries(disks, entries, table));
     if (entries.size() < kScanEntryCount) co_return table;
     begin_key = entries.back().key + '\0';
   }

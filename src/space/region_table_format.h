@@ -49,9 +49,9 @@ std::string make_live_range_key(RegionId region, uint64_t end);
 std::string make_quarantine_key(const Quarantine& quarantine);
 
 // `entries` are in ascending order. Fails with EIO if one is malformed or inconsistent with its region.
-Result<RegionTableContents> parse_region_table(const Config& config, const std::string& header,
+Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
                                                std::span<const ObjectEntry> entries);
 // Reads and parses all of `object`. An object that does not exist is an empty table.
-Task<Result<RegionTableContents>> load_region_table(const Config& config, Object& object);
+Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, Object& object);
 
 }  // namespace gyrefs

@@ -13,6 +13,11 @@ constexpr Duration kCommitInterval = 1s;
 constexpr uint64_t kRegionsPerYield = 4096;
 constexpr size_t kMaxReportCount = 4096;
 
+// Returns the rows from the first live one to the last. `region` has live bytes.
+Range get_live_row_span(const Region& region) {
+  return region.layout.get_rows({region.live_bytes.find_next_range(0)->begin, region.live_bytes.get_end()});
+}
+
 }  // namespace
 
 RepairService::RepairService(const Environment& environment, Membership& membership, RpcServer& server,
@@ -23,10 +28,10 @@ RepairService::RepairService(const Environment& environment, Membership& members
       placement_(placement),
       repairer_(environment, membership, table),
       scrubber_(environment, membership, server, table, repairer_),
-      down_times_(environment.config.block_servers.size(), TimePoint::max()),
       service_(environment, server),
       tasks_(environment.tasks) {
   service_.add_method(this, &RepairService::handle_corruption);
+  service_.add_method(this, &RepairService::handle_inspect_disk);
   tasks_.spawn(watch_disks());
   if (!environment.has_injected_bug("space_skip_repair")) tasks_.spawn(run_passes());
   tasks_.spawn(repair_reported_rows());
@@ -54,14 +59,53 @@ Task<Result<proto::SpaceEmptyReply>> RepairService::handle_corruption(
   co_return proto::SpaceEmptyReply();
 }
 
+Task<Result<proto::SpaceInspectDiskReply>> RepairService::handle_inspect_disk(
+    const proto::SpaceInspectDiskRequest& request, CallContext& /*context*/) {
+  const ClusterView& view = membership_.get_view();
+  const DiskId disk = request.disk();
+  if (disk >= view.disks.size())
+    co_return make_error(EAGAIN, fmt::format("disk {} is not in the view", disk));
+  std::set<Incarnation> owners;
+  for (const auto& [owner, id] : table_.get_open_regions()) {
+    if (request.closes_regions() && table_.find_region(id)->layout.uses_disk(disk)) owners.insert(owner);
+  }
+  co_await request_region_closure(environment_.runtime, membership_, std::move(owners));
+
+  proto::SpaceInspectDiskReply reply;
+  reply.set_view_epoch(view.epoch);
+  reply.set_is_drained(is_draining(disk));
+  for (const auto& [id, region] : table_.get_regions()) {
+    const std::vector<Shard>& shards = region.layout.shards;
+    const auto shard = std::ranges::find(shards, disk, &Shard::disk);
+    if (shard == shards.end()) continue;
+    const uint64_t size = region.get_live_rows().get_total_length() * kSectorSize;
+    reply.set_is_drained(false);
+    reply.set_used_bytes(reply.used_bytes() + size);
+    if (shard->verified_boot_id != view.disks[disk].boot_id)
+      reply.set_unverified_bytes(reply.unverified_bytes() + size);
+    if (repairer_.has_lost_rows(id)) reply.set_unrecoverable_bytes(reply.unrecoverable_bytes() + size);
+    if (!region.is_open() &&
+        !placement_.place_shard(region.layout, shard - shards.begin(), get_live_row_span(region))) {
+      reply.set_unmovable_bytes(reply.unmovable_bytes() + size);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return reply;
+}
+
 Task<> RepairService::watch_disks() {
-  std::vector<DiskState> known_states(down_times_.size(), {.is_up = true});
-  for (;;) {
+  const ClusterView& view = membership_.get_view();
+  std::vector<DiskState> known_states;
+  for (Epoch known_table_epoch = 0;;) {
+    bool is_changed = std::exchange(known_table_epoch, view.disk_table.epoch) != view.disk_table.epoch;
+    known_states.resize(view.disks.size(), {.is_up = true});
     for (DiskId disk = 0; disk < known_states.size(); ++disk) {
-      const DiskState& state = membership_.get_view().disks[disk];
-      if (state.is_up == known_states[disk].is_up && state.boot_id == known_states[disk].boot_id) continue;
-      known_states[disk] = state;
-      down_times_[disk] = state.is_up ? TimePoint::max() : environment_.runtime.get_time();
+      if (std::exchange(known_states[disk], view.disks[disk]) == view.disks[disk]) continue;
+      is_changed = true;
+      down_times_.erase(disk);
+      if (!view.disks[disk].is_up) down_times_[disk] = environment_.runtime.get_time();
+    }
+    if (is_changed) {
       ++disk_change_count_;
       disks_changed_.notify_all();
     }
@@ -87,7 +131,8 @@ Task<bool> RepairService::run_pass() {
   // The rows of an open region may be unwritten, and its owner would not notice a moved shard.
   std::set<Incarnation> owners;
   for (const auto& [owner, id] : table_.get_open_regions()) {
-    if (get_restarted_shards(table_.find_region(id)->layout).any()) owners.insert(owner);
+    const RegionLayout& layout = table_.find_region(id)->layout;
+    if (get_restarted_shards(layout).any() || uses_draining_disk(layout)) owners.insert(owner);
   }
   co_await request_region_closure(runtime, membership_, std::move(owners));
 
@@ -97,14 +142,13 @@ Task<bool> RepairService::run_pass() {
   uint64_t visit_count = 0;
   for (auto entry = regions.begin(); entry != regions.end();) {
     const RegionId id = entry->first;
-    const bool needs_repair = is_degraded(entry->second);
+    const bool needs_repair = is_degraded(entry->second) || uses_draining_disk(entry->second.layout);
     is_healthy &= !needs_repair;
     if (needs_repair && !entry->second.is_open()) {
       const RegionLayout layout = entry->second.layout;
       co_await verify_restarted_shards(layout);
       for (size_t index = 0; index < layout.shards.size(); ++index) {
-        if (down_times_[layout.shards[index].disk] <= runtime.get_time() - kMoveDelay)
-          co_await move_shard(id, index);
+        if (should_move_shards_of(layout.shards[index].disk)) co_await move_shard(id, index);
       }
     }
     if (++visit_count % kRegionsPerYield == 0) co_await runtime.yield();
@@ -136,8 +180,7 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
   const Region* region = table_.find_region(id);
   if (region == nullptr || region->live_bytes.is_empty()) co_return;
   const RegionLayout& layout = region->layout;
-  const Range rows =
-      layout.get_rows({region->live_bytes.find_next_range(0)->begin, region->live_bytes.get_end()});
+  const Range rows = get_live_row_span(*region);
   const std::optional<Shard> target = placement_.place_shard(layout, shard_index, rows);
   if (!target) co_return;
   DiskSpace& target_space = table_.get_disk_space(target->disk);
@@ -146,7 +189,10 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
   if ((co_await table_.commit()).ok()) {
     const RepairResult result = co_await repairer_.repair_rows(id, rows, ShardSet().set(shard_index),
                                                                std::pair(shard_index, *target));
-    if (result.unfinished_shards.none() && table_.find_region(id) != nullptr) {
+    // A target that has begun to drain may already have been reported as unused.
+    const bool is_target_active =
+        membership_.get_view().disk_table.entries[target->disk].phase == DiskPhase::kActive;
+    if (result.unfinished_shards.none() && is_target_active && table_.find_region(id) != nullptr) {
       table_.replace_shard(id, shard_index, *target);
       environment_.count_event("probe_space_shard_moved");
     }
@@ -174,6 +220,20 @@ bool RepairService::is_degraded(const Region& region) const {
     const DiskState& disk = membership_.get_view().disks[shard.disk];
     return !disk.is_up || disk.boot_id != shard.verified_boot_id;
   });
+}
+
+bool RepairService::is_draining(DiskId disk) const {
+  return membership_.get_view().disk_table.entries[disk].phase == DiskPhase::kDraining;
+}
+
+bool RepairService::uses_draining_disk(const RegionLayout& layout) const {
+  return std::ranges::any_of(layout.shards, [&](const Shard& shard) { return is_draining(shard.disk); });
+}
+
+bool RepairService::should_move_shards_of(DiskId disk) const {
+  const auto down_time = down_times_.find(disk);
+  return is_draining(disk) || (down_time != down_times_.end() &&
+                               down_time->second <= environment_.runtime.get_time() - kMoveDelay);
 }
 
 ShardSet RepairService::get_restarted_shards(const RegionLayout& layout) const {

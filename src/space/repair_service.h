@@ -5,8 +5,8 @@
 
 namespace gyrefs {
 
-// Decides what to repair: shards on restarted disks, shards on disks that stay down, rows that readers
-// report, and everything in a scrub.
+// Decides what to repair: shards on restarted disks, shards on disks that stay down or are draining, rows
+// that readers report, and everything in a scrub.
 class RepairService {
  public:
   RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
@@ -18,15 +18,20 @@ class RepairService {
  private:
   Task<Result<proto::SpaceEmptyReply>> handle_corruption(const proto::SpaceCorruptionRequest& request,
                                                          CallContext& context);
+  Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(
+      const proto::SpaceInspectDiskRequest& request, CallContext& context);
 
   Task<> watch_disks();
   Task<> run_passes();
-  // Visits each degraded region once. Returns true if there was none.
+  // Visits each region that is degraded or uses a draining disk once. Returns true if there was none.
   Task<bool> run_pass();
   Task<> verify_restarted_shards(RegionLayout layout);
   Task<> move_shard(RegionId id, size_t shard_index);
   Task<> repair_reported_rows();
   bool is_degraded(const Region& region) const;
+  bool is_draining(DiskId disk) const;
+  bool uses_draining_disk(const RegionLayout& layout) const;
+  bool should_move_shards_of(DiskId disk) const;
   // Returns the shards whose disk is up and has restarted since their verification.
   ShardSet get_restarted_shards(const RegionLayout& layout) const;
 
@@ -36,8 +41,8 @@ class RepairService {
   const Placement& placement_;
   RowRepairer repairer_;
   Scrubber scrubber_;
-  // By disk: when this leader first saw it down, or TimePoint::max() while it is up.
-  std::vector<TimePoint> down_times_;
+  // For each disk that is down, when this leader first saw that.
+  std::map<DiskId, TimePoint> down_times_;
   uint64_t disk_change_count_ = 0;
   Condition disks_changed_;
   std::set<Extent> reported_extents_;

@@ -38,11 +38,6 @@ ReservationService::ReservationService(const Environment& environment, Membershi
       service_(environment, server),
       tasks_(environment.tasks) {
   tasks_.spawn(track_down_disks());
-  std::vector<uint64_t> sector_counts(environment.config.block_servers.size());
-  for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
-    sector_counts[disk] = table.get_disk_space(disk).get_sector_count();
-  }
-  total_bytes_ = placement.count_usable_bytes(sector_counts);
   service_.add_method(this, &ReservationService::handle_reserve);
   service_.add_method(this, &ReservationService::handle_release);
   service_.add_method(this, &ReservationService::handle_drained);
@@ -67,7 +62,7 @@ Task<> ReservationService::track_down_disks() {
 }
 
 proto::SpaceUsageReply ReservationService::compute_usage() const {
-  std::vector<uint64_t> sector_counts(environment_.config.block_servers.size());
+  std::vector<uint64_t> sector_counts(membership_.get_view().disks.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
     sector_counts[disk] = table_.get_disk_space(disk).get_unoccupied_count();
   }
@@ -86,8 +81,8 @@ proto::SpaceUsageReply ReservationService::compute_usage() const {
     }
   }
   proto::SpaceUsageReply usage;
-  usage.set_total_bytes(total_bytes_);
-  usage.set_free_bytes(std::min(total_bytes_, placement_.count_usable_bytes(sector_counts)));
+  usage.set_total_bytes(placement_.count_total_bytes());
+  usage.set_free_bytes(std::min(usage.total_bytes(), placement_.count_usable_bytes(sector_counts)));
   return usage;
 }
 
@@ -121,12 +116,14 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
 void ReservationService::create_regions(const proto::SpaceReserveRequest& request, Incarnation owner,
                                         const DiskMask& disks) {
   const uint64_t available_bytes = placement_.count_available_bytes(disks);
-  if (request.required_bytes() == 0 && available_bytes < total_bytes_ / kLowSpaceDivisor) return;
+  if (request.required_bytes() == 0 && available_bytes < placement_.count_total_bytes() / kLowSpaceDivisor)
+    return;
   const uint64_t share = available_bytes / (2 * (table_.get_open_regions().size() + 2));
   uint64_t remaining_bytes = std::max(request.required_bytes(), std::min(request.desired_bytes(), share));
-  const uint64_t region_size =
-      std::clamp(divide_rounding_up(remaining_bytes, get_rotation_length(environment_.config)),
-                 kMinRotatedRegionSize, kMaxRegionSize);
+  const uint64_t region_size = std::clamp(
+      divide_rounding_up(remaining_bytes,
+                         get_rotation_length(environment_.config, membership_.get_view().disk_table)),
+      kMinRotatedRegionSize, kMaxRegionSize);
   for (size_t count = 0; count < kMaxRegionsPerReply && remaining_bytes > 0; ++count) {
     std::optional<RegionLayout> layout =
         placement_.place_region(disks, std::min(region_size, remaining_bytes));
@@ -198,7 +195,8 @@ Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
   const bool awaits_recovery =
       context.caller != membership_.get_incarnation() && (has_unreachable_node_ || has_unrecovered_member());
   reply.set_is_full(!awaits_recovery &&
-                    compute_usage().free_bytes() < required_bytes + total_bytes_ / kNegligibleSpaceDivisor);
+                    compute_usage().free_bytes() <
+                        required_bytes + placement_.count_total_bytes() / kNegligibleSpaceDivisor);
   if (!reply.is_full()) {
     environment_.count_event("probe_space_enospc_deferred");
     co_await environment_.runtime.sleep_for(kReclaimRetryDelay);

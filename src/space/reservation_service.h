@@ -42,7 +42,6 @@ class ReservationService {
   Membership& membership_;
   RegionTable& table_;
   const Placement& placement_;
-  uint64_t total_bytes_ = 0;
   // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.
   std::map<Incarnation, uint64_t> last_attempts_;
   // The rows of each open region that its owner last reported as allocated. Only for compute_usage.

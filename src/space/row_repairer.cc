@@ -34,7 +34,6 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
   while (const Region* region = table_.find_region(id)) {
     // The layout is read for each batch, because a shard that has moved no longer owns its old sectors.
     RegionLayout layout = region->layout;
-    if (move_target) layout.shards[move_target->first] = move_target->second;
     const std::optional<Range> next_bytes = region->live_bytes.find_next_range(layout.get_bytes(rows).begin);
     if (!next_bytes) break;
     rows.begin = std::max(rows.begin, layout.get_rows(*next_bytes).begin);
@@ -44,6 +43,17 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
     rows.begin = batch_rows.end;
 
     const TimePoint start_time = runtime.get_time();
+    if (move_target) {
+      const auto& [index, target] = *move_target;
+      co_await copy_rows(std::exchange(layout.shards[index], target), target, batch_rows);
+      // Rows that were freed during the copy may belong to another region now.
+      region = table_.find_region(id);
+      if (region == nullptr) break;
+      if (!region->get_live_rows(batch_rows).contains(batch_rows)) {
+        rows.begin = batch_rows.begin;
+        continue;
+      }
+    }
     co_await repair_batch({layout, batch_rows, BufferList(layout.shards.size())}, suspects, result);
     // While nodes are writing, repair uses the disks for at most half of the time.
     if (!table_.get_open_regions().empty()) co_await runtime.sleep_for(runtime.get_time() - start_time);
@@ -63,6 +73,17 @@ uint64_t RowRepairer::count_lost_bytes() {
     }
   }
   return lost_bytes;
+}
+
+Task<> RowRepairer::copy_rows(Shard source, Shard target, Range rows) {
+  if (!membership_.get_view().disks[source.disk].is_up) co_return;
+  Result<Buffer> data =
+      co_await blocks_.read_sectors(source.disk, source.get_sectors(rows).begin, rows.get_length(), false);
+  if (!data.ok()) co_return;
+  const Range sectors = target.get_sectors(rows);
+  if ((co_await blocks_.write_sectors(target.disk, sectors.begin, *std::move(data))).ok()) co_return;
+  table_.get_disk_space(target.disk).pin(sectors);
+  tasks_.spawn(unpin_after_drain(target.disk, sectors));
 }
 
 Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result) {

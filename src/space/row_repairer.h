@@ -28,13 +28,17 @@ class RowRepairer {
   RowRepairer(const Environment& environment, Membership& membership, RegionTable& table);
 
   // Processes the live ones of the written `rows`, if one of the `suspects` has an invalid sector in them.
-  // `move_target` is a shard index with the pinned position to use instead of the one in the table.
+  // `move_target` is a shard index with the pinned position to use instead of the one in the table, which is
+  // copied to it if its disk is up.
   Task<RepairResult> repair_rows(RegionId id, Range rows, ShardSet suspects,
                                  std::optional<std::pair<size_t, Shard>> move_target = std::nullopt);
+  bool has_lost_rows(RegionId id) const { return lost_rows_.contains(id); }
   // Returns the live bytes in rows that were unrecoverable at the last attempt.
   uint64_t count_lost_bytes();
 
  private:
+  // Copies sectors without verifying them, and ignores failures.
+  Task<> copy_rows(Shard source, Shard target, Range rows);
   Task<> repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result);
   // Returns the shards with a failed write.
   Task<ShardSet> write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt, RepairResult& result);

@@ -9,7 +9,7 @@ namespace gyrefs {
 
 // Finds sectors that two rows claim or that are outside of their disk, shards that share a failure group, and
 // closed regions without live bytes.
-std::vector<std::string> check_region_table(const Config& config, const RegionTableContents& table);
+std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table);
 
 // Verifies the checksum, the identity and the parity of every sector of the live rows. The live bytes of an
 // open region include unwritten ones, so the caller first restricts them to those that files refer to.

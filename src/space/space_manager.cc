@@ -59,7 +59,7 @@ struct SpaceManager::Components {
 
   proto::SpaceStatusReply make_status() {
     proto::SpaceStatusReply status;
-    for (DiskId disk = 0; disk < environment.config.block_servers.size(); ++disk) {
+    for (DiskId disk = 0; disk < membership.get_view().disks.size(); ++disk) {
       const DiskSpace& space = table->get_disk_space(disk);
       proto::SpaceDiskStatus& disk_status = *status.add_disks();
       disk_status.set_is_up(membership.get_view().disks[disk].is_up);
@@ -81,8 +81,9 @@ struct SpaceManager::Components {
     if (!membership.has_lease()) return;
     const proto::SpaceStatusReply status = make_status();
     for (DiskId disk = 0; const proto::SpaceDiskStatus& disk_status : status.disks()) {
-      const std::map<std::string, std::string> labels{
-          {"disk", environment.config.block_servers[disk++].name}};
+      const DiskEntry& entry = membership.get_view().disk_table.entries[disk++];
+      if (entry.phase == DiskPhase::kRemoved) continue;
+      const std::map<std::string, std::string> labels{{"disk", entry.name}};
       gauges.add("disk_up", disk_status.is_up(), labels);
       gauges.add("disk_capacity_bytes", disk_status.capacity_bytes(), labels);
       gauges.add("disk_used_bytes", disk_status.used_bytes(), labels);

@@ -68,6 +68,11 @@ void FaultInjector::replace_lost_disks() {
   }
 }
 
+std::optional<DiskId> FaultInjector::pick_dispensable_disk() {
+  if (simulator_.get_config().fault_tolerance == 0) return std::nullopt;
+  return victims_.empty() ? simulator_.get_random_below(cluster_.disks.size()) : victims_.begin()->first;
+}
+
 void FaultInjector::crash_process() { crash(pick_process(), pick_duration()); }
 
 void FaultInjector::crash_many_processes() {

@@ -18,6 +18,8 @@ class FaultInjector {
   void heal();
   // Starts the block servers of lost disks on empty ones.
   void replace_lost_disks();
+  // Returns a disk whose absence, together with these faults, stays within the fault tolerance.
+  std::optional<DiskId> pick_dispensable_disk();
   bool has_corrupted_sectors() const { return has_corrupted_sectors_; }
 
  private:

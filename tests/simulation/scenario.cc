@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "fsck/fsck.h"
+#include "simulation/disk_administrator.h"
 #include "simulation/fault_injector.h"
 #include "simulation/workload.h"
 
@@ -77,6 +78,8 @@ class Scenario {
     if (options_.has_faults && simulator_.get_random_bool(0.15)) {
       run_lasting_fault(faults);
     } else {
+      if (simulator_.get_random_bool(0.25))
+        administrator_.emplace(simulator_, cluster_, faults.pick_dispensable_disk());
       for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
         start_burst();
         if (options_.has_faults) faults.inject_fault();
@@ -84,6 +87,10 @@ class Scenario {
       }
     }
     faults.heal();
+    if (administrator_) {
+      administrator_->stop();
+      wait_until([&] { return administrator_->is_finished(); }, "the disk operation");
+    }
 
     advance_nodes(Phase::kDrain, "the operations that were in progress");
     advance_nodes(Phase::kFinalRead, "the final reads");
@@ -222,6 +229,7 @@ class Scenario {
   Simulator simulator_;
   bool fills_disks_ = false;
   SimulatedCluster cluster_;
+  std::optional<DiskAdministrator> administrator_;
   std::vector<SimulatedProcess*> nodes_;
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<std::string> violations_;

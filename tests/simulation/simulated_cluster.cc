@@ -14,6 +14,16 @@ std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t por
   return RpcServer::create(process.get_environment(), {process.get_host(), port}).value();
 }
 
+Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk& disk, size_t config_index) {
+  const Environment base = process.get_environment();
+  const Environment environment{base.runtime, base.tasks,  config,
+                                base.metrics, base.logger, base.disk_directory};
+  const auto server = create_server(process, config.block_servers[config_index].address.port);
+  const Status status = co_await run_block_server(environment, *server, disk, config_index);
+  environment.logger.error("stopped: {}", status.ToString());
+  environment.count_event("block_server_exit_count");
+}
+
 SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size,
                                    size_t manager_count) {
   Config& config = simulator.get_config();
@@ -33,13 +43,9 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_cou
     GYREFS_CHECK(simulator.run(format_disk(simulator.get_environment(), *disks[id], id, 1, false)).ok());
   }
   for (DiskId id = 0; id < disks.size(); ++id) {
-    block_servers[id]->start(
-        [process = block_servers[id], disk = disks[id], id](Environment environment) -> Task<> {
-          const auto server = create_server(*process, kPort);
-          const Status status = co_await run_block_server(environment, *server, *disk, id);
-          environment.logger.error("stopped: {}", status.ToString());
-          environment.count_event("block_server_exit_count");
-        });
+    block_servers[id]->start([process = block_servers[id], disk = disks[id], id](Environment environment) {
+      return run_simulated_block_server(*process, environment.config, *disk, id);
+    });
   }
   for (SimulatedProcess* process : managers) {
     process->start([process](Environment environment) -> Task<> {

@@ -15,6 +15,9 @@ struct SimulatedCluster {
   std::vector<SimulatedProcess*> managers;
 };
 
+// Runs the block server `config_index` of `config` in `process`, until it stops.
+Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk& disk, size_t config_index);
+
 // Returns a server on a free port of `process`.
 std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t port = 0);
 

@@ -62,13 +62,14 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host)
 SimulatedProcess::~SimulatedProcess() = default;
 
 Environment SimulatedProcess::get_environment() {
-  return {*this, &*tasks_, simulator_.get_config(), metrics_, logger_};
+  return {*this, &*tasks_, simulator_.get_config(), metrics_, logger_, disk_directory_};
 }
 
 void SimulatedProcess::boot() {
   if (!is_crashed()) return;
   logger_.info("process restarted");
   crash_kind_.reset();
+  disk_directory_ = {};
   tasks_.emplace(*this);
   simulator_.get_network().handle_boot(*this);
   on_deadline_changed();

@@ -79,6 +79,7 @@ class SimulatedProcess final : public Runtime, private Network {
   Simulator& simulator_;
   std::string host_;
   Metrics metrics_;
+  DiskDirectory disk_directory_;
   spdlog::logger logger_;
   MainFunction main_;
   std::optional<CrashKind> crash_kind_;

@@ -163,6 +163,8 @@ class Launcher {
     int wait_status = 0;
     const auto startup = startups_.find(::waitpid(-1, &wait_status, WNOHANG));
     if (startup == startups_.end()) return {};
+    // The block server of a removed disk exits with 0 after its start.
+    if (wait_status == 0 && !pending_pids_.contains(startup->first)) return {};
     return startup->second.make_failure(
         WIFSIGNALED(wait_status) ? fmt::format("died of signal {} during startup", WTERMSIG(wait_status))
                                  : "failed to start");

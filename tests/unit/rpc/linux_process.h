@@ -12,7 +12,8 @@ struct LinuxProcess {
   spdlog::logger logger{"test"};
   LinuxRuntime runtime;
   TaskGroup tasks{runtime};
-  Environment environment{runtime, &tasks, config, metrics, logger};
+  DiskDirectory disk_directory;
+  Environment environment{runtime, &tasks, config, metrics, logger, disk_directory};
 };
 
 }  // namespace gyrefs

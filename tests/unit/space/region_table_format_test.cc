@@ -17,7 +17,7 @@ class RegionTableFormatTest : public testing::Test {
  protected:
   RegionTableFormatTest() {
     for (const char* group : {"a", "b", "c"})
-      config_.block_servers.push_back({.failure_group = group, .disk_size = 16 * kMiB});
+      disks_.entries.push_back({.failure_group = group, .size = 16 * kMiB});
   }
 
   void add_region(const RegionLayout& layout, const std::vector<Range>& live_bytes) {
@@ -27,11 +27,11 @@ class RegionTableFormatTest : public testing::Test {
     }
   }
   Result<RegionTableContents> parse() const {
-    return parse_region_table(config_, encode_table_header(10), entries_);
+    return parse_region_table(disks_, encode_table_header(10), entries_);
   }
-  std::vector<std::string> check() const { return check_region_table(config_, parse().value()); }
+  std::vector<std::string> check() const { return check_region_table(disks_, parse().value()); }
 
-  Config config_;
+  DiskTable disks_;
   std::vector<ObjectEntry> entries_;
 };
 
@@ -64,7 +64,7 @@ TEST_F(RegionTableFormatTest, RejectsMalformedEntries) {
     entries_ = {entry};
     EXPECT_ERROR(EIO, parse());
   }
-  EXPECT_ERROR(EIO, parse_region_table(config_, "", {}));
+  EXPECT_ERROR(EIO, parse_region_table(disks_, "", {}));
 }
 
 TEST_F(RegionTableFormatTest, DetectsSectorsThatTwoRegionsClaim) {
@@ -78,7 +78,7 @@ TEST_F(RegionTableFormatTest, DetectsSectorsThatTwoRegionsClaim) {
 TEST_F(RegionTableFormatTest, DetectsInvalidPlacement) {
   add_region(make_layout(2, 1, 1, 1 << 20), {{0, 10}});
   add_region(make_layout(2, 1, 2), {});
-  config_.block_servers[1].failure_group = "a";
+  disks_.entries[1].failure_group = "a";
   EXPECT_THAT(check(), Contains(HasSubstr("outside of disk")));
   EXPECT_THAT(check(), Contains(HasSubstr("has no live bytes")));
   EXPECT_THAT(check(), Contains(HasSubstr("two shards in failure group a")));

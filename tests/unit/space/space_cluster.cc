@@ -47,7 +47,7 @@ Task<Result<RegionTableContents>> read_table(MemberContext context) {
   VersionedClient store(context.environment, context.membership.get_rpc_client());
   ObjectStore objects(context.environment, store, context.membership.get_incarnation());
   CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kRegionTableObject));
-  co_return co_await load_region_table(context.environment.config, *object);
+  co_return co_await load_region_table(context.membership.get_view().disk_table, *object);
 }
 
 }  // namespace
@@ -178,7 +178,8 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
   EXPECT_THAT(list_extents(live_bytes), testing::ContainerEq(list_extents(expected_bytes)));
   EXPECT_THAT(table.quarantines, testing::IsEmpty());
-  EXPECT_THAT(check_region_table(simulator_.get_config(), table), testing::IsEmpty());
+  EXPECT_THAT(check_region_table(fixture_.get_node(0).get_membership().get_view().disk_table, table),
+              testing::IsEmpty());
   EXPECT_THAT(check_data(table), testing::IsEmpty());
   expect_readable(options_.node_count - 1, writes);
 }

@@ -1,0 +1,36 @@
+#include "base/disk_table.h"
+
+#include <algorithm>
+
+namespace gyrefs {
+
+DiskEntry make_disk_entry(const BlockServerConfig& server) {
+  return {server.name, server.address, server.failure_group, server.disk_size, server.is_data_only};
+}
+
+std::optional<DiskId> DiskTable::find_disk(std::string_view name) const {
+  for (DiskId disk = 0; disk < entries.size(); ++disk) {
+    if (entries[disk].name == name && entries[disk].phase != DiskPhase::kRemoved) return disk;
+  }
+  return std::nullopt;
+}
+
+size_t DiskTable::count_active_disks() const {
+  return std::ranges::count(entries, DiskPhase::kActive, &DiskEntry::phase);
+}
+
+bool DiskTable::apply_config(const Config& config) {
+  const bool is_fresh = entries.empty();
+  if (!is_fresh && config.address_generation <= address_generation) return false;
+  address_generation = config.address_generation;
+  for (const BlockServerConfig& server : config.block_servers) {
+    if (is_fresh) {
+      entries.push_back(make_disk_entry(server));
+    } else if (const std::optional<DiskId> disk = find_disk(server.name)) {
+      entries[*disk].address = server.address;
+    }
+  }
+  return true;
+}
+
+}  // namespace gyrefs

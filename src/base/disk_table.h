@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "base/config.h"
+
+namespace gyrefs {
+
+// Includes removed disks, whose ids are never reused.
+constexpr size_t kMaxDiskCount = 2048;
+// Upper bound of the bytes in the name, host and failure group of a disk together.
+constexpr size_t kMaxDiskLabelLength = 192;
+
+enum class DiskPhase : uint8_t {
+  kActive,
+  // It receives no new shards, and its shards move to other disks.
+  kDraining,
+  // No region uses it. Final.
+  kRemoved,
+};
+
+struct DiskEntry {
+  std::string name;
+  // Without a port if no process may serve the disk: after its removal, and between two addresses.
+  Address address;
+  std::string failure_group;
+  uint64_t size = 0;
+  bool is_data_only = false;
+  DiskPhase phase = DiskPhase::kActive;
+
+  bool has_address() const { return address.port != 0; }
+  bool operator==(const DiskEntry&) const = default;
+};
+
+DiskEntry make_disk_entry(const BlockServerConfig& server);
+
+// The disks of a cluster, as the cluster record lists them.
+struct DiskTable {
+  // The epoch of the last change.
+  Epoch epoch = 0;
+  // The highest Config::address_generation that has been applied.
+  uint32_t address_generation = 0;
+  // Indexed by DiskId.
+  std::vector<DiskEntry> entries;
+
+  // Ignores removed disks.
+  std::optional<DiskId> find_disk(std::string_view name) const;
+  size_t count_active_disks() const;
+  // Fills an empty table from `config`, or takes its addresses if it has a higher address_generation.
+  // Returns true if either applies.
+  bool apply_config(const Config& config);
+
+  bool operator==(const DiskTable&) const = default;
+};
+
+// The newest committed DiskTable that one process has seen.
+class DiskDirectory {
+ public:
+  // Has no entries until the process has heard from a cluster manager.
+  const DiskTable& get_table() const { return table_; }
+  // Ignores a table that is not newer.
+  void adopt_table(const DiskTable& table) {
+    if (table.epoch > table_.epoch) table_ = table;
+  }
+
+ private:
+  DiskTable table_;
+};
+
+}  // namespace gyrefs

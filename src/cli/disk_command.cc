@@ -1,0 +1,107 @@
+#include <spdlog/fmt/fmt.h>
+
+#include "base/range.h"
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "cli/config_file.h"
+#include "manager/disk_operations.h"
+
+namespace gyrefs {
+namespace {
+
+struct DiskOptions {
+  std::string config_path;
+  std::string name;
+  bool skips_wait = false;
+};
+
+using ServerOperation = Task<Status> (DiskOperations::*)(DiskEntry, bool);
+
+std::string describe_progress(const std::string& name, const DiskProgress& progress) {
+  switch (progress.step) {
+    case DiskProgress::Step::kChangingAddress:
+      return fmt::format("Waiting for the lease of the previous {} to end", name);
+    case DiskProgress::Step::kWaitingForServer:
+      return fmt::format("Waiting for {}; start its block server now", name);
+    case DiskProgress::Step::kCatchingUp:
+      return fmt::format("Copying metadata to {}", name);
+    default:
+      const uint64_t done_bytes = progress.total_bytes - progress.remaining_bytes;
+      return fmt::format("{} {}: {} of {} MiB ({}%)",
+                         progress.step == DiskProgress::Step::kDraining ? "Draining" : "Rebuilding", name,
+                         divide_rounding_up(done_bytes, kMiB), divide_rounding_up(progress.total_bytes, kMiB),
+                         progress.total_bytes == 0 ? 100 : 100 * done_bytes / progress.total_bytes);
+  }
+}
+
+// Prints a line at each new step, and at most every few seconds within one.
+struct ProgressPrinter {
+  static constexpr Duration kPrintInterval = 2s;
+
+  void operator()(const DiskProgress& progress) {
+    const bool is_same_step = printed && printed->step == progress.step;
+    if (printed == progress || (is_same_step && runtime.get_time() < print_time + kPrintInterval)) return;
+    printed = progress;
+    print_time = runtime.get_time();
+    fmt::print("{}\n", describe_progress(name, progress));
+    std::fflush(stdout);
+  }
+
+  Runtime& runtime;
+  std::string name;
+  std::optional<DiskProgress> printed{};
+  TimePoint print_time{};
+};
+
+Task<Status> run_server_operation(AdminClient client, DiskOptions options, ServerOperation operation) {
+  CO_ASSIGN_OR_RETURN(const size_t index, find_block_server(client.config, options.name));
+  const DiskEntry server = make_disk_entry(client.config.block_servers[index]);
+  DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, options.name});
+  CO_RETURN_IF_ERROR(co_await (operations.*operation)(server, !options.skips_wait));
+  fmt::print("{} {} at {}\n", server.name, options.skips_wait ? "may now start" : "is in service",
+             server.address.to_string());
+  co_return Status();
+}
+
+Task<Status> run_removal(AdminClient client, std::string name) {
+  DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, name});
+  CO_RETURN_IF_ERROR(co_await operations.remove_disk(name));
+  fmt::print("{} is removed; its block server exits, and its [[block_server]] can be deleted\n", name);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_disk_command(CLI::App& parent) {
+  CLI::App& group = *parent.add_subcommand("disk", "Add, replace or remove a disk of a running cluster");
+  group.require_subcommand(1);
+  const auto options = std::make_shared<DiskOptions>();
+  const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(name, description);
+    add_config_argument(command, options->config_path);
+    command.add_option("NAME", options->name, "The name of the block server")->required();
+    return command;
+  };
+  const auto add_server_command = [&](const char* name, const char* description, ServerOperation operation) {
+    CLI::App& command = add_command(name, description);
+    command.add_flag("--no-wait", options->skips_wait, "Return as soon as the block server may start");
+    set_action(command, [options, operation] {
+      return run_admin_command(options->config_path, [&](AdminClient client) {
+        return run_server_operation(client, *options, operation);
+      });
+    });
+  };
+  add_server_command("add", "Add a [[block_server]] of CONFIG that has data_only = true, or end its draining",
+                     &DiskOperations::add_disk);
+  add_server_command("replace",
+                     "Give a block server the address in CONFIG, and wait until its disk is rebuilt",
+                     &DiskOperations::replace_disk);
+  set_action(add_command("remove", "Move the data of a data-only block server to other disks, and remove it"),
+             [options] {
+               return run_admin_command(options->config_path, [&](AdminClient client) {
+                 return run_removal(client, options->name);
+               });
+             });
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,161 @@
+#include "cluster/disk_changes.h"
+
+#include <fmt/format.h>
+
+#include "block/disk_layout.h"
+#include "cluster/view_codec.h"
+
+namespace gyrefs {
+namespace {
+
+Result<DiskId> find_existing_disk(const DiskTable& table, const std::string& name) {
+  if (const std::optional<DiskId> disk = table.find_disk(name)) return *disk;
+  if (std::ranges::find(table.entries, name, &DiskEntry::name) != table.entries.end()) {
+    return make_error(EIDRM, fmt::format("{} has been removed from the cluster", name));
+  }
+  return make_error(ENOENT, fmt::format("the cluster has no disk {}; `gyrefs disk add` adds one", name));
+}
+
+template <typename T>
+Status check_setting(const DiskEntry& entry, std::string_view key, const T& stored, const T& configured) {
+  if (stored == configured) return {};
+  return make_error(EINVAL,
+                    fmt::format("{} has {} = {} in the cluster, but {} in the configuration file; this "
+                                "setting cannot change",
+                                entry.name, key, stored, configured));
+}
+
+Status check_fixed_settings(const DiskEntry& entry, const DiskEntry& server) {
+  RETURN_IF_ERROR(check_setting(entry, "failure_group", entry.failure_group, server.failure_group));
+  RETURN_IF_ERROR(check_setting(entry, "disk_size", entry.size, server.size));
+  return check_setting(entry, "data_only", entry.is_data_only, server.is_data_only);
+}
+
+Status check_unused_address(const DiskTable& table, const DiskEntry& server) {
+  if (!server.has_address()) return make_error(EINVAL, fmt::format("{} has no address", server.name));
+  const auto other = std::ranges::find(table.entries, server.address, &DiskEntry::address);
+  if (other == table.entries.end()) return {};
+  return make_error(EADDRINUSE,
+                    fmt::format("{} is the address of {}", server.address.to_string(), other->name));
+}
+
+Status add_disk(DiskTable& table, DiskEntry server) {
+  if (const std::optional<DiskId> disk = table.find_disk(server.name)) {
+    RETURN_IF_ERROR(identify_disk(table, server));
+    table.entries[*disk].phase = DiskPhase::kActive;
+    return {};
+  }
+  if (!server.is_data_only) {
+    return make_error(EINVAL,
+                      fmt::format("{} needs data_only = true: only the block servers that the cluster "
+                                  "was formatted with hold metadata",
+                                  server.name));
+  }
+  if (server.size < DiskLayout::kMinDiskSize) {
+    return make_error(EINVAL, fmt::format("disk_size {} is below {}", server.size, DiskLayout::kMinDiskSize));
+  }
+  if (table.entries.size() >= kMaxDiskCount) {
+    return make_error(ENOSPC, fmt::format("the cluster has used all {} disk ids", kMaxDiskCount));
+  }
+  RETURN_IF_ERROR(check_unused_address(table, server));
+  server.phase = DiskPhase::kActive;
+  table.entries.push_back(std::move(server));
+  return {};
+}
+
+// Without its address the disk is unavailable, so the cluster must be able to do without it.
+Status check_dispensable(const Config& config, const ClusterView& view, DiskId disk) {
+  const DiskEntry& entry = view.disk_table.entries[disk];
+  if (view.disks[disk].is_up) {
+    return make_error(EBUSY, fmt::format("{} is still up at {}; stop that block server first", entry.name,
+                                         entry.address.to_string()));
+  }
+  const std::set<std::string_view> failed_groups = find_failed_groups(view);
+  if (entry.is_data_only || failed_groups.size() <= config.fault_tolerance) return {};
+  return make_error(EBUSY, fmt::format("the address of {} cannot change while more than fault_tolerance = {} "
+                                       "failure groups are down: {}",
+                                       entry.name, config.fault_tolerance, fmt::join(failed_groups, ", ")));
+}
+
+Status replace_disk(const Config& config, const ClusterView& view, DiskTable& table,
+                    const DiskEntry& server) {
+  ASSIGN_OR_RETURN(const DiskId disk, find_existing_disk(table, server.name));
+  DiskEntry& entry = table.entries[disk];
+  RETURN_IF_ERROR(check_fixed_settings(entry, server));
+  if (entry.has_address() && entry.address == server.address) return {};
+  RETURN_IF_ERROR(check_unused_address(table, server));
+  if (entry.has_address()) RETURN_IF_ERROR(check_dispensable(config, view, disk));
+  entry.address = entry.has_address() ? Address() : server.address;
+  return {};
+}
+
+Status drain_disk(DiskTable& table, const std::string& name) {
+  ASSIGN_OR_RETURN(const DiskId disk, find_removable_disk(table, name));
+  table.entries[disk].phase = DiskPhase::kDraining;
+  return {};
+}
+
+void remove_disk(DiskTable& table, const std::string& name, Epoch empty_epoch) {
+  const std::optional<DiskId> disk = table.find_disk(name);
+  // After a later change, the disk may have been active again.
+  if (!disk || table.entries[*disk].phase != DiskPhase::kDraining || table.epoch > empty_epoch) return;
+  table.entries[*disk].phase = DiskPhase::kRemoved;
+  table.entries[*disk].address = {};
+}
+
+}  // namespace
+
+Result<DiskTable> plan_disk_change(const Config& config, const ClusterView& view,
+                                   const proto::ChangeDiskRequest& request) {
+  ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
+  DiskTable table = view.disk_table;
+  switch (request.action()) {
+    case proto::ChangeDiskRequest::ADD:
+      RETURN_IF_ERROR(add_disk(table, server));
+      return table;
+    case proto::ChangeDiskRequest::REPLACE:
+      RETURN_IF_ERROR(replace_disk(config, view, table, server));
+      return table;
+    case proto::ChangeDiskRequest::DRAIN:
+      RETURN_IF_ERROR(drain_disk(table, server.name));
+      return table;
+    case proto::ChangeDiskRequest::REMOVE:
+      remove_disk(table, server.name, request.empty_epoch());
+      return table;
+    default:
+      return make_error(EINVAL, fmt::format("unknown action {}", static_cast<int>(request.action())));
+  }
+}
+
+Result<DiskId> identify_disk(const DiskTable& table, const DiskEntry& server) {
+  ASSIGN_OR_RETURN(const DiskId disk, find_existing_disk(table, server.name));
+  const DiskEntry& entry = table.entries[disk];
+  RETURN_IF_ERROR(check_fixed_settings(entry, server));
+  if (entry.has_address() && entry.address == server.address) return disk;
+  return make_error(
+      EADDRNOTAVAIL,
+      fmt::format("{} has {} in the cluster, but the address {} in the configuration file; only `gyrefs disk "
+                  "replace` changes an address",
+                  entry.name, entry.has_address() ? "the address " + entry.address.to_string() : "no address",
+                  server.address.to_string()));
+}
+
+Result<DiskId> find_removable_disk(const DiskTable& table, const std::string& name) {
+  ASSIGN_OR_RETURN(const DiskId disk, find_existing_disk(table, name));
+  if (table.entries[disk].is_data_only) return disk;
+  return make_error(ENOTSUP,
+                    fmt::format("{} holds metadata and cannot be removed; `gyrefs disk replace` moves "
+                                "it to another disk or host",
+                                name));
+}
+
+std::set<std::string_view> find_failed_groups(const ClusterView& view) {
+  std::set<std::string_view> groups;
+  for (DiskId disk = 0; disk < view.disk_table.entries.size(); ++disk) {
+    const DiskEntry& entry = view.disk_table.entries[disk];
+    if (!view.disks[disk].is_up && entry.phase != DiskPhase::kRemoved) groups.insert(entry.failure_group);
+  }
+  return groups;
+}
+
+}  // namespace gyrefs

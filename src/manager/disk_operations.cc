@@ -1,0 +1,165 @@
+#include "manager/disk_operations.h"
+
+#include "block/disk_peer.h"
+#include "cluster/cluster_admin.h"
+#include "cluster/disk_changes.h"
+#include "cluster/lease_timing.h"
+#include "cluster/view_codec.h"
+#include "proto/block.pb.h"
+
+namespace gyrefs {
+namespace {
+
+using Step = DiskProgress::Step;
+
+constexpr Duration kPollInterval = 500ms;
+
+std::string describe_unmovable_shards(const std::string& name, uint64_t size) {
+  return fmt::format(
+      "no other disk can take {} bytes of {}: a shard needs free space on a disk that is up, in a failure "
+      "group "
+      "without another shard of its stripe; add a disk first, for example to the same failure group, or "
+      "delete "
+      "files",
+      size, name);
+}
+
+Status make_unrecoverable_error(const std::string& name, uint64_t size) {
+  return make_error(EIO, fmt::format("{} bytes of {} belong to regions with lost data; delete the damaged "
+                                     "files, and repeat this command",
+                                     size, name));
+}
+
+}  // namespace
+
+DiskOperations::DiskOperations(const Environment& environment,
+                               std::function<void(const DiskProgress&)> report_progress)
+    : environment_(environment),
+      report_progress_(std::move(report_progress)),
+      rpc_(environment, kNoIncarnation) {}
+
+Task<Status> DiskOperations::add_disk(DiskEntry server, bool waits) {
+  CO_RETURN_IF_ERROR(co_await request_change(proto::ChangeDiskRequest::ADD, server));
+  if (!waits) co_return Status();
+  co_return co_await wait_until_rebuilt(server.name);
+}
+
+Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
+  // A block server that has just stopped still counts as up.
+  const TimePoint deadline =
+      environment_.runtime.get_time() + 2 * LeaseTiming(environment_.config).disk_down_timeout;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await refresh_view());
+    const std::optional<DiskId> disk = view_.disk_table.find_disk(server.name);
+    if (!disk || view_.disk_table.entries[*disk].address == server.address) break;
+    report_progress_({Step::kChangingAddress});
+    if (!view_.disks[*disk].is_up || environment_.runtime.get_time() >= deadline) break;
+    co_await environment_.runtime.sleep_for(kPollInterval);
+  }
+  CO_RETURN_IF_ERROR(co_await request_change(proto::ChangeDiskRequest::REPLACE, server));
+  if (!waits) co_return Status();
+  co_return co_await wait_until_rebuilt(server.name);
+}
+
+Task<Status> DiskOperations::remove_disk(std::string name) {
+  CO_RETURN_IF_ERROR(co_await refresh_view());
+  const Result<DiskId> disk = find_removable_disk(view_.disk_table, name);
+  if (!disk.ok()) co_return get_error_number(disk.status()) == EIDRM ? Status() : disk.status();
+  if (view_.disk_table.entries[*disk].phase == DiskPhase::kActive) {
+    CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk, /*closes_regions=*/true));
+    if (contents.unmovable_bytes() > 0) {
+      co_return make_error(ENOSPC, describe_unmovable_shards(name, contents.unmovable_bytes()));
+    }
+    CO_RETURN_IF_ERROR(co_await request_change(proto::ChangeDiskRequest::DRAIN, {.name = name}));
+  }
+  co_return co_await wait_until_removed(*disk);
+}
+
+Task<Status> DiskOperations::request_change(proto::ChangeDiskRequest::Action action, DiskEntry server,
+                                            Epoch empty_epoch) {
+  proto::ChangeDiskRequest request;
+  request.set_action(action);
+  *request.mutable_disk() = encode_disk_entry(server);
+  request.set_empty_epoch(empty_epoch);
+  co_return co_await change_disk(environment_, rpc_, request, get_timeout());
+}
+
+Task<Status> DiskOperations::refresh_view() {
+  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(environment_, rpc_, get_timeout()));
+  if (view.epoch > view_.epoch) view_ = std::move(view);
+  co_return Status();
+}
+
+Task<Result<proto::SpaceInspectDiskReply>> DiskOperations::inspect_disk(DiskId disk, bool closes_regions) {
+  proto::SpaceInspectDiskRequest request;
+  request.set_disk(disk);
+  request.set_closes_regions(closes_regions);
+  while (true) {
+    if (const Member* leader = view_.find_active_member(view_.leader)) {
+      const auto reply = co_await rpc_.call<proto::SpaceInspectDiskReply>({leader->address}, request,
+                                                                          {.timeout = get_timeout()});
+      if (reply.ok() && reply->view_epoch() >= view_.epoch) co_return reply;
+    }
+    co_await environment_.runtime.sleep_for(kPollInterval);
+    CO_RETURN_IF_ERROR(co_await refresh_view());
+  }
+}
+
+Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
+  for (uint64_t total_bytes = 0;; co_await environment_.runtime.sleep_for(kPollInterval)) {
+    CO_RETURN_IF_ERROR(co_await refresh_view());
+    const std::optional<DiskId> disk = view_.disk_table.find_disk(name);
+    if (!disk) co_return make_error(ECANCELED, fmt::format("{} has been removed meanwhile", name));
+    const auto state = co_await rpc_.call<proto::BlockServerStatusReply>(get_disk_peer(environment_, *disk),
+                                                                         proto::BlockServerStatusRequest());
+    if (!state.ok() || view_.disks[*disk] != DiskState{true, state->boot_id()}) {
+      report_progress_({Step::kWaitingForServer});
+      continue;
+    }
+    if (!state->is_caught_up()) {
+      report_progress_({Step::kCatchingUp});
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk));
+    if (contents.unverified_bytes() == 0) co_return Status();
+    if (contents.unverified_bytes() <= contents.unrecoverable_bytes()) {
+      co_return make_unrecoverable_error(name, contents.unrecoverable_bytes());
+    }
+    total_bytes = std::max(total_bytes, contents.unverified_bytes());
+    report_progress_({Step::kRebuilding, contents.unverified_bytes(), total_bytes});
+  }
+}
+
+Task<Status> DiskOperations::wait_until_removed(DiskId disk) {
+  Runtime& runtime = environment_.runtime;
+  TimePoint deadline = runtime.get_time() + get_timeout();
+  for (uint64_t total_bytes = 0;;) {
+    CO_RETURN_IF_ERROR(co_await refresh_view());
+    const DiskEntry entry = view_.disk_table.entries[disk];
+    if (entry.phase == DiskPhase::kRemoved) co_return Status();
+    if (entry.phase == DiskPhase::kActive) {
+      co_return make_error(ECANCELED,
+                           fmt::format("`gyrefs disk add` has ended the removal of {}", entry.name));
+    }
+    CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(disk));
+    total_bytes = std::max(total_bytes, contents.used_bytes());
+    report_progress_({Step::kDraining, contents.used_bytes(), total_bytes});
+    if (contents.is_drained()) {
+      CO_RETURN_IF_ERROR(
+          co_await request_change(proto::ChangeDiskRequest::REMOVE, entry, contents.view_epoch()));
+      continue;
+    }
+    const uint64_t blocked_bytes = contents.unmovable_bytes() + contents.unrecoverable_bytes();
+    if (blocked_bytes == 0 || blocked_bytes < contents.used_bytes())
+      deadline = runtime.get_time() + get_timeout();
+    if (runtime.get_time() >= deadline) {
+      if (contents.unmovable_bytes() == 0) co_return make_unrecoverable_error(entry.name, blocked_bytes);
+      co_return make_error(
+          ENOSPC, describe_unmovable_shards(entry.name, contents.unmovable_bytes()) +
+                      ". The disk stays draining until you repeat this command or run `gyrefs disk add`");
+    }
+    co_await runtime.sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace gyrefs

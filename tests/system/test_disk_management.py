@@ -1,0 +1,256 @@
+"""`gyrefs disk add`, `remove` and `replace`, outdated configuration files, and raw devices."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+
+import pytest
+from harness import MIB, get_error_message, make_command, run_gyrefs, wait_until
+from test_restart import CheckpointWriters
+
+DISK_SIZE = 256 * MIB
+ADDED = "block-server-added"
+
+
+def get_address(cluster, name):
+    return next(server["address"] for server in cluster.load_config()["block_server"] if server["name"] == name)
+
+
+def select_address(cluster):
+    """Returns an unused address on the loopback host of `cluster`, below the ephemeral ports."""
+    host = get_address(cluster, "block-server-0").split(":")[0]
+    while True:
+        port = random.randrange(10_000, 30_000)
+        with socket.socket() as probe:
+            try:
+                probe.bind((host, port))
+            except OSError:
+                continue
+        if f":{port}" not in cluster.config_path.read_text():
+            return f"{host}:{port}"
+
+
+def edit_config(cluster, old_text, new_text):
+    text = cluster.config_path.read_text()
+    assert old_text in text
+    cluster.config_path.write_text(text.replace(old_text, new_text))
+
+
+def append_server(cluster, name=ADDED, group="added", disk=None):
+    address = select_address(cluster)
+    disk = disk or f"disk/{name}.img"
+    with cluster.config_path.open("a") as config:
+        config.write(f'\n[[block_server]]\nname = "{name}"\naddress = "{address}"\nfailure_group = "{group}"\n'
+                     f'disk = "{disk}"\ndisk_size = {DISK_SIZE}\ndata_only = true\n')
+
+
+def run_disk_command(cluster, subcommand, name, *options):
+    return run_gyrefs("disk", subcommand, cluster.config_path, name, *options).stdout
+
+
+def get_refusal(cluster, subcommand, name):
+    return get_error_message("disk", subcommand, cluster.config_path, name)
+
+
+def run_and_start_server(cluster, subcommand, name):
+    """Starts the block server when the command asks for that, and returns the rest of its output."""
+    with subprocess.Popen(make_command("disk", subcommand, cluster.config_path, name), stdout=subprocess.PIPE,
+                          text=True) as command:
+        try:
+            assert any("start its block server" in line for line in command.stdout)
+            cluster.start(name)
+            output = command.stdout.read()
+            assert command.wait() == 0
+        finally:
+            command.kill()
+    return output
+
+
+def add_server(cluster, name=ADDED, **settings):
+    append_server(cluster, name, **settings)
+    assert "is in service" in run_and_start_server(cluster, "add", name)
+
+
+def remove_server(cluster, name=ADDED):
+    output = run_disk_command(cluster, "remove", name)
+    wait_until(lambda: cluster.get_status()[name]["state"] == "dead")
+    return output
+
+
+def get_capacity(cluster):
+    usage = os.statvfs(cluster.mounts[0])
+    return usage.f_blocks * usage.f_frsize
+
+
+def get_disk_states(config_path):
+    report = json.loads(run_gyrefs("status", config_path, "--json", check=False).stdout)
+    return {disk["name"]: disk["state"] for disk in report["disks"]}
+
+
+def write_file(cluster, name, size=40 * MIB):
+    data = random.randbytes(size)
+    (cluster.mounts[0] / name).write_bytes(data)
+    return data
+
+
+def has_contents(mount, name, data):
+    return (mount / name).read_bytes() == data
+
+
+@pytest.mark.sanitizer
+def test_add_replace_and_remove_under_load(cluster):
+    writers = CheckpointWriters(cluster.mounts)
+    initial_capacity = get_capacity(cluster)
+
+    def change_disks():
+        add_server(cluster)
+        wait_until(lambda: get_capacity(cluster) > initial_capacity)
+        data = write_file(cluster, "data")
+
+        cluster.kill("block-server-1")
+        cluster.get_disk_path("block-server-1").unlink()
+        edit_config(cluster, get_address(cluster, "block-server-1"), select_address(cluster))
+        assert "is in service" in run_and_start_server(cluster, "replace", "block-server-1")
+
+        assert get_disk_states(cluster.config_path)[ADDED] == "up"
+        assert ADDED in run_gyrefs("inspect", cluster.mounts[0] / "data").stdout
+        assert "Draining" in remove_server(cluster)
+        assert get_capacity(cluster) == initial_capacity
+        assert ADDED not in get_disk_states(cluster.config_path)
+        # With the fault tolerance used up, every read depends on the rebuilt and the moved shards.
+        cluster.kill("block-server-0", "block-server-2")
+        assert has_contents(cluster.mounts[1], "data", data)
+        writers.wait_for_steps(10)
+
+    assert writers.run_during(change_disks) == [None] * len(cluster.mounts)
+    writers.verify_steps(cluster.mounts[2])
+    cluster.down()
+    # The launcher tolerates the entry of the removed block server.
+    cluster.up()
+    writers.verify_steps(cluster.mounts[3])
+    wait_until(lambda: cluster.get_status()[ADDED]["state"] == "dead")
+
+
+def test_processes_with_an_outdated_configuration_learn_the_disks(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="4s")
+    outdated_text = cluster.config_path.read_text()
+    add_server(cluster)
+    cluster.kill("block-server-0")
+    edit_config(cluster, get_address(cluster, "block-server-0"), select_address(cluster))
+    run_and_start_server(cluster, "replace", "block-server-0")
+    data = write_file(cluster, "data")
+
+    outdated_path = cluster.directory / "outdated.toml"
+    outdated_path.write_text(outdated_text)
+    assert list(get_disk_states(outdated_path).values()) == ["up"] * 4
+    run_gyrefs("scrub", outdated_path)
+    mount = cluster.directory / "mnt" / "outdated"
+    mount.mkdir()
+    cluster.kill("block-server-1")
+    with subprocess.Popen(make_command("mount", outdated_path, mount)) as node:
+        try:
+            wait_until(lambda: os.path.ismount(mount))
+            assert has_contents(mount, "data", data)
+            (mount / "copy").write_bytes(data)
+        finally:
+            node.terminate()
+    assert has_contents(cluster.mounts[1], "copy", data)
+
+    cluster.terminate("block-server-0")
+    cluster.start("block-server-1")
+    assert "gyrefs disk replace" in get_error_message("block-server", outdated_path, "block-server-0")
+
+
+def test_removal_needs_a_failure_group_for_each_shard(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3)
+    add_server(cluster)
+    data = write_file(cluster, "data")
+    assert "add a disk first" in get_refusal(cluster, "remove", ADDED)
+    add_server(cluster, "block-server-successor")
+    remove_server(cluster)
+    # The successor keeps its disk id, although its position in the file changes.
+    edit_config(cluster, cluster.config_path.read_text().split("[[block_server]]")[-2] + "[[block_server]]", "")
+    cluster.restart("block-server-successor")
+    cluster.kill("block-server-0")
+    assert has_contents(cluster.mounts[1], "data", data)
+
+
+def test_removal_without_redundancy_copies_the_data(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=1, fault_tolerance=0, max_data_shards=1)
+    add_server(cluster)
+    data = write_file(cluster, "data")
+    assert "Draining" in remove_server(cluster)
+    assert has_contents(cluster.mounts[1], "data", data)
+
+
+def test_invalid_changes_are_refused(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, lease_duration="4s")
+    original_text = cluster.config_path.read_text()
+    assert "holds metadata" in get_refusal(cluster, "remove", "block-server-0")
+    assert "has no disk" in get_refusal(cluster, "remove", "unknown")
+
+    append_server(cluster)
+    run_gyrefs("format", cluster.config_path, ADDED)
+    assert "gyrefs disk add" in get_error_message("block-server", cluster.config_path, ADDED)
+    edit_config(cluster, "data_only = true", "")
+    assert "needs data_only" in get_refusal(cluster, "add", ADDED)
+
+    edit_config(cluster, get_address(cluster, "block-server-1"), select_address(cluster))
+    assert "is still up" in get_refusal(cluster, "replace", "block-server-1")
+    edit_config(cluster, "group-2", "another-group")
+    assert "cannot change" in get_refusal(cluster, "replace", "block-server-2")
+    cluster.config_path.write_text(original_text)
+    assert has_contents(cluster.mounts[0], "data", write_file(cluster, "data", MIB))
+
+
+def test_stopped_cluster_changes_all_addresses(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3)
+    data = write_file(cluster, "data", MIB)
+    cluster.down()
+    for index in range(3):
+        edit_config(cluster, get_address(cluster, f"block-server-{index}"), select_address(cluster))
+    cluster.up(address_generation=1)
+    assert has_contents(cluster.mounts[0], "data", data)
+
+
+@pytest.fixture
+def loop_device(tmp_path):
+    backing_path = tmp_path / "device.img"
+    with backing_path.open("wb") as backing_file:
+        backing_file.truncate(DISK_SIZE + 3 * MIB)
+    result = subprocess.run(["losetup", "--find", "--show", backing_path], capture_output=True, text=True)
+    if result.returncode != 0:
+        pytest.skip(f"no loop device: {result.stderr}")
+    device = result.stdout.strip()
+    yield device
+    subprocess.run(["losetup", "--detach", device], check=True)
+    backing_path.unlink()
+
+
+def test_raw_device_replaces_a_file(loop_device, make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, disk_size=DISK_SIZE)
+    data = write_file(cluster, "data")
+    cluster.kill("block-server-0")
+    edit_config(cluster, "disk/block-server-0.img", loop_device)
+    run_and_start_server(cluster, "replace", "block-server-0")
+    assert "cannot open the disk" in get_error_message("format", cluster.config_path, "block-server-0", "--force")
+    cluster.restart("block-server-0")
+    run_disk_command(cluster, "replace", "block-server-0")
+    cluster.kill("block-server-1")
+    assert has_contents(cluster.mounts[1], "data", data)
+    assert has_contents(cluster.mounts[1], "more", write_file(cluster, "more"))
+
+
+def test_raw_device_is_formatted_and_added(loop_device, make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3)
+    append_server(cluster, disk=loop_device)
+    with open(loop_device, "r+b") as device:
+        device.write(b"foreign data")
+    assert "already holds data" in get_error_message("format", cluster.config_path, ADDED)
+    run_gyrefs("format", cluster.config_path, ADDED, "--force")
+    run_and_start_server(cluster, "add", ADDED)
+    data = write_file(cluster, "data")
+    cluster.kill("block-server-0")
+    assert has_contents(cluster.mounts[1], "data", data)

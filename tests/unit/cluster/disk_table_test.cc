@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+
+#include "block/block_client.h"
+#include "cluster/block_server_role.h"
+#include "cluster/cluster_admin.h"
+#include "cluster/view_codec.h"
+#include "cluster_scenario.h"
+#include "simulator/assertions.h"
+
+namespace gyrefs {
+namespace {
+
+using Change = proto::ChangeDiskRequest;
+using testing::HasSubstr;
+
+class DiskTableTest : public ClusterScenario {
+ protected:
+  static DiskEntry make_added_entry() { return {"added", {"added", 7000}, "added", 64 * kMiB, true}; }
+
+  DiskEntry make_moved_entry(DiskId disk) {
+    DiskEntry entry = make_disk_entry(simulator_.get_config().block_servers[disk]);
+    entry.address.host = "new-host";
+    return entry;
+  }
+
+  // Returns the message of a refusal, or an empty string.
+  std::string request_change(Change::Action action, const DiskEntry& entry, Epoch empty_epoch = 0) {
+    Change request;
+    request.set_action(action);
+    *request.mutable_disk() = encode_disk_entry(entry);
+    request.set_empty_epoch(empty_epoch);
+    const Status status = simulator_.run(change_disk(simulator_.get_environment(), rpc_, request, 60s));
+    return std::string(status.message());
+  }
+
+  ClusterView fetch_view() {
+    return simulator_.run(fetch_cluster_view(simulator_.get_environment(), rpc_, 60s)).value();
+  }
+
+  // Starts a block server with `entry` as its settings on an empty disk. Sets exit_status_ when it ends.
+  void start_server(const DiskEntry& entry, size_t config_index) {
+    server_config_ = simulator_.get_config();
+    server_config_.block_servers.resize(std::max<size_t>(kDiskCount, config_index + 1));
+    server_config_.block_servers[config_index] = {entry.name, entry.address, entry.failure_group,
+                                                  "",         entry.size,    entry.is_data_only};
+    exit_status_.reset();
+    SimulatedDisk& disk = simulator_.add_disk(entry.size);
+    server_ = &simulator_.add_process(entry.address.host);
+    server_->start([this, &disk, config_index](Environment base) -> Task<> {
+      const Environment environment{base.runtime, base.tasks,  server_config_,
+                                    base.metrics, base.logger, base.disk_directory};
+      const auto server =
+          RpcServer::create(environment, server_config_.block_servers[config_index].address).value();
+      exit_status_ = co_await run_block_server(environment, *server, disk, config_index);
+    });
+    checker_.run_for(3s);
+  }
+
+  std::string get_exit_message() const {
+    return exit_status_ ? std::string(exit_status_->message()) : "running";
+  }
+
+  void TearDown() override {
+    if (server_ != nullptr) server_->crash();
+    ClusterScenario::TearDown();
+  }
+
+  RpcClient rpc_{simulator_.get_environment(), kNoIncarnation};
+  Config server_config_;
+  SimulatedProcess* server_ = nullptr;
+  std::optional<Status> exit_status_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DiskTableTest, testing::Range<uint64_t>(1, 4));
+
+TEST_P(DiskTableTest, AddedDiskServesUntilItsRemoval) {
+  const DiskEntry entry = make_added_entry();
+  ASSERT_EQ(request_change(Change::ADD, entry), "");
+  start_server(entry, kDiskCount);
+  EXPECT_TRUE(checker_.get_view().disks.at(kDiskCount).is_up);
+  EXPECT_EQ(request_change(Change::DRAIN, entry), "");
+  EXPECT_EQ(request_change(Change::REMOVE, entry, fetch_view().epoch), "");
+  checker_.run_for(3s);
+  EXPECT_THAT(get_exit_message(), HasSubstr("has been removed"));
+  EXPECT_EQ(request_change(Change::ADD, entry), "");
+  EXPECT_EQ(fetch_view().disk_table.find_disk(entry.name), kDiskCount + 1);
+}
+
+TEST_P(DiskTableTest, RemovalIgnoresAnObservationFromAnEarlierDrain) {
+  const DiskEntry entry = make_added_entry();
+  ASSERT_EQ(request_change(Change::ADD, entry), "");
+  ASSERT_EQ(request_change(Change::DRAIN, entry), "");
+  const Epoch empty_epoch = fetch_view().epoch;
+  ASSERT_EQ(request_change(Change::ADD, entry), "");
+  ASSERT_EQ(request_change(Change::DRAIN, entry), "");
+  ASSERT_EQ(request_change(Change::REMOVE, entry, empty_epoch), "");
+  EXPECT_EQ(fetch_view().disk_table.entries.back().phase, DiskPhase::kDraining);
+}
+
+TEST_P(DiskTableTest, InvalidChangesAreRefused) {
+  const DiskTable table = fetch_view().disk_table;
+  DiskEntry entry = make_added_entry();
+  EXPECT_THAT(request_change(Change::REPLACE, entry), HasSubstr("has no disk added"));
+  entry.address = table.entries[1].address;
+  EXPECT_THAT(request_change(Change::ADD, entry), HasSubstr("is the address of block-server-1"));
+  entry.is_data_only = false;
+  EXPECT_THAT(request_change(Change::ADD, entry), HasSubstr("needs data_only"));
+  EXPECT_THAT(request_change(Change::DRAIN, table.entries[0]), HasSubstr("holds metadata"));
+  entry = make_moved_entry(0);
+  EXPECT_THAT(request_change(Change::REPLACE, entry), HasSubstr("is still up"));
+  entry.size *= 2;
+  EXPECT_THAT(request_change(Change::REPLACE, entry), HasSubstr("disk_size"));
+  EXPECT_EQ(fetch_view().disk_table, table);
+}
+
+TEST_P(DiskTableTest, ServerWithAnUnlistedAddressExits) {
+  cluster_.get_block_server(0).crash();
+  start_server(make_moved_entry(0), 0);
+  EXPECT_THAT(get_exit_message(), HasSubstr("only `gyrefs disk replace` changes an address"));
+}
+
+TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
+  // The old server and one node form their own partition.
+  MemberProcess& node = cluster_.get_node(0);
+  for (const auto& process : simulator_.get_processes()) {
+    if (process->get_host() == node.get_host() || process->get_host() == "block-server-2") continue;
+    get_network().partition(process->get_host(), "block-server-2");
+  }
+  checker_.run_until([&] { return !checker_.get_view().disks[2].is_up; }, 10s);
+  ASSERT_EQ(request_change(Change::REPLACE, make_moved_entry(2)), "");
+
+  DiskDirectory outdated_directory;
+  const Environment base = node.get_context().environment;
+  BlockClient client({base.runtime, base.tasks, base.config, base.metrics, base.logger, outdated_directory},
+                     node.get_membership().get_rpc_client());
+  EXPECT_THAT(node.get_process().run(client.read_sectors(2, 0, 1)).status().message(),
+              HasSubstr("has no lease"));
+
+  start_server(make_moved_entry(2), 2);
+  get_network().heal_all();
+  checker_.run_for(20s);
+  EXPECT_EQ(get_exit_message(), "running");
+  EXPECT_TRUE(checker_.get_view().disks[2].is_up);
+  EXPECT_EQ(get_error_number(node.get_process().run(client.read_sectors(2, 0, 1)).status()), ECONNRESET);
+
+  // The record and the votes now depend on the replacement.
+  cluster_.get_block_server(1).crash();
+  const Incarnation leader = get_leader().get_incarnation();
+  get_leader().get_process().crash();
+  EXPECT_LT(measure_time_to_fence(leader), 30s);
+}
+
+TEST_P(DiskTableTest, RequestForAnotherDiskIsRefused) {
+  MemberProcess& node = cluster_.get_node(0);
+  Config config = simulator_.get_config();
+  std::swap(config.block_servers[0].address, config.block_servers[1].address);
+  DiskDirectory empty_directory;
+  const Environment base = node.get_context().environment;
+  BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
+                     node.get_membership().get_rpc_client());
+  EXPECT_OK(node.get_process().run(client.read_sectors(2, 0, 1)));
+  EXPECT_EQ(get_error_number(node.get_process().run(client.read_sectors(0, 0, 1)).status()), ECONNRESET);
+}
+
+}  // namespace
+}  // namespace gyrefs
