@@ -17,14 +17,13 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
   co_return entries.empty();
 }
 
-void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
-               WallTime time) {
+void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child, WallTime time, uint64_t cookie) {
   proto::Inode& record = directory.record;
   record.set_entry_counter(record.entry_counter() + 1);
   proto::DirectoryRecord entry;
   entry.set_inode(child.get_id());
   entry.set_type(child.record.mode() & S_IFMT);
-  entry.set_cookie(kParentCookie + record.entry_counter());
+  entry.set_cookie(cookie != 0 ? cookie : kParentCookie + record.entry_counter());
   change.transaction.put(*directory.object, make_key(KeyPrefix::kName, name), entry.SerializeAsString());
   entry.set_name(name);
   change.transaction.put(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()),

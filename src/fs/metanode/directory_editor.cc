@@ -211,12 +211,17 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
     LockedInode& replaced = attempt.locked.at(target->inode());
     remove_entry(target_directory, change, rename.target_name(), *target, attempt.time);
     if (mode == RenameMode::kExchange) {
-      add_entry(source_directory, change, attempt.request.name(), replaced, attempt.time);
+      add_entry(source_directory, change, attempt.request.name(), replaced, attempt.time, entry.cookie());
     } else {
       drop_link(replaced, change, attempt.time);
     }
   }
-  add_entry(target_directory, change, rename.target_name(), attempt.locked.at(entry.inode()), attempt.time);
+  // The entry keeps its position, so that a listing that renames what it finds reaches its end.
+  const uint64_t cookie = target                                   ? target->cookie()
+                          : &source_directory == &target_directory ? entry.cookie()
+                                                                   : 0;
+  add_entry(target_directory, change, rename.target_name(), attempt.locked.at(entry.inode()), attempt.time,
+            cookie);
   co_return Status();
 }
 
