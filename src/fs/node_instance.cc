@@ -203,7 +203,11 @@ Task<Result<std::optional<FileLock>>> NodeInstance::find_conflicting_lock(FileHa
   co_return co_await locks_.find_conflict(lock);
 }
 
-Task<Result<SpaceUsage>> NodeInstance::get_space_usage() { co_return co_await extents_.get_usage(); }
+Task<Result<SpaceUsage>> NodeInstance::get_space_usage() {
+  SpaceUsage usage = co_await extents_.get_usage();
+  if (blocks_.is_nearly_full()) usage.free_bytes = 0;
+  co_return usage;
+}
 
 Task<Result<FileInspection>> NodeInstance::inspect_file(InodeId inode, uint64_t offset) {
   return inspector_.inspect_file(inode, offset);

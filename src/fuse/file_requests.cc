@@ -57,7 +57,13 @@ Task<Reply> Session::flush_file(const Request& request) {
   CO_ASSIGN_OR_RETURN(const FileHandle file, files_.find_handle(input.fh));
   Status status = co_await call(&FileSystem::flush, file);
   const OpenFileTable::LockOwner owner{LockFamily::kFcntl, input.lock_owner};
-  if (files_.remove_lock_owner(input.fh, owner)) status.Update(co_await release_locks(file, owner));
+  if (files_.remove_lock_owner(input.fh, owner)) {
+    if (status.ok()) {
+      status = co_await release_locks(file, owner);
+    } else {
+      background_tasks_.spawn(release_locks_in_background(file, owner));
+    }
+  }
   co_return make_empty_reply(status);
 }
 

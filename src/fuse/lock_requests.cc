@@ -16,6 +16,13 @@ Task<> set_event_at(Runtime& runtime, TimePoint deadline, std::shared_ptr<Event>
   event->set();
 }
 
+// An interrupted caller cannot be killed before it has its answer, even if no token server answers.
+Task<Status> fail_after_cancellation(Environment environment, std::shared_ptr<Event> cancellation) {
+  co_await cancellation->wait();
+  co_await environment.runtime.sleep_for(environment.config.operation_timeout);
+  co_return make_error(EIO, "the cancellation of a lock request timed out");
+}
+
 }  // namespace
 
 Task<Reply> Session::test_lock(const Request& request) {
@@ -60,15 +67,21 @@ Task<Status> Session::wait_for_lock(uint64_t unique, FileHandle file, FileLock l
   const bool has_deadline = deadline != TimePoint::max();
   TaskGroup timer(environment_.runtime);
   if (has_deadline) timer.spawn(set_event_at(environment_.runtime, deadline, cancellation));
-  co_return co_await node_.run(
-      [=](FileSystem& file_system) { return file_system.set_lock(file, lock, cancellation.get()); },
-      has_deadline);
+  const auto request_lock = [=](FileSystem& file_system) {
+    return file_system.set_lock(file, lock, cancellation.get());
+  };
+  co_return co_await run_until_first(environment_.runtime, node_.run(request_lock, has_deadline),
+                                     fail_after_cancellation(environment_, cancellation));
 }
 
 Task<Status> Session::release_locks(FileHandle file, OpenFileTable::LockOwner owner) {
   co_return co_await call(&FileSystem::set_lock, file,
                           FileLock{.inode = file.inode, .family = owner.first, .owner = owner.second},
                           nullptr);
+}
+
+Task<> Session::release_locks_in_background(FileHandle file, OpenFileTable::LockOwner owner) {
+  (co_await release_locks(file, owner)).IgnoreError();
 }
 
 // The kernel restarts a lock call after EINTR unless a signal handler ran, so an interrupt without a signal

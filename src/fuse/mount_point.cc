@@ -65,8 +65,10 @@ bool unmount_lazily(const std::string& path) {
          waitpid(process, &status, 0) == process && status == 0;
 }
 
-// Returns the canonical form of `path`, which then is a directory without a mount.
-Result<std::string> prepare_directory(const std::string& path, spdlog::logger& logger) {
+// Returns the canonical form of `path`, which then is a directory without a mount, or with a dead one if
+// `keeps_dead_mount`.
+Result<std::string> prepare_directory(const std::string& path, bool keeps_dead_mount,
+                                      spdlog::logger& logger) {
   // With a trailing slash, the resolution would send a request to a dead mount.
   const std::string trimmed = path.substr(0, std::max<size_t>(path.find_last_not_of('/') + 1, 1));
   std::error_code error;
@@ -81,6 +83,7 @@ Result<std::string> prepare_directory(const std::string& path, spdlog::logger& l
     if (entry->type != "fuse.gyrefs" || !is_daemon_dead(directory)) {
       return make_error(EBUSY, fmt::format("{} is already mounted (type {})", path, entry->type));
     }
+    if (keeps_dead_mount) return directory;
     if (!unmount_lazily(directory)) return make_error(EBUSY, "cannot unmount the dead mount at " + path);
     logger.info("unmounted the dead mount at {}", directory);
   }
@@ -122,13 +125,14 @@ std::optional<MountTableEntry> find_mount(std::istream& table, const std::string
 
 Status check_mount_point(const std::string& path, spdlog::logger& logger) {
   RETURN_IF_ERROR(check_device());
-  return prepare_directory(path, logger).status();
+  // While the node joins, applications must get errors, and not the local directory below the mount.
+  return prepare_directory(path, true, logger).status();
 }
 
 Result<std::unique_ptr<MountPoint>> MountPoint::create(const std::string& path, const std::string& source,
                                                        uint64_t max_read_size, spdlog::logger& logger) {
   RETURN_IF_ERROR(check_device());
-  ASSIGN_OR_RETURN(const std::string directory, prepare_directory(path, logger));
+  ASSIGN_OR_RETURN(const std::string directory, prepare_directory(path, false, logger));
   const std::string options =
       fmt::format("nosuid,nodev,default_permissions,subtype=gyrefs,max_read={},fsname={}", max_read_size,
                   absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));

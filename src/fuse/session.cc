@@ -8,6 +8,7 @@
 namespace gyrefs::fuse {
 namespace {
 
+constexpr Duration kFailFastPeriod = 500ms;
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
 constexpr Duration kShutdownStepTimeout = 5s;
@@ -78,8 +79,16 @@ Task<> Session::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
-  Reply reply = co_await handle_request(request);
+  const bool releases_state = header.opcode == FUSE_RELEASE || header.opcode == FUSE_FLUSH;
+  Reply reply = !releases_state && has_recent_timeout(header.nodeid) ? make_error(EIO)
+                                                                     : co_await handle_request(request);
   std::move(fail_request).Cancel();
+  const TimePoint now = environment_.runtime.get_time();
+  if (!reply.ok() && get_error_number(reply.status()) == EIO &&
+      now - start_time >= environment_.config.operation_timeout) {
+    std::erase_if(timeout_times_, [&](const auto& entry) { return now > entry.second + kFailFastPeriod; });
+    timeout_times_[header.nodeid] = now;
+  }
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.write_data.size();
@@ -101,6 +110,13 @@ Task<> Session::serve_request(Request request) {
                        : header.opcode == FUSE_WRITE ? write_latency_
                                                      : metadata_latency_;
   latency.record(environment_.runtime.get_time() - start_time);
+}
+
+// The kernel queues appends, extending writes and directory changes behind its inode lock. Each would wait
+// for a timeout of its own, so those that follow one fail at once.
+bool Session::has_recent_timeout(InodeId inode) const {
+  const auto entry = timeout_times_.find(inode);
+  return entry != timeout_times_.end() && environment_.runtime.get_time() <= entry->second + kFailFastPeriod;
 }
 
 Task<Reply> Session::handle_request(const Request& request) {

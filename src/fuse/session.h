@@ -34,6 +34,7 @@ class Session {
   // session.cc
   Task<> serve_request(Request request);
   Task<Reply> handle_request(const Request& request);
+  bool has_recent_timeout(InodeId inode) const;
   Task<bool> wait_for_requests();
   bool track_capability_check(const Request& request);
 
@@ -80,6 +81,7 @@ class Session {
   Task<Reply> set_lock(const Request& request);
   Task<Status> wait_for_lock(uint64_t unique, FileHandle file, FileLock lock, TimePoint deadline);
   Task<Status> release_locks(FileHandle file, OpenFileTable::LockOwner owner);
+  Task<> release_locks_in_background(FileHandle file, OpenFileTable::LockOwner owner);
   void interrupt_request(uint64_t unique);
 
   Environment environment_;
@@ -105,6 +107,8 @@ class Session {
   std::map<uint64_t, std::shared_ptr<Event>> lock_waits_;
   // The latest interrupts that found no waiting lock request. One can overtake its request.
   std::deque<uint64_t> unmatched_interrupts_;
+  // When a request for each inode last timed out.
+  std::map<InodeId, TimePoint> timeout_times_;
   bool is_refreshing_sizes_ = false;
   bool is_shutting_down_ = false;
 

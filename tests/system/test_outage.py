@@ -1,0 +1,93 @@
+"""Bounds on system calls during an outage, listings that rename what they find, and full metadata areas."""
+import errno
+import fcntl
+import functools
+import os
+import signal
+import threading
+
+from harness import run_concurrently, wait_until
+
+
+def test_calls_queued_behind_a_timeout_fail_without_waiting_again(make_cluster):
+    cluster = make_cluster(nodes=1, operation_timeout="3s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    descriptor = os.open(cluster.mounts[0] / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    errors = []
+
+    def append_record():
+        try:
+            os.write(descriptor, b"record\n")
+        except OSError as error:
+            errors.append(error.errno)
+
+    cluster.pause(*block_servers)
+    # With a timeout each, the last of these would wait for 120 s.
+    threads = [threading.Thread(target=append_record) for _ in range(40)]
+    for thread in threads:
+        thread.start()
+    try:
+        wait_until(lambda: len(errors) == len(threads), timeout=60)
+    finally:
+        cluster.resume(*block_servers)
+    assert set(errors) == {errno.EIO}
+    os.close(descriptor)
+
+
+def test_lock_waiter_can_be_killed_without_a_manager(make_cluster):
+    cluster = make_cluster(nodes=2, operation_timeout="3s")
+    managers = [name for name in cluster.pids if name.startswith("manager")]
+    read_end, write_end = os.pipe()
+    with open(cluster.mounts[0] / "file", "w") as holder:
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        waiter_pid = os.fork()
+        if waiter_pid == 0:
+            try:
+                descriptor = os.open(cluster.mounts[1] / "file", os.O_WRONLY)
+                os.write(write_end, b"x")
+                fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            finally:
+                os._exit(1)
+        os.read(read_end, 1)
+        wait_until(lambda: "request_wait_answer" in open(f"/proc/{waiter_pid}/wchan").read())
+        cluster.pause(*managers)
+        try:
+            os.kill(waiter_pid, signal.SIGKILL)
+            wait_until(lambda: os.waitpid(waiter_pid, os.WNOHANG)[0] == waiter_pid, timeout=60)
+        finally:
+            cluster.resume(*managers)
+            wait_until(lambda: os.path.exists(cluster.mounts[0] / "file"))
+
+
+def test_listing_that_renames_its_entries_visits_each_once(make_cluster):
+    directory = make_cluster(nodes=1).mounts[0]
+    names = sorted(f"file-{index}" for index in range(1500))
+    for name in names:
+        (directory / name).touch()
+    visited_names = []
+    for entry in os.scandir(directory):
+        visited_names.append(entry.name)
+        assert len(visited_names) <= len(names)
+        if len(visited_names) % 2 == 0:
+            (directory / "temporary").touch()
+            os.rename(directory / "temporary", entry.path)
+        else:
+            os.rename(entry.path, entry.path + ".renamed")
+    assert sorted(visited_names) == names
+
+
+def test_metadata_logs_of_many_nodes_do_not_fill_the_disks(make_cluster):
+    cluster = make_cluster(nodes=10, disk_size="128MiB")
+
+    def rename_repeatedly(index):
+        directory = cluster.mounts[index] / f"directory-{index}"
+        directory.mkdir()
+        source, target = directory / ("a" * 250), directory / ("b" * 250)
+        source.touch()
+        for _ in range(1500):
+            source.rename(target)
+            source, target = target, source
+
+    run_concurrently([functools.partial(rename_repeatedly, index) for index in range(10)])
+    (cluster.mounts[0] / "file").write_bytes(b"data")
+    assert (cluster.mounts[1] / "file").read_bytes() == b"data"
