@@ -49,7 +49,7 @@ bool MetadataStore::is_newer(const StoreKey& key, Version version) const {
   return entry == nullptr ? !index_.is_deleted(key) : entry->version < version;
 }
 
-Status MetadataStore::merge(const StoreKey& key, Version version, std::string_view value) {
+Status MetadataStore::merge(const StoreKey& key, Version version, std::string_view value, bool is_catch_up) {
   if (value.size() > log_.get_max_value_size()) {
     return make_error(EFBIG, fmt::format("value size {} exceeds the limit {} of this disk", value.size(),
                                          log_.get_max_value_size()));
@@ -59,10 +59,16 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
   }
   if (!is_newer(key, version)) return {};
 
-  // Deletions and elections must succeed when the area is full, so they have a higher limit.
-  const bool is_privileged =
-      key.is_tombstone() || KeySpace(key.space & ~StoreKey::kPromiseFlag) == KeySpace::kClusterRecord;
-  const uint64_t limit = get_live_limit() + (is_privileged ? get_live_limit() / 16 : 0);
+  // What frees space must succeed when new log records have filled the area: first checkpoints, and then
+  // deletions, elections, catch-up, and the first block of a log, which trims or seals it.
+  const auto space = KeySpace(key.space & ~StoreKey::kPromiseFlag);
+  const bool is_log = space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog;
+  uint64_t limit = get_live_limit();
+  if (is_catch_up || key.is_tombstone() || space == KeySpace::kClusterRecord || (is_log && key.index == 0)) {
+    limit += limit / 16;
+  } else if (is_log) {
+    limit -= limit / 16;
+  }
   const MetadataIndex::Entry* previous = index_.find(key);
   const bool is_growing = previous == nullptr || previous->location.size < value.size();
   if (is_growing && index_.get_live_bytes() + value.size() > limit) {

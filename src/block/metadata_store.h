@@ -24,7 +24,7 @@ class MetadataStore {
   // Afterwards, until its next suspension, the caller may make one change of any size.
   Task<> wait_for_space();
   // Stores a value or a tombstone, unless it is superseded. Fails if the metadata area is full.
-  Status merge(const StoreKey& key, Version version, std::string_view value);
+  Status merge(const StoreKey& key, Version version, std::string_view value, bool is_catch_up = false);
   // True if merge would change the store.
   bool is_newer(const StoreKey& key, Version version) const;
   void write_local(const StoreKey& key, std::string_view value);

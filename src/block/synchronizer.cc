@@ -239,7 +239,8 @@ Task<Status> Synchronizer::merge_bucket(size_t slot, uint64_t peer_boot_number, 
 Task<Status> Synchronizer::merge_entry(const proto::StoreEntry& entry) {
   co_await store_.wait_for_space();
   environment_.count_event("synchronized_entry_count");
-  co_return store_.merge(StoreKey::decode(replica_.get_set(), entry), decode_version(entry), entry.value());
+  co_return store_.merge(StoreKey::decode(replica_.get_set(), entry), decode_version(entry), entry.value(),
+                         /*is_catch_up=*/true);
 }
 
 }  // namespace gyrefs

@@ -13,6 +13,9 @@ namespace {
 // Half of the request slots, so that a close does not queue behind a background checkpoint of many objects.
 constexpr size_t kMaxBackgroundCheckpoints = kMaxObjectRequests / 2;
 
+// The limit of the ring while a metadata area is nearly full.
+constexpr uint64_t kReducedLogSize = 32 * kKiB;
+
 Task<> set_event_after(Task<> task, std::shared_ptr<Event> finished) {
   co_await task;
   finished->set();
@@ -99,7 +102,7 @@ Task<> ObjectStore::close(Object* object) {
 
 Task<> ObjectStore::wait_for_space() {
   const Config& config = context_->environment.config;
-  while (is_checkpointing_ && (log_.get_used_bytes() >= config.log_size ||
+  while (is_checkpointing_ && (log_.get_used_bytes() >= get_log_limit() ||
                                context_->cache.get_dirty_bytes() >= config.page_cache_size)) {
     co_await checkpoint_finished_.wait();
   }
@@ -150,6 +153,7 @@ LogPosition ObjectStore::append_record(proto::MetadataRecord& record) {
   pending_closed_ids_.clear();
   const LogPosition position = log_.append(record.SerializeAsString());
   start_checkpoints_if_due();
+  if (!std::exchange(is_delayed_checkpoint_pending_, true)) tasks_.spawn(checkpoint_after_delay());
   return position;
 }
 
@@ -178,10 +182,22 @@ Task<> ObjectStore::checkpoint_all() {
   while (log_.get_trimmed_position() < position) co_await checkpoint_finished_.wait();
 }
 
+uint64_t ObjectStore::get_log_limit() const {
+  const uint64_t log_size = context_->environment.config.log_size;
+  return context_->store.is_nearly_full() ? std::min(log_size, kReducedLogSize) : log_size;
+}
+
+// The rings of many idle nodes would otherwise fill the metadata areas.
+Task<> ObjectStore::checkpoint_after_delay() {
+  co_await context_->environment.runtime.sleep_for(context_->environment.config.lease_duration / 2);
+  is_delayed_checkpoint_pending_ = false;
+  if (log_.get_used_bytes() > kReducedLogSize / 2) co_await checkpoint_all();
+}
+
 bool ObjectStore::is_checkpoint_due() const {
   const Config& config = context_->environment.config;
   return requested_trim_position_ > log_.get_trimmed_position() ||
-         log_.get_used_bytes() > config.log_size / 2 ||
+         log_.get_used_bytes() > get_log_limit() / 2 ||
          context_->cache.get_dirty_bytes() > config.page_cache_size / 2;
 }
 

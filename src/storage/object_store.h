@@ -136,6 +136,8 @@ class ObjectStore {
   // Makes the root block include every change that was applied before the Task started. Runs only within
   // `tasks_`, because an interrupted checkpoint leaves a root write in doubt.
   Task<> checkpoint_object(std::shared_ptr<Object> object);
+  uint64_t get_log_limit() const;
+  Task<> checkpoint_after_delay();
   bool is_checkpoint_due() const;
   void start_checkpoints_if_due();
   Task<> run_checkpoints();
@@ -151,6 +153,7 @@ class ObjectStore {
 
   LogPosition requested_trim_position_ = 0;
   bool is_checkpointing_ = false;
+  bool is_delayed_checkpoint_pending_ = false;
   Condition checkpoint_finished_;
   TaskGroup tasks_;
 };

@@ -36,7 +36,8 @@ Task<> WriteLog::run_trimming() {
     const TimePoint now = context_.runtime.get_time();
     if (position > trimmed_position) {
       deadline = std::min(deadline, now + kIdleTrimDelay);
-      if (now >= deadline || log_.get_used_bytes() > context_.config.log_size / 4) {
+      if (now >= deadline || context_.blocks.is_nearly_full() ||
+          log_.get_used_bytes() > context_.config.log_size / 4) {
         co_await log_.trim(position, context_.extents.make_snapshot());
         trimmed_position = position;
         deadline = TimePoint::max();

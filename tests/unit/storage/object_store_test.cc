@@ -88,7 +88,8 @@ TEST_F(ObjectStoreTest, ShortLivedObjectsCostNoObjectRequests) {
   EXPECT_EQ(get_object_request_count(), 0);
   objects.reset();
   EXPECT_OK(simulator.run(replay_metadata_log(environment, store, incarnation, 1)));
-  EXPECT_EQ(get_object_request_count(), 1);
+  // Only the last removal can lack its marker, unless the ring has been trimmed since.
+  EXPECT_LE(get_object_request_count(), 1);
 }
 
 TEST_F(ObjectStoreTest, TreeShrinksToItsRootAndGarbageIsDeleted) {
