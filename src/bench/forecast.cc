@@ -49,9 +49,10 @@ Result<Report> run_phases(const ForecastOptions& options, Coordinator& coordinat
     RETURN_IF_ERROR(coordinator.run_task("write_terrain", {"Writing terrain", workload.terrain_size}));
   }
   if (options.phases.contains("terrain") && workload.terrain_size > 0) {
-    RETURN_IF_ERROR(measure_throughput(coordinator, "read_terrain",
-                                       {"Reading terrain", workload.terrain_size * workload.rank_count},
-                                       "terrain", "Terrain read, all ranks:", report));
+    RETURN_IF_ERROR(measure_throughput(
+        coordinator, "read_terrain",
+        {"Reading terrain", workload.terrain_size * (workload.splits_terrain ? 1 : workload.rank_count)},
+        "terrain", "Terrain read, all ranks:", report));
   }
   if (options.phases.contains("checkpoint")) {
     RETURN_IF_ERROR(coordinator.run_task("create_directory"));

@@ -44,8 +44,11 @@ Status ForecastWorker::write_terrain() {
 Status ForecastWorker::read_terrain() {
   ASSIGN_OR_RETURN(File file, File::open(layout_.get_terrain_path(), O_RDONLY));
   const DataPattern pattern = layout_.get_terrain_pattern();
-  for (uint64_t offset = 0; offset < workload_.terrain_size; offset += kTerrainChunkSize) {
-    const Range range{offset, std::min(offset + kTerrainChunkSize, workload_.terrain_size)};
+  const uint64_t share_size = divide_rounding_up(workload_.terrain_size, workload_.rank_count);
+  const Range share = Range{0, workload_.terrain_size}.intersect(
+      workload_.splits_terrain ? Range{rank_ * share_size, (rank_ + 1) * share_size} : kWholeRange);
+  for (uint64_t offset = share.begin; offset < share.end; offset += kTerrainChunkSize) {
+    const Range range = share.intersect({offset, offset + kTerrainChunkSize});
     RETURN_IF_ERROR(verify_range("terrain_read", file, pattern, range));
   }
   return file.close();

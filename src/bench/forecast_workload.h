@@ -24,13 +24,16 @@ struct ForecastWorkload {
   uint64_t straggler_delay_us = 20'000;
   uint64_t monitor_interval_us = 10'000;
   bool has_file_per_rank = false;
+  // Each rank reads its own contiguous share of the terrain, and not all of it.
+  bool splits_terrain = false;
   bool has_progress_log = true;
   // Rank r verifies the data of rank r + verifier_distance, which ran on another mount.
   uint64_t verifier_distance = 1;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(ForecastWorkload, seed, rank_count, checkpoint_size, min_region_size,
                                  max_region_size, alignment, terrain_size, straggler_delay_us,
-                                 monitor_interval_us, has_file_per_rank, has_progress_log, verifier_distance)
+                                 monitor_interval_us, has_file_per_rank, splits_terrain, has_progress_log,
+                                 verifier_distance)
 };
 
 // The files of a forecast cycle, as seen through one mount. A checkpoint is a header, which rank 0 rewrites

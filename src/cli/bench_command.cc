@@ -82,6 +82,8 @@ void add_forecast_command(CLI::App& parent) {
                   0, kMiB * kGiB);
   add_duration_option(command, "--straggler-delay", workload.straggler_delay_us, "Late start of one rank");
   add_duration_option(command, "--monitor-interval", workload.monitor_interval_us, "Time between two polls");
+  command.add_flag("--split-terrain", workload.splits_terrain,
+                   "Let each rank read only its share of the terrain");
   command.add_flag("--file-per-rank", workload.has_file_per_rank, "Give each rank its own checkpoint file");
   command.add_flag_callback(
       "--no-monitor", [options] { options->has_monitor = false; }, "Run without the monitor");
