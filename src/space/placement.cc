@@ -35,10 +35,14 @@ DiskMask Placement::get_usable_disks(const std::vector<DiskId>& excluded_disks) 
 }
 
 bool Placement::has_enough_groups(const DiskMask& disks) const {
+  return get_stripe_width(disks) > config_.fault_tolerance;
+}
+
+size_t Placement::get_stripe_width(const DiskMask& disks) const {
   const auto has_disk = [&](const std::vector<DiskId>& group) {
     return std::ranges::any_of(group, [&](DiskId disk) { return disks[disk]; });
   };
-  return std::ranges::count_if(get_groups(), has_disk) > config_.fault_tolerance;
+  return std::min<size_t>(std::ranges::count_if(get_groups(), has_disk), get_max_width());
 }
 
 uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {

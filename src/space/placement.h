@@ -21,6 +21,8 @@ class Placement {
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
   // Returns true if `disks` span the failure groups of the narrowest stripe.
   bool has_enough_groups(const DiskMask& disks) const;
+  // Returns the shard count of the widest stripe on `disks`, whether or not they have space.
+  size_t get_stripe_width(const DiskMask& disks) const;
   // Returns the file data that fits into the given number of sectors of each active disk.
   uint64_t count_usable_bytes(const std::vector<uint64_t>& sector_counts) const;
   // Returns the file data that fits into the active disks when they are empty.

@@ -15,6 +15,8 @@ constexpr size_t kMaxRegionsPerReply = 32;
 constexpr uint64_t kLowSpaceDivisor = 64;
 // With less than this fraction of the capacity free, ENOSPC does not wait for it to become available.
 constexpr uint64_t kNegligibleSpaceDivisor = 256;
+// A narrower stripe costs capacity, so one avoids a slow disk only while at most this fraction is in use.
+constexpr uint64_t kNarrowStripeUsageDivisor = 4;
 constexpr Duration kReclaimRetryDelay = 500ms;
 
 std::map<RegionId, RangeSet> group_by_region(
@@ -40,6 +42,7 @@ ReservationService::ReservationService(const Environment& environment, Membershi
   tasks_.spawn(track_down_disks());
   service_.add_method(this, &ReservationService::handle_reserve);
   service_.add_method(this, &ReservationService::handle_release);
+  service_.add_method(this, &ReservationService::handle_free);
   service_.add_method(this, &ReservationService::handle_drained);
   service_.add_method(this, &ReservationService::handle_release_owner);
   service_.add_method(this, &ReservationService::handle_reclaim);
@@ -100,7 +103,13 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
   const DiskMask usable_disks = placement_.get_usable_disks(excluded_disks);
   excluded_disks.insert(excluded_disks.end(), request.slow_disks().begin(), request.slow_disks().end());
   if (!list_granted_regions().empty()) environment_.count_event("probe_space_reserve_repeated");
-  for (const DiskMask& disks : {placement_.get_usable_disks(excluded_disks), usable_disks}) {
+  DiskMask preferred_disks = placement_.get_usable_disks(excluded_disks);
+  if (placement_.get_stripe_width(preferred_disks) < placement_.get_stripe_width(usable_disks) &&
+      placement_.count_available_bytes(usable_disks) <
+          placement_.count_total_bytes() - placement_.count_total_bytes() / kNarrowStripeUsageDivisor) {
+    preferred_disks = usable_disks;
+  }
+  for (const DiskMask& disks : {preferred_disks, usable_disks}) {
     if (list_granted_regions().empty()) create_regions(request, owner, disks);
   }
 
@@ -155,6 +164,15 @@ auto ReservationService::handle_release(const proto::SpaceReleaseRequest& reques
   co_return co_await commit_table();
 }
 
+auto ReservationService::handle_free(const proto::SpaceFreeRequest& request, CallContext& /*context*/)
+    -> Task<EmptyResult> {
+  for (const proto::SpaceExtent& extent : request.extents()) {
+    table_.free_bytes(extent.region(), get_byte_range(decode_extent(extent)));
+  }
+  ++free_count_;
+  return commit_table();
+}
+
 auto ReservationService::handle_drained(const proto::SpaceDrainedRequest& request, CallContext& context)
     -> Task<EmptyResult> {
   table_.remove_quarantines({context.caller, request.region(), request.disk()},
@@ -186,6 +204,7 @@ Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
   const uint64_t required_bytes = 2 * request.required_bytes();
   const DiskMask disks =
       placement_.get_usable_disks({request.failed_disks().begin(), request.failed_disks().end()});
+  const uint64_t earlier_free_count = free_count_;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
     co_await reclamation_.run();
@@ -194,7 +213,9 @@ Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
   // Recovery may free space. It runs on the leader, whose own writes therefore do not wait for it.
   const bool awaits_recovery =
       context.caller != membership_.get_incarnation() && (has_unreachable_node_ || has_unrecovered_member());
-  reply.set_is_full(!awaits_recovery &&
+  // Other writers have taken the freed space, but if they overwrite, a further round frees as much again.
+  const bool has_recent_frees = free_count_ != earlier_free_count;
+  reply.set_is_full(!awaits_recovery && !has_recent_frees &&
                     compute_usage().free_bytes() <
                         required_bytes + placement_.count_total_bytes() / kNegligibleSpaceDivisor);
   if (!reply.is_full()) {

@@ -19,6 +19,7 @@ class ReservationService {
   Task<Result<proto::SpaceReserveReply>> handle_reserve(const proto::SpaceReserveRequest& request,
                                                         CallContext& context);
   Task<EmptyResult> handle_release(const proto::SpaceReleaseRequest& request, CallContext& context);
+  Task<EmptyResult> handle_free(const proto::SpaceFreeRequest& request, CallContext& context);
   Task<EmptyResult> handle_drained(const proto::SpaceDrainedRequest& request, CallContext& context);
   Task<EmptyResult> handle_release_owner(const proto::SpaceReleaseOwnerRequest& request,
                                          CallContext& context);
@@ -46,6 +47,8 @@ class ReservationService {
   std::map<Incarnation, uint64_t> last_attempts_;
   // The rows of each open region that its owner last reported as allocated. Only for compute_usage.
   std::map<RegionId, uint64_t> used_row_counts_;
+  // The number of SpaceFreeRequests served.
+  uint64_t free_count_ = 0;
   bool has_unreachable_node_ = false;
   CoalescedTask reclamation_;
   // When each disk that is down was first seen down.

@@ -16,20 +16,10 @@ struct SpaceManager::Components {
         reservations(environment, membership, server, *table, placement),
         repairs(environment, membership, server, *table, placement),
         service(environment, server) {
-    service.add_method(this, &Components::handle_free);
     service.add_method(this, &Components::handle_lookup);
     service.add_method(this, &Components::handle_status);
   }
   ~Components() { tasks.cancel(); }
-
-  Task<Result<proto::SpaceEmptyReply>> handle_free(const proto::SpaceFreeRequest& request,
-                                                   CallContext& /*context*/) {
-    for (const proto::SpaceExtent& extent : request.extents()) {
-      table->free_bytes(extent.region(), get_byte_range(decode_extent(extent)));
-    }
-    CO_RETURN_IF_ERROR(co_await table->commit());
-    co_return proto::SpaceEmptyReply();
-  }
 
   Task<Result<proto::SpaceLookupReply>> handle_lookup(const proto::SpaceLookupRequest& request,
                                                       CallContext& /*context*/) {

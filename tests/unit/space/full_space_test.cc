@@ -49,6 +49,15 @@ TEST(FullSpaceTest, FailsPromptlyAndEnsuresNoSpace) {
   EXPECT_ERROR(ENOSPC, cluster.get_process(1).run(cluster.store_data(1, kMiB), 100ms));
 }
 
+TEST(FullSpaceTest, LosesLittleCapacityToASlowDisk) {
+  SpaceCluster cluster({.disk_size = 16 * kMiB});
+  const uint64_t total_bytes = cluster.get_usage().total_bytes;
+  cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 20ms, .maximum_latency = 30ms};
+  const uint64_t small_bytes = sum_sizes(cluster.write_many(0, 12, 100 * kKiB));
+  EXPECT_GT(small_bytes + sum_sizes(cluster.fill(0)), total_bytes * 85 / 100);
+  EXPECT_GT(cluster.get_count("probe_space_slow_disk_avoided"), 0);
+}
+
 TEST(FullSpaceTest, ReusesScatteredRows) {
   SpaceCluster cluster({.disk_size = 8 * kMiB});
   std::vector<StoredData> kept;
@@ -67,6 +76,24 @@ TEST(FullSpaceTest, AsksOtherNodesToReclaimSpace) {
     return store.free(&store == &cluster.get_store(1) ? writes.front().extents : std::vector<Extent>());
   };
   EXPECT_OK(cluster.get_process(0).run(cluster.store_data(0, writes.front().data.size())));
+}
+
+Task<> free_and_rewrite(SpaceCluster& cluster, StoredData& stored, bool should_rewrite) {
+  co_await cluster.get_store(1).free(stored.extents);
+  if (should_rewrite) stored = *co_await cluster.store_data(1, stored.data.size());
+}
+
+TEST(FullSpaceTest, OutlastsAnotherWriterThatTakesTheFreedSpace) {
+  SpaceCluster cluster({.disk_size = 8 * kMiB});
+  StoredData overwritten = cluster.write(1, kMiB);
+  cluster.fill(0);
+  int rewrite_count = 0;
+  cluster.reclaim_space = [&](ExtentStore& store) {
+    return &store == &cluster.get_store(1) ? free_and_rewrite(cluster, overwritten, ++rewrite_count <= 4)
+                                           : store.free({});
+  };
+  EXPECT_OK(cluster.get_process(0).run(cluster.store_data(0, kMiB / 2)));
+  EXPECT_GT(rewrite_count, 4);
 }
 
 TEST(FullSpaceTest, WaitsForTheRecoveryOfADeadOwner) {
