@@ -70,6 +70,9 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
       attempt.require({(*entry)->inode()});
   }
   if (request.has_link()) attempt.require({request.link().inode()});
+  // An attempt excludes all other changes of the directory, so the child's tokens and object are fetched
+  // first.
+  if (!attempt.required_ids.empty()) CO_RETURN_IF_ERROR(co_await owner_.take_over(attempt.required_ids));
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_finished, co_await run_attempt(attempt));
     if (is_finished) co_return std::move(attempt.reply);
