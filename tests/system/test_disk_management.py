@@ -128,7 +128,7 @@ def test_add_replace_and_remove_under_load(cluster):
     writers.verify_steps(cluster.mounts[2])
     cluster.down()
     # The launcher tolerates the entry of the removed block server.
-    cluster.up()
+    cluster.up(block_servers=6)
     writers.verify_steps(cluster.mounts[3])
     wait_until(lambda: cluster.get_status()[ADDED]["state"] == "dead")
 

@@ -56,6 +56,26 @@ class DiskTableTest : public ClusterScenario {
     checker_.run_for(3s);
   }
 
+  // Reads a sector through the first node, from the address in `config`.
+  Status read_with_config(const Config& config, DiskId disk) {
+    MemberProcess& node = cluster_.get_node(0);
+    DiskDirectory empty_directory;
+    const Environment base = node.get_context().environment;
+    BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
+                       node.get_membership().get_rpc_client());
+    return node.get_process().run(client.read_sectors(disk, 0, 1)).status();
+  }
+
+  // Changes the address of disk 2, whose server runs but reaches only the first node.
+  void replace_isolated_server() {
+    for (const auto& process : simulator_.get_processes()) {
+      if (process->get_host() == "node-0" || process->get_host() == "block-server-2") continue;
+      get_network().partition(process->get_host(), "block-server-2");
+    }
+    checker_.run_until([&] { return !checker_.get_view().disks[2].is_up; }, 10s);
+    ASSERT_EQ(request_change(Change::REPLACE, make_moved_entry(2)), "");
+  }
+
   std::string get_exit_message() const {
     return exit_status_ ? std::string(exit_status_->message()) : "running";
   }
@@ -120,28 +140,15 @@ TEST_P(DiskTableTest, ServerWithAnUnlistedAddressExits) {
 }
 
 TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
-  // The old server and one node form their own partition.
-  MemberProcess& node = cluster_.get_node(0);
-  for (const auto& process : simulator_.get_processes()) {
-    if (process->get_host() == node.get_host() || process->get_host() == "block-server-2") continue;
-    get_network().partition(process->get_host(), "block-server-2");
-  }
-  checker_.run_until([&] { return !checker_.get_view().disks[2].is_up; }, 10s);
-  ASSERT_EQ(request_change(Change::REPLACE, make_moved_entry(2)), "");
-
-  DiskDirectory outdated_directory;
-  const Environment base = node.get_context().environment;
-  BlockClient client({base.runtime, base.tasks, base.config, base.metrics, base.logger, outdated_directory},
-                     node.get_membership().get_rpc_client());
-  EXPECT_THAT(node.get_process().run(client.read_sectors(2, 0, 1)).status().message(),
-              HasSubstr("has no lease"));
+  replace_isolated_server();
+  EXPECT_THAT(read_with_config(simulator_.get_config(), 2).message(), HasSubstr("has no lease"));
 
   start_server(make_moved_entry(2), 2);
   get_network().heal_all();
   checker_.run_for(20s);
   EXPECT_EQ(get_exit_message(), "running");
   EXPECT_TRUE(checker_.get_view().disks[2].is_up);
-  EXPECT_EQ(get_error_number(node.get_process().run(client.read_sectors(2, 0, 1)).status()), ECONNRESET);
+  EXPECT_EQ(get_error_number(read_with_config(simulator_.get_config(), 2)), ECONNRESET);
 
   // The record and the votes now depend on the replacement.
   cluster_.get_block_server(1).crash();
@@ -150,16 +157,17 @@ TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
   EXPECT_LT(measure_time_to_fence(leader), 30s);
 }
 
+TEST_P(DiskTableTest, ReplacedServerStillServesWithoutTheWait) {
+  simulator_.get_config().injected_bug = "skip_replace_wait";
+  replace_isolated_server();
+  EXPECT_OK(read_with_config(simulator_.get_config(), 2));
+}
+
 TEST_P(DiskTableTest, RequestForAnotherDiskIsRefused) {
-  MemberProcess& node = cluster_.get_node(0);
   Config config = simulator_.get_config();
   std::swap(config.block_servers[0].address, config.block_servers[1].address);
-  DiskDirectory empty_directory;
-  const Environment base = node.get_context().environment;
-  BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
-                     node.get_membership().get_rpc_client());
-  EXPECT_OK(node.get_process().run(client.read_sectors(2, 0, 1)));
-  EXPECT_EQ(get_error_number(node.get_process().run(client.read_sectors(0, 0, 1)).status()), ECONNRESET);
+  EXPECT_OK(read_with_config(config, 2));
+  EXPECT_EQ(get_error_number(read_with_config(config, 0)), ECONNRESET);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 // A process with its own configuration and a captured log.
 struct Endpoint {
   explicit Endpoint(const Environment& base)
-      : environment{base.runtime, base.tasks, config, base.metrics, logger} {}
+      : environment{base.runtime, base.tasks, config, base.metrics, logger, base.disk_directory} {}
 
   Config config{.cluster_name = "lab", .cluster_key = {1, 2, 3}};
   std::shared_ptr<spdlog::sinks::ringbuffer_sink_st> log =
