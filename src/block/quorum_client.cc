@@ -99,6 +99,7 @@ Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const R
   if (!reply->is_nearly_full()) {
     full_servers_.erase(disk);
   } else if (full_servers_.emplace(disk, request.replica_set()).second) {
+    if (full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
     server_filled_.notify_all();
   }
   co_return reply;

@@ -30,6 +30,7 @@ class QuorumClient {
   // Returns the unreachable replicas of the oldest operation, if it has waited for at least `duration`.
   std::vector<DiskId> get_blocking_disks(Duration duration) const;
   bool is_nearly_full() const { return !full_servers_.empty(); }
+  TimePoint get_fill_time() const { return fill_time_; }
 
  private:
   // Bounds the memory that requests to a slow or paused server retain.
@@ -64,6 +65,7 @@ class QuorumClient {
   // Each nearly full server, with one of its replica sets.
   std::map<DiskId, ReplicaSetId> full_servers_;
   Condition server_filled_;
+  TimePoint fill_time_;
   // In start order.
   IntrusiveList<Operation> waiting_operations_;
   TaskGroup tasks_;

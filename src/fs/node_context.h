@@ -21,6 +21,15 @@ struct NodeContext : Environment {
     return runtime.get_time() <= deadline ? Status() : make_error(EIO, "operation timed out");
   }
   Status check_metadata_space() const { return blocks.is_nearly_full() ? make_error(ENOSPC) : Status(); }
+  // Logs that wait for the recovery of a metanode can fill the metadata area, so ENOSPC is not reported at
+  // once.
+  bool expects_metadata_space() const {
+    return blocks.is_nearly_full() && runtime.get_time() < blocks.get_fill_time() + 3 * config.lease_duration;
+  }
+  // Called without a pin or a lock, before check_metadata_space.
+  Task<> wait_for_metadata_space() const {
+    while (expects_metadata_space()) co_await runtime.sleep_for(100ms);
+  }
   bool is_active(Incarnation incarnation) const {
     return membership.get_view().get_state(incarnation) == MemberState::kActive;
   }

@@ -20,8 +20,9 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
   TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
   // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
-  while (log_.is_full()) {
+  while (log_.is_full() || context_.expects_metadata_space()) {
     pin.reset();
+    co_await context_.wait_for_metadata_space();
     co_await log_.wait_for_space();
     pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
   }
@@ -120,6 +121,7 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
 }
 
 Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
+  co_await context_.wait_for_metadata_space();
   CO_RETURN_IF_ERROR(context_.check_metadata_space());
   if (data.size() <= context_.config.logged_payload_limit) {
     CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));

@@ -112,6 +112,33 @@ TEST_F(RecoveryTest, FullLogsOfNodesThatAreEachOthersMetanodeDoNotDeadlock) {
   for (const InodeId inode : inodes) EXPECT_TRUE(observer_.read_file(inode) == data);
 }
 
+TEST_F(RecoveryTest, LogThatFillsTheMetadataAreaDuringARecoveryCausesNoError) {
+  simulator_.get_config().log_size = Config().log_size;
+  simulator_.get_config().flush_interval = Config().flush_interval;
+  const std::string block(16 * kKiB, 'e');
+  writer_.write(inode_, 0, block);
+  const InodeId other_inode = observer_.create_file("other");
+  ASSERT_OK(observer_.run([](FileSystem& fs) { return fs.set_attributes(kRootInode, {.mode = 0777}); }));
+  // The log cannot be trimmed before the metanode is replaced.
+  network_.partition(writer_.get_host(), metanode_.get_host());
+  const FileHandle file = writer_.get_handle(inode_);
+  std::string expected = block;
+  std::shared_ptr<std::optional<Status>> write;
+  do {
+    write = writer_.start([&block, file, offset = expected.size()](FileSystem& fs) {
+      return fs.write(file, offset, Buffer::copy_from(block));
+    });
+    expected += block;
+  } while (simulator_.run_until([&] { return write->has_value(); }, 1s) && (*write)->ok());
+  ASSERT_TRUE(writer_.get_instance().get_context().blocks.is_nearly_full());
+  metanode_.get_process().crash();
+  observer_.write(other_inode, 0, block);
+  observer_.create_file("third");
+  wait_until([&] { return write->has_value(); });
+  EXPECT_OK(**write);
+  EXPECT_TRUE(observer_.read_file(inode_) == expected);
+}
+
 TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
   // Only block servers 0 and 1 have the record, and block server 0 misses the fence.
   const FileHandle file = writer_.get_handle(inode_);

@@ -1,0 +1,57 @@
+# Fault tests with real processes
+
+## Checking a history of real size
+
+The simulator's checker searches for a linearization, which is exponential in the number of concurrent calls. A real run
+has 10^4 to 10^6 calls, and writes of megabytes.
+
+| Option | Result |
+|---|---|
+| Reuse the search | Not tried. Calls in doubt stay concurrent for tens of seconds. |
+| One writer for each range | Rejected: it never revokes a write token from another writer. |
+| Unique values, and one register for each 11-byte cell | Chosen. One sweep over an interval map finds stale reads: 21,000 calls in 0.26 s. |
+
+The price is that the order of two concurrent writes is not compared between cells; `test_coherence.py` covers atomicity.
+Keeping only the latest witness of a cell would let a read that is concurrent with a write mask that write, so a second
+witness is kept. The first trial, on a local ext4 directory, reported 29 violations. The ones that were inspected are
+real: ext4 shows a partial append to `stat` and `read`.
+
+A history does not show when a node was expelled, so it checks P4 only by its effect: a failed write must not take
+effect after a later call. The zombie test checks the disks themselves. It holds the write in the node's TCP send queue
+with a one-way partition until the fence is in place.
+
+## Stalls
+
+`bench/fault_stalls.py --repeats 3 --disk-size 384MiB --jobs 2`: default settings, 4 nodes, disks in tmpfs, on a 32-core
+machine with a load average near 80. The values are the longest call on any surviving node in seconds, as
+min / median / max. A private file is used by one node only. Each history passed the check, and each fsck was clean.
+
+| Lost | By | Shared files, s (min / median / max) | Private files, s | Errors | MB/s written |
+|---|---|---|---|---|---|
+| metanode | kill | 10.2 / 10.2 / 10.6 | 0.0 / 0.1 / 0.1 | 0 | 606 |
+| metanode | pause | 10.3 / 10.4 / 10.4 | 0.0 / 0.0 / 0.0 | 0 | 567 |
+| writer | kill | 10.0 / 10.5 / 10.5 | 0.0 / 0.0 / 0.0 | 0 | 595 |
+| writer | pause | 10.2 / 10.4 / 10.5 | 0.0 / 0.1 / 0.1 | 0 | 558 |
+| leader | kill | 3.7 / 3.8 / 3.8 | 3.6 / 3.6 / 3.7 | 0 | 521 |
+| leader | pause | 3.5 / 3.8 / 3.8 | 3.3 / 3.6 / 3.6 | 0 | 522 |
+| other-manager | kill | 0.1 / 0.1 / 9.4 | 0.1 / 0.1 / 0.1 | 0 | 678 |
+| other-manager | pause | 9.5 / 9.5 / 9.8 | 0.1 / 0.1 / 0.1 | 0 | 723 |
+| block-server | kill | 0.1 / 0.1 / 0.1 | 0.1 / 0.1 / 0.1 | 0 | 672 |
+| block-server | pause | 4.4 / 4.5 / 4.6 | 4.4 / 4.5 / 4.6 | 0 | 522 |
+| leader+metanode | kill | 14.2 / 14.3 / 14.3 | 14.0 / 14.2 / 14.2 | 0 | 352 |
+| leader+metanode | pause | 14.2 / 14.3 / 14.4 | 13.8 / 14.1 / 14.1 | 0 | 370 |
+
+The lease is nearly all of the stall. The loss of another manager stalls only the files in its token shards. When the
+leader and a node die together, private files stall too, although their writers need nothing from the node. The likely
+cause is that a rebuilt token shard grants nothing before the replay (I13).
+
+## Bugs
+
+The random schedules with real processes found none. Directed simulator tests found four:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 4,096 concurrent small writes blocked every node for good. | All passed the check for log space before any used it, and the logs filled the metadata area to its hard limit. | Check again with the token pinned. A byte semaphore was rejected: writes that wait for a dead node's token would hold it. |
+| ENOSPC for small writes while their metanode was dead, on 64 MiB disks | The untrimmed log made the metadata area nearly full. | Wait three lease periods before ENOSPC. |
+| ENOSPC for a node that overwrote one 8 MiB range | The metanode had finished its reclamation before the writer's flush gave it extents to free. | A second round. |
+| Block servers counted refused requests of incarnation 0. | A manager polled a nearly full server with a key that it may not read. | Poll the cluster record's key space. |
