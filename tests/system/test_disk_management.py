@@ -15,7 +15,8 @@ ADDED = "block-server-added"
 
 
 def get_address(cluster, name):
-    return next(server["address"] for server in cluster.load_config()["block_server"] if server["name"] == name)
+    servers = cluster.load_config()["block_server"]
+    return next(server["address"] for server in servers if server["name"] == name)
 
 
 def select_address(cluster):
@@ -42,8 +43,8 @@ def append_server(cluster, name=ADDED, group="added", disk=None):
     address = select_address(cluster)
     disk = disk or f"disk/{name}.img"
     with cluster.config_path.open("a") as config:
-        config.write(f'\n[[block_server]]\nname = "{name}"\naddress = "{address}"\nfailure_group = "{group}"\n'
-                     f'disk = "{disk}"\ndisk_size = {DISK_SIZE}\ndata_only = true\n')
+        config.write(f'\n[[block_server]]\nname = "{name}"\naddress = "{address}"\n'
+                     f'failure_group = "{group}"\ndisk = "{disk}"\ndisk_size = {DISK_SIZE}\ndata_only = true\n')
 
 
 def run_disk_command(cluster, subcommand, name, *options):
@@ -171,7 +172,8 @@ def test_removal_needs_a_failure_group_for_each_shard(make_cluster):
     add_server(cluster, "block-server-successor")
     remove_server(cluster)
     # The successor keeps its disk id, although its position in the file changes.
-    edit_config(cluster, cluster.config_path.read_text().split("[[block_server]]")[-2] + "[[block_server]]", "")
+    removed_entry = cluster.config_path.read_text().split("[[block_server]]")[-2]
+    edit_config(cluster, "[[block_server]]" + removed_entry, "")
     cluster.restart("block-server-successor")
     cluster.kill("block-server-0")
     assert has_contents(cluster.mounts[1], "data", data)
@@ -235,7 +237,8 @@ def test_raw_device_replaces_a_file(loop_device, make_cluster):
     cluster.kill("block-server-0")
     edit_config(cluster, "disk/block-server-0.img", loop_device)
     run_and_start_server(cluster, "replace", "block-server-0")
-    assert "cannot open the disk" in get_error_message("format", cluster.config_path, "block-server-0", "--force")
+    message = get_error_message("format", cluster.config_path, "block-server-0", "--force")
+    assert "cannot open the disk" in message
     cluster.restart("block-server-0")
     run_disk_command(cluster, "replace", "block-server-0")
     cluster.kill("block-server-1")
