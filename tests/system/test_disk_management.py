@@ -44,7 +44,8 @@ def append_server(cluster, name=ADDED, group="added", disk=None):
     disk = disk or f"disk/{name}.img"
     with cluster.config_path.open("a") as config:
         config.write(f'\n[[block_server]]\nname = "{name}"\naddress = "{address}"\n'
-                     f'failure_group = "{group}"\ndisk = "{disk}"\ndisk_size = {DISK_SIZE}\ndata_only = true\n')
+                     f'failure_group = "{group}"\ndisk = "{disk}"\n'
+                     f'disk_size = {DISK_SIZE}\ndata_only = true\n')
 
 
 def run_disk_command(cluster, subcommand, name, *options):
