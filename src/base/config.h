@@ -37,11 +37,6 @@ struct ManagerConfig {
 enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
 
 using ClusterKey = std::array<uint8_t, 32>;
-// Prototypes for bench/plans/trade-offs.toml. Only the first value of each is tested.
-// kMemory breaks P1, since fsync does not wait for the disks. kWriteBack breaks P2.
-enum class Acknowledgement : uint8_t { kDurable, kMemory, kWriteBack };
-enum class MetanodeUpdates : uint8_t { kBatched, kSynchronous };
-enum class TokenPrefetch : uint8_t { kOverlapped, kNone, kStrided };
 
 // The settings that every process of one cluster shares.
 struct Config {
@@ -88,9 +83,6 @@ struct Config {
   uint64_t inode_cache_count = 16384;
   bool use_direct_io = true;
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
-  Acknowledgement acknowledgement = Acknowledgement::kDurable;
-  MetanodeUpdates metanode_updates = MetanodeUpdates::kBatched;
-  TokenPrefetch token_prefetch = TokenPrefetch::kOverlapped;
 
   // Name of a protocol guard to disable, to show that the tests detect its absence. Set by tests only.
   std::string injected_bug;

@@ -40,10 +40,6 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   co_await access_.wait_for_lease(context.caller);
   Semaphore::Permit permit = co_await write_budget_.acquire(size);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
-  if (environment_.config.acknowledgement == Acknowledgement::kMemory) {
-    tasks_.spawn(write_in_background(range, std::move(context.payload), std::move(permit)));
-    co_return proto::SectorsReply();
-  }
   // If the process pauses here, the write lands after the lease. No other client can reuse these sectors
   // before the next lease, and the fence table that precedes that lease waits for this write.
   const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
@@ -56,11 +52,6 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   served_write_bytes_ += size;
   write_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
-}
-
-Task<> DataService::write_in_background(Range range, Buffer data, Semaphore::Permit) {
-  (co_await disk_.write(range.begin, std::move(data))).IgnoreError();
-  cache_.invalidate(range);
 }
 
 Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSectorsRequest& request,

@@ -23,7 +23,6 @@ class DataService {
                                                  CallContext& context);
   Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
                                                  CallContext& context);
-  Task<> write_in_background(Range range, Buffer data, Semaphore::Permit permit);
   Result<Range> get_byte_range(uint64_t first_sector, uint64_t sector_count) const;
   // Waits for a sync that starts after the call. Concurrent callers share it.
   Task<Status> wait_for_sync();

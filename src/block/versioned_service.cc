@@ -116,7 +116,7 @@ Task<Status> VersionedService::write_block(Call& call) {
   }
   const proto::StoreEntry& entry = call.request.entry();
   CO_RETURN_IF_ERROR(store_.merge(call.key, decode_version(entry), entry.value()));
-  if (environment_.config.acknowledgement != Acknowledgement::kMemory) co_await store_.flush();
+  co_await store_.flush();
   co_return Status();
 }
 

@@ -40,9 +40,6 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_integer("inode_cache_count", config.inode_cache_count, {1, 100'000'000});
   reader.read_boolean("use_direct_io", config.use_direct_io);
   reader.read_choice("token_policy", config.token_policy, {"adaptive", "classic"});
-  reader.read_choice("acknowledgement", config.acknowledgement, {"durable", "memory", "write_back"});
-  reader.read_choice("metanode_updates", config.metanode_updates, {"batched", "synchronous"});
-  reader.read_choice("token_prefetch", config.token_prefetch, {"overlapped", "none", "strided"});
   if (config.logged_payload_limit > config.log_size / 2) {
     reader.reject("logged_payload_limit", "the value exceeds half of log_size");
   }

@@ -161,7 +161,6 @@ Task<Status> NodeInstance::clear_privileges(FileHandle file) {
 
 Task<Status> NodeInstance::flush(FileHandle file) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  while (!open_file.inode->unlogged_ranges.is_empty()) co_await open_file.inode->write_back_finished.wait();
   // Every stat asks the holder of the highest write token, so its times are exact without a flush.
   const Range highest =
       tokens_.get_held_range({file.inode, TokenKind::kData}, TokenMode::kWrite, kInfinity - 1);

@@ -1,6 +1,5 @@
 #include "fs/client/file_writer.h"
 
-#include "base/check.h"
 #include "fs/client/file_reader.h"
 #include "fs/client/metanode_client.h"
 
@@ -13,25 +12,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   const Range range{offset, offset + data.size()};
   const TokenKey key = inode->get_key(TokenKind::kData);
   co_await log_.wait_for_space();
-  if (context_.config.acknowledgement == Acknowledgement::kWriteBack) {
-    Semaphore::Permit permit = co_await write_back_budget_.acquire(std::max(data.size(), 256 * kKiB));
-    while (inode->unlogged_ranges.find_next_range(offset).value_or(Range()).overlaps(range)) {
-      co_await inode->write_back_finished.wait();
-    }
-    TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-    inode->unlogged_ranges.insert(range);
-    tasks_.spawn(write_back(inode, range, std::move(data), std::move(pin), std::move(permit)));
-    co_return Status();
-  }
-  if (context_.config.token_prefetch == TokenPrefetch::kStrided) {
-    const uint64_t stride = offset - std::exchange(inode->last_write_offset, offset);
-    if (std::exchange(inode->last_write_stride, stride) == stride && stride < kGiB) {
-      tasks_.spawn(prefetch_token(inode, {range.begin + stride, range.end + stride}));
-    }
-  }
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
-  if (context_.config.token_prefetch != TokenPrefetch::kNone &&
-      data.size() > context_.config.logged_payload_limit &&
+  if (data.size() > context_.config.logged_payload_limit &&
       !context_.tokens.get_held_range(key, TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
@@ -51,19 +33,10 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
     co_return status;
   }
   co_await log_write(inode, range, std::move(mappings), range.end, context_.runtime.get_wall_time());
-  if (context_.config.metanode_updates == MetanodeUpdates::kSynchronous) co_await flusher_.flush(inode);
   pin.reset();
   context_.count_event("write_count");
   co_await inodes_.invalidate_pages(inode->id, range);
   co_return Status();
-}
-
-Task<> FileWriter::write_back(InodeReference inode, Range range, Buffer data, TokenPin, Semaphore::Permit) {
-  Result<std::vector<Mapping>> mappings = co_await store_payload(range.begin, std::move(data));
-  GYREFS_CHECK(mappings.ok());
-  co_await log_write(inode, range, *std::move(mappings), range.end, context_.runtime.get_wall_time());
-  inode->unlogged_ranges.erase(range);
-  inode->write_back_finished.notify_all();
 }
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {

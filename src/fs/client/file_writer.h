@@ -24,7 +24,6 @@ class FileWriter {
   // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.
   Task<> log_write(InodeReference inode, Range range, std::vector<Mapping> mappings, uint64_t minimum_size,
                    WallTime time);
-  Task<> write_back(InodeReference inode, Range range, Buffer data, TokenPin pin, Semaphore::Permit permit);
   Task<> prefetch_token(InodeReference inode, Range range);
 
   NodeContext context_;
@@ -32,7 +31,6 @@ class FileWriter {
   WriteLog& log_;
   Flusher& flusher_;
   uint64_t last_append_sequence_ = 0;
-  Semaphore write_back_budget_{64 * kMiB};
   TaskGroup tasks_;
 };
 

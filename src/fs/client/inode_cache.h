@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/range_set.h"
 #include "fs/client/dirty_writes.h"
 #include "fs/file_system.h"
 #include "fs/mapping.h"
@@ -55,11 +54,6 @@ struct CachedInode : ListHook {
   std::optional<uint64_t> size;
 
   DirtyWrites dirty;
-  // The writes that have returned under Acknowledgement::kWriteBack and are not logged yet.
-  RangeSet unlogged_ranges;
-  Condition write_back_finished;
-  uint64_t last_write_offset = 0;
-  uint64_t last_write_stride = 0;
   Mutex flush_mutex;
   bool is_flush_scheduled = false;
 
