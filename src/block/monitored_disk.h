@@ -16,6 +16,7 @@ class MonitoredDisk final : public Disk {
   uint64_t get_size() const override { return disk_.get_size(); }
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Status> write(uint64_t offset, Buffer data) override;
+  Task<Status> write_durably(uint64_t offset, Buffer data) override;
   Task<Status> sync() override;
 
   // True while an operation has been outstanding for kHangTimeout.

@@ -19,6 +19,11 @@ class Disk {
   virtual Task<Status> write(uint64_t offset, Buffer data) = 0;
   // Makes durable every write that completed before the call.
   virtual Task<Status> sync() = 0;
+  // Writes `data` and makes it durable, but not necessarily any other write.
+  virtual Task<Status> write_durably(uint64_t offset, Buffer data) {
+    CO_RETURN_IF_ERROR(co_await write(offset, std::move(data)));
+    co_return co_await sync();
+  }
 
  protected:
   Status check_range(uint64_t offset, size_t size) const {

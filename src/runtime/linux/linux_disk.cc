@@ -8,6 +8,7 @@
 
 #include <filesystem>
 
+#include "base/range_set.h"
 #include "runtime/linux/io_ring.h"
 
 namespace gyrefs {
@@ -18,16 +19,37 @@ constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 20ms;
 // A larger copy to or from the page cache runs on a kernel thread, and not on the event loop.
 constexpr size_t kMaxInlineCopySize = 64 * kKiB;
+// A write of at most this size calls start_zero_ahead.
+constexpr size_t kMaxSmallWriteSize = 64 * kKiB;
+constexpr size_t kZeroAheadSize = 512 * kKiB;
+
+// Returns the ranges that were never written, preallocated ones included. A block device has none.
+RangeSet find_holes(int file, uint64_t size) {
+  RangeSet holes;
+  for (off_t begin = lseek(file, 0, SEEK_HOLE); begin >= 0 && std::cmp_less(begin, size);) {
+    const off_t end = lseek(file, begin, SEEK_DATA);
+    if (end < 0 && errno != ENXIO) break;
+    const Range hole{divide_rounding_up(begin, kSectorSize) * kSectorSize,
+                     end < 0 ? size : end / kSectorSize * kSectorSize};
+    if (!hole.is_empty()) holes.insert(hole);
+    begin = end < 0 ? -1 : lseek(file, end, SEEK_HOLE);
+  }
+  return holes;
+}
 
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(std::shared_ptr<IoRing> ring, int file, std::string path, uint64_t size, bool use_direct_io)
+  LinuxDisk(Runtime& runtime, std::shared_ptr<IoRing> ring, int file, std::string path, uint64_t size,
+            bool use_direct_io)
       : ring_(std::move(ring)),
         file_(file),
         path_(std::move(path)),
         size_(size),
-        use_direct_io_(use_direct_io) {}
+        use_direct_io_(use_direct_io),
+        holes_(find_holes(file, size)),
+        tasks_(runtime) {}
   ~LinuxDisk() override {
+    tasks_.cancel();
     ring_.reset();
     close(file_);
   }
@@ -42,8 +64,12 @@ class LinuxDisk final : public Disk {
   }
 
   Task<Status> write(uint64_t offset, Buffer data) override {
-    CO_RETURN_IF_ERROR(check_range(offset, data.size()));
-    co_return co_await transfer(IORING_OP_WRITE, offset, std::move(data));
+    return write_with_flags(offset, std::move(data), 0);
+  }
+
+  // Saves a round trip through the event loop, and the cache flush on a device that supports FUA.
+  Task<Status> write_durably(uint64_t offset, Buffer data) override {
+    return write_with_flags(offset, std::move(data), RWF_DSYNC);
   }
 
   Task<Status> sync() override {
@@ -54,10 +80,39 @@ class LinuxDisk final : public Disk {
   }
 
  private:
-  Task<Status> transfer(int opcode, uint64_t offset, Buffer data) {
+  Task<Status> write_with_flags(uint64_t offset, Buffer data, int flags) {
+    CO_RETURN_IF_ERROR(check_range(offset, data.size()));
+    const Range range{offset, offset + data.size()};
+    holes_.erase(range);
+    if (data.size() <= kMaxSmallWriteSize) start_zero_ahead(range.end);
+    while (ranges_being_zeroed_.overlaps(range)) co_await range_zeroed_.wait();
+    co_return co_await transfer(IORING_OP_WRITE, offset, std::move(data), flags);
+  }
+
+  // The first write to a block of a file changes its extent tree, which the next sync must write too. So a
+  // hole shortly after `offset` is filled in one large piece (journal/small-write-cost.md).
+  void start_zero_ahead(uint64_t offset) {
+    const std::optional<Range> hole = holes_.find_next_range(offset);
+    if (!hole || hole->begin >= offset + kZeroAheadSize / 4) return;
+    const Range piece{hole->begin, std::min(hole->end, hole->begin + kZeroAheadSize)};
+    holes_.erase(piece);
+    ranges_being_zeroed_.insert(piece);
+    tasks_.spawn(write_zeros(piece));
+  }
+
+  // After a failure, the range still reads as zeros.
+  Task<> write_zeros(Range range) {
+    (co_await transfer(IORING_OP_WRITE, range.begin, Buffer::allocate_zeroed(range.get_length())))
+        .IgnoreError();
+    ranges_being_zeroed_.erase(range);
+    range_zeroed_.notify_all();
+  }
+
+  Task<Status> transfer(int opcode, uint64_t offset, Buffer data, int flags = 0) {
     while (!data.is_empty()) {
       io_uring_sqe request{};
       io_uring_prep_rw(opcode, &request, file_, data.data(), std::min(data.size(), kGiB), offset);
+      request.rw_flags = flags;
       if (!use_direct_io_ && data.size() > kMaxInlineCopySize) request.flags |= IOSQE_ASYNC;
       const int result = co_await ring_->execute(request, data);
       if (result == -EINTR || result == -EAGAIN) continue;
@@ -78,6 +133,11 @@ class LinuxDisk final : public Disk {
   std::string path_;
   uint64_t size_;
   bool use_direct_io_;
+  // Excludes every range for which a write has started.
+  RangeSet holes_;
+  RangeSet ranges_being_zeroed_;
+  Condition range_zeroed_;
+  TaskGroup tasks_;
 };
 
 Status lock_file(int file, const std::string& path) {
@@ -139,7 +199,7 @@ Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string
   auto ring = IoRing::create(runtime.get_event_loop());
   if (!ring.ok()) return make_system_error(get_error_number(ring.status()), action + " with io_uring");
   std::move(close_file).Cancel();
-  return std::make_unique<LinuxDisk>(*std::move(ring), file, path, size / kSectorSize * kSectorSize,
+  return std::make_unique<LinuxDisk>(runtime, *std::move(ring), file, path, size / kSectorSize * kSectorSize,
                                      use_direct_io);
 }
 

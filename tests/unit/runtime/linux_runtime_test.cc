@@ -77,6 +77,27 @@ TEST_P(LinuxDiskTest, KeepsMoreConcurrentWritesThanQueueEntries) {
   EXPECT_TRUE(runtime.run(disk->read(0, disk->get_size())).value().get_view() == expected);
 }
 
+TEST_P(LinuxDiskTest, ZeroAheadOverwritesNoData) {
+  constexpr uint64_t kSectorCount = kDiskSize / kSectorSize;
+  std::string expected(kDiskSize, '\0');
+  // Each pass writes between the sectors of the earlier ones, in descending and then in ascending order.
+  for (const uint64_t stride : {1021, 397, 61}) {
+    std::vector<Task<>> writes;
+    for (uint64_t index = stride; index < kSectorCount; index += stride) {
+      for (const uint64_t sector : {kSectorCount - index, index}) {
+        writes.push_back(write_sector(sector));
+        expected.replace(sector * kSectorSize, kSectorSize, get_sector_contents(sector));
+      }
+    }
+    runtime.run(run_all(runtime, std::move(writes)));
+    ASSERT_OK(runtime.run(disk->write_durably(0, Buffer::copy_from(get_sector_contents(stride)))));
+    expected.replace(0, kSectorSize, get_sector_contents(stride));
+    disk.reset();
+    disk = open_disk(runtime, path, GetParam()).value();
+  }
+  EXPECT_TRUE(runtime.run(disk->read(0, kDiskSize)).value().get_view() == expected);
+}
+
 TEST_P(LinuxDiskTest, CancelledWriteKeepsItsBuffer) {
   const std::string expected(kDiskSize, 'a');
   runtime.run(run_with_timeout(runtime, 0s, disk->write(0, Buffer::copy_from(expected))));
