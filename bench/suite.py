@@ -33,6 +33,7 @@ PORTABLE_CASES: dict[str, Case] = {
     "locks_all_nodes": partial(small_cases.measure_locked_updates, None),
 }
 CASES: dict[str, Case] = PORTABLE_CASES | {
+    "first_checkpoint": partial(forecast_cases.measure_variant, []),
     "file_per_rank": partial(forecast_cases.measure_variant, ["--file-per-rank"]),
     "aligned": partial(forecast_cases.measure_variant, ["--alignment=1MiB"]),
     "no_monitor": partial(forecast_cases.measure_variant, ["--no-monitor"]),
