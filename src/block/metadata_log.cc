@@ -198,10 +198,9 @@ Task<Status> MetadataLog::commit_batch(Batch batch) {
     const uint64_t offset = (batch.position + written_size) % capacity_;
     const Buffer part =
         block.get_slice(written_size, std::min(block.size() - written_size, capacity_ - offset));
-    CO_RETURN_IF_ERROR(co_await disk_.write(DiskLayout::kLogOffset + offset, part));
+    CO_RETURN_IF_ERROR(co_await disk_.write_durably(DiskLayout::kLogOffset + offset, part));
     written_size += part.size();
   }
-  CO_RETURN_IF_ERROR(co_await disk_.sync());
   durable_end_ = batch.position + block.size();
   environment_.count_event("metadata_commit_count");
   progress_.notify_all();
