@@ -28,6 +28,12 @@ uint64_t get_padded_size(uint64_t contents_size) {
   return round_up_to_sector(contents_size + kBlockChecksumSize);
 }
 
+// Returns whether an anchor's tail and durable end are whole sectors, fit in the log, and cannot overflow.
+bool are_valid_positions(Range positions, uint64_t capacity) {
+  return positions.begin % kSectorSize == 0 && positions.end % kSectorSize == 0 &&
+         positions.get_length() <= capacity && positions.begin < kInfinity / 2;
+}
+
 Status visit_records(std::string_view contents, uint64_t position, const MetadataLog::RecordVisitor& visit) {
   uint32_t offset = sizeof(BatchHeader);
   while (offset + sizeof(RecordHeader) <= contents.size()) {
@@ -75,7 +81,10 @@ Task<Result<bool>> MetadataLog::load_anchor() {
   for (const uint64_t slot : {0, 1}) {
     const std::string_view sector = sectors.get_view().substr(slot * kSectorSize, kSectorSize);
     const auto anchor = load_structure<Anchor>(sector);
-    if (!has_valid_block_checksum(sector) || (is_found && anchor.tail <= anchor_.tail)) continue;
+    if (!has_valid_block_checksum(sector) ||
+        !are_valid_positions({anchor.tail, anchor.durable_end}, capacity_))
+      continue;
+    if (is_found && anchor.tail <= anchor_.tail) continue;
     is_found = true;
     anchor_ = anchor;
     spare_anchor_slot_ = 1 - slot;

@@ -2,7 +2,19 @@
 
 #include <algorithm>
 
+#include "base/range.h"
+
 namespace gyrefs {
+
+Result<proto::FileMapping> parse_block_map_entry(const std::string& key, const std::string& value) {
+  ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));
+  const Range range{mapping.offset(), mapping.offset() + mapping.length()};
+  if (range.is_empty() || key != make_key(KeyPrefix::kMapping, range.end) ||
+      (!mapping.has_region() && mapping.data().size() != mapping.length())) {
+    return make_error(EIO, "malformed block map entry at offset " + std::to_string(range.begin));
+  }
+  return mapping;
+}
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record) {
   return {.inode = inode,

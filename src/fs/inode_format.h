@@ -41,6 +41,9 @@ Result<Message> parse_stored(const std::string& bytes) {
   return message;
 }
 
+// Fails with EIO unless `value` is a non-empty extent or inline range that ends at the offset in `key`.
+Result<proto::FileMapping> parse_block_map_entry(const std::string& key, const std::string& value);
+
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
 // Advances the change time to `time`.
 void record_change(proto::Inode& record, WallTime time);

@@ -34,10 +34,8 @@ void InodeChecker::check_block_map(InodeId id, const proto::Inode& record,
   uint64_t allocated_bytes = 0;
   for (const ObjectEntry& entry : entries) {
     if (!has_prefix(entry, KeyPrefix::kMapping)) continue;
-    const auto mapping = parse_stored<proto::FileMapping>(entry.value);
-    if (!mapping.ok() || mapping->length() == 0 || !S_ISREG(record.mode()) ||
-        entry.key != make_key(KeyPrefix::kMapping, mapping->offset() + mapping->length()) ||
-        (!mapping->has_region() && mapping->data().size() != mapping->length())) {
+    const auto mapping = parse_block_map_entry(entry.key, entry.value);
+    if (!mapping.ok() || !S_ISREG(record.mode())) {
       report(id, "malformed block map entry");
       continue;
     }

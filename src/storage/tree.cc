@@ -5,6 +5,20 @@
 #include "storage/object_blocks.h"
 
 namespace gyrefs {
+namespace {
+
+// In MissingPages, in place of a level: the page has keys outside the range that its parent assigns to it.
+constexpr uint8_t kMisplacedPageLevel = UINT8_MAX;
+
+bool are_keys_within(const TreeNode& node, std::string_view begin, std::optional<std::string_view> end) {
+  // The first key of an interior node is empty.
+  const size_t first_index = node.is_leaf() ? 0 : 1;
+  if (node.get_entry_count() <= first_index) return true;
+  return node.get_entry(first_index).key >= begin &&
+         (!end || node.get_entry(node.get_entry_count() - 1).key < *end);
+}
+
+}  // namespace
 
 Tree::Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id)
     : context_(context),
@@ -20,9 +34,11 @@ std::shared_ptr<const TreeNode> Tree::find_page(PageId page_id) {
 
 Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing) {
   Leaf leaf{&root_, std::nullopt};
+  std::string_view begin_key;
   while (!leaf.node->is_leaf()) {
     const TreeNode& parent = *leaf.node;
     const size_t index = parent.find_child_index(key);
+    if (index > 0) begin_key = parent.get_entry(index).key;
     if (index + 1 < parent.get_entry_count()) leaf.end_key = parent.get_entry(index + 1).key;
     const PageId page_id = parent.get_child(index);
     if (is_mutable(page_id)) {
@@ -36,6 +52,10 @@ Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages
       missing[page_id] = parent.get_level() - 1;
       return {};
     }
+    if (!are_keys_within(*pin, begin_key, leaf.end_key)) {
+      missing[page_id] = kMisplacedPageLevel;
+      return {};
+    }
     leaf.node = pin.get();
   }
   return leaf;
@@ -43,6 +63,11 @@ Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages
 
 Task<Status> Tree::read_pages(MissingPages missing, PinnedPages& pins) {
   const std::vector<std::pair<PageId, uint8_t>> pages(missing.begin(), missing.end());
+  for (const auto& [page_id, level] : pages) {
+    if (level != kMisplacedPageLevel) continue;
+    co_return make_error(EIO,
+                         fmt::format("page {} of object {} has keys outside its range", page_id, object_id_));
+  }
   Status status;
   co_await run_for_each_index(
       context_.environment.runtime, pages.size(), kMaxObjectRequests, [&](size_t index) -> Task<> {

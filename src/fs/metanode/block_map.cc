@@ -52,8 +52,11 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
                         co_await inode.object->scan(make_mapping_key(range.begin + 1),
                                                     make_end_key(KeyPrefix::kMapping), step_count));
     for (const ObjectEntry& entry : entries) {
-      CO_ASSIGN_OR_RETURN(const auto message, parse_stored<proto::FileMapping>(entry.value));
+      CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
       if (message.offset() >= range.end) co_return mappings;
+      if (!mappings.empty() && message.offset() < range.begin) {
+        co_return make_error(EIO, fmt::format("overlapping stored mappings at offset {}", message.offset()));
+      }
       mappings.push_back(Mapping::parse(message));
       range.begin = mappings.back().range.end;
     }

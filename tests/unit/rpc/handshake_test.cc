@@ -80,8 +80,8 @@ TEST_F(HandshakeTest, RefusesOtherKey) {
 }
 
 TEST_F(HandshakeTest, RefusesOtherClusterAndLogsItsNameOnOneLine) {
-  client.config.cluster_name = "other\nlab";
-  expect_logged_refusal("belongs to cluster 'other?lab'");
+  client.config.cluster_name = "other\n\xff";
+  expect_logged_refusal("belongs to cluster 'other?\?'");
 }
 
 TEST_F(HandshakeTest, RefusesOtherVersionsAndBoundsTheLog) {

@@ -238,6 +238,19 @@ TEST_F(ObjectStoreTest, InspectionReportsViolatedTreeInvariants) {
               ElementsAre(HasSubstr("malformed")));
 }
 
+TEST_F(ObjectStoreTest, MisplacedPageFailsReadsAndTransactions) {
+  store_object(12);
+  ObjectRoot root = simulator.run(read_object_root(store, kId)).value();
+  root.node.set_child(0, root.node.get_child(1));
+  store.get_blocks()[kRootKey].value = serialize_object_root(root);
+  Object& object = open_object();
+  EXPECT_ERROR(EIO, simulator.run(object.scan("", "\xff", 1000)));
+  EXPECT_ERROR(EIO, simulator.run(object.get(encode_key_number(0))));
+  Transaction transaction;
+  transaction.erase(object, encode_key_number(0));
+  EXPECT_ERROR(EIO, apply(std::move(transaction)));
+}
+
 TEST_F(ObjectStoreTest, CorruptBlocksGiveResultsOrEio) {
   store_object(100);
   const std::map<BlockKey, VersionedValue> intact_blocks = store.get_blocks();
