@@ -1,5 +1,6 @@
 add_subdirectory(simulator)
 add_subdirectory(fixtures)
 add_subdirectory(unit)
+add_subdirectory(fuzz)
 add_subdirectory(benchmark)
 add_subdirectory(simulation)

@@ -1,0 +1,17 @@
+add_library(fuzz_support STATIC ../unit/storage/memory_store.cc)
+target_link_libraries(fuzz_support PUBLIC gyrefs_fsck gyrefs_simulator)
+
+add_custom_target(fuzzers)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  # The other presets only compile the source, so that it stays current and the linter sees it.
+  if(GYREFS_SANITIZERS MATCHES fuzzer)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE fuzz_support)
+  add_dependencies(fuzzers ${name})
+endforeach()

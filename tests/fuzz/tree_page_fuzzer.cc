@@ -1,0 +1,84 @@
+// Parses one B+tree page, and then reads and changes an object with an arbitrary root block and pages.
+
+#include "fuzz_input.h"
+#include "proto/storage.pb.h"
+#include "storage/tree_node.h"
+#include "unit/storage/memory_store.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr ObjectId kObjectId = 5;
+
+void check_page(const std::string& bytes) {
+  const std::optional<TreeNode> node = TreeNode::parse(bytes, 16);
+  if (!node) return;
+  GYREFS_CHECK(node->serialize() == bytes);
+  for (size_t index = 0; index < node->get_entry_count(); ++index) {
+    GYREFS_CHECK(node->find_lower_bound(node->get_entry(index).key) == index);
+  }
+}
+
+void store_object(FuzzInput& input, MemoryStore& store) {
+  proto::ObjectRootBlock root;
+  root.set_exists(true);
+  root.set_next_page_id(16 - input.consume_number());
+  root.set_root_node(input.consume_tree_page());
+  for (size_t count = input.consume_count(4); count > 0; --count) {
+    root.mutable_garbage()->add_deltas(input.consume_number());
+  }
+  root.set_overflow_begin_page(input.consume_number());
+  root.set_overflow_end_page(input.consume_number());
+  store.get_blocks()[{KeySpace::kObject, kObjectId, 0}] = {{0, 1}, input.damage(root)};
+  for (PageId page_id = input.consume_count(6); page_id > 0; --page_id) {
+    store.get_blocks()[{KeySpace::kObject, kObjectId, page_id}] = {{0, 1}, input.consume_tree_page()};
+  }
+}
+
+// Damage that no read has visited can affect a later read, so only a tree that `is_readable` must act as a
+// map.
+Task<Status> change_key(ObjectStore& objects, Object& object, bool is_readable, FuzzInput& input) {
+  const Mutex::Permit permit = co_await object.lock();
+  // Callers continue a scan after its last key, so keys out of order would make them loop.
+  const std::string key = input.consume_key();
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await object.scan(key, "~", 1000));
+  GYREFS_CHECK(entries.empty() || entries.front().key >= key);
+  GYREFS_CHECK(std::ranges::adjacent_find(entries, std::greater_equal(), &ObjectEntry::key) == entries.end());
+
+  std::optional<std::string> value;
+  if (input.ConsumeBool()) value.emplace(input.consume_count(200), 'v');
+  Transaction transaction;
+  value ? transaction.put(object, key, *value) : transaction.erase(object, key);
+  CO_RETURN_IF_ERROR(co_await objects.apply(std::move(transaction)));
+  CO_ASSIGN_OR_RETURN(const auto stored_value, co_await object.get(key));
+  GYREFS_CHECK(!is_readable || stored_value == value);
+  co_return Status();
+}
+
+Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& input) {
+  ObjectStore objects(environment, store, 1);
+  CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kObjectId));
+  const bool is_readable =
+      (co_await object->scan("", std::string(Object::kMaxKeySize + 1, '\xff'), SIZE_MAX)).ok();
+  for (size_t count = input.consume_count(16); count > 0; --count) {
+    const Status status = co_await change_key(objects, *object, is_readable, input);
+    GYREFS_CHECK(status.ok() || !is_readable);
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_await objects.close(object);
+  co_return Status();
+}
+
+}  // namespace
+}  // namespace gyrefs
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  gyrefs::check_page({data, data + size});
+  gyrefs::FuzzInput input(data, size);
+  gyrefs::Simulator simulator(1, {.page_size = 128});
+  gyrefs::MemoryStore store(simulator);
+  gyrefs::store_object(input, store);
+  const gyrefs::Status status = simulator.run(gyrefs::use_object(simulator.get_environment(), store, input));
+  GYREFS_CHECK(status.ok() || gyrefs::get_error_number(status) == EIO);
+  return 0;
+}
