@@ -56,7 +56,8 @@ def run_under_load(cluster, function):
 def send_until_refused(address, data):
     """Sends `data`, and returns the reply once the server has closed the connection."""
     reply = b""
-    with socket.create_connection(address, REFUSAL_TIMEOUT) as connection, contextlib.suppress(ConnectionError):
+    with (socket.create_connection(address, REFUSAL_TIMEOUT) as connection,
+          contextlib.suppress(ConnectionError)):
         connection.sendall(data)
         while part := connection.recv(KIB):
             reply += part

@@ -1,6 +1,7 @@
 """Follows docs/deployment.md with the unpacked Debian package, on one network namespace for each host."""
 
 import configparser
+import contextlib
 import json
 import os
 import re
@@ -39,10 +40,11 @@ class Deployment(NamespaceCluster):
 
     def create_hosts(self, package_root):
         self.package_root = package_root
-        self.addresses = {host: f"10.77.0.{index + 1}" for index, host in enumerate(STORAGE_HOSTS + NODE_HOSTS)}
+        hosts = STORAGE_HOSTS + NODE_HOSTS
+        self.addresses = {host: f"10.77.0.{index + 1}" for index, host in enumerate(hosts)}
         self.config_path = self.get_config_path("store1")
         self.mounts = [self.directory / "mnt" / host for host in NODE_HOSTS]
-        for path in (self.directory / "log", *self.mounts, *(self.directory / host for host in self.addresses)):
+        for path in (self.directory / "log", *self.mounts, *(self.directory / host for host in hosts)):
             path.mkdir(parents=True)
         self._create_network()
 
@@ -71,26 +73,26 @@ class Deployment(NamespaceCluster):
         command_line = re.sub("%[If]", instance, unit["Service"]["ExecStart"])
         name = host if role == "mount" else f"{role}-{instance}"
         command = self.make_gyrefs_command(host, command_line)
-        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
-            # A relative path avoids the length limit of socket addresses.
-            with (self.directory / "log" / f"{name}.log").open("a") as log:
-                directory = os.open(self.directory, os.O_PATH)
-                listener.bind(f"/proc/self/fd/{directory}/notify")
-                os.close(directory)
+        socket_path = self.directory / "notify"
+        with (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener,
+              (self.directory / "log" / f"{name}.log").open("a") as log):
+            # The relative path stays below the length limit of socket addresses.
+            with contextlib.chdir(self.directory):
+                listener.bind(socket_path.name)
                 self.pids[name] = os.posix_spawnp(
-                    "env", ["env", "--chdir", self.directory, "NOTIFY_SOCKET=/proc/self/cwd/notify", *command],
-                    os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, log.fileno(), output) for output in (1, 2)])
+                    command[0], command, {**os.environ, "NOTIFY_SOCKET": socket_path.name},
+                    file_actions=[(os.POSIX_SPAWN_DUP2, log.fileno(), output) for output in (1, 2)])
             listener.settimeout(120)
             assert listener.recv(KIB).startswith(b"READY=1")
-        (self.directory / "notify").unlink()
+        socket_path.unlink()
 
     def run_mount_helper(self, host, source, *options):
         """Runs the helper with the arguments that mount(8) passes."""
         mount = self.directory / "mnt" / host
         options = ["rw", "_netdev", f"config={self.get_config_path(host)}", f"name={host}",
                    f"log={self.directory}/log/{host}.log", *options]
-        result = self._run_in_namespace(host, self.package_root / "usr/sbin/mount.gyrefs", source, mount, "-o",
-                                        ",".join(options), check=False, capture_output=True)
+        result = self._run_in_namespace(host, self.package_root / "usr/sbin/mount.gyrefs", source, mount,
+                                        "-o", ",".join(options), check=False, capture_output=True)
         if result.returncode == 0:
             # The daemon is now a child of this process, the subreaper.
             self.pids[host] = int(subprocess.check_output(
@@ -150,12 +152,28 @@ def run_forecast_cycle(deployment):
     assert json.loads(report)["verified"]
 
 
+def add_disk(deployment):
+    with deployment.config_path.open("a") as config:
+        config.write('[[block_server]]\nname = "store4a"\naddress = "10.77.0.4:7100"\n'
+                     f'disk = "{deployment.directory}/store4/disk.img"\n'
+                     'disk_size = "384MiB"\ndata_only = true\n')
+    deployment.distribute_config()
+    deployment.run_gyrefs("store4", f"gyrefs format {CONFIG_PATH} store4a")
+    deployment.run_gyrefs("store4", f"gyrefs disk add {CONFIG_PATH} store4a --no-wait")
+    deployment.start_unit("store4", "block-server", "store4a")
+    deployment.wait_until_healthy()
+    (deployment.mounts[1] / "output").write_bytes(os.urandom(32 * MIB))
+    disks = {disk["name"]: disk for disk in deployment.get_health()["disks"]}
+    assert disks["store4a"]["used_bytes"] > 0
+
+
 def replace_failed_disk(deployment):
     deployment.kill("block-server-store2a")
     wait_until(lambda: deployment.get_health()["health"] == "degraded")
     with (deployment.directory / "store2/disk.img").open("wb") as disk:
         disk.truncate(384 * MIB)
     deployment.start_unit("store2", "block-server", "store2a")
+    deployment.run_gyrefs("store2", f"gyrefs disk replace {CONFIG_PATH} store2a")
     deployment.wait_until_healthy()
 
 
@@ -186,6 +204,7 @@ def test_deployment_from_the_package(make_cluster, package_root):
     contents = os.urandom(8 * MIB)
     (deployment.mounts[0] / "terrain").write_bytes(contents)
     run_forecast_cycle(deployment)
+    add_disk(deployment)
     replace_failed_disk(deployment)
     run_forecast_cycle(deployment)
     find_paused_token_holder(deployment)
@@ -208,5 +227,6 @@ def test_units_pass_verification(package_root, tmp_path):
     for unit in (package_root / "usr/lib/systemd/system").iterdir():
         path = tmp_path / unit.name.replace("@", "@instance")
         path.write_text(unit.read_text().replace("ExecStart=", f"ExecStart={package_root}/usr/bin/"))
-        result = subprocess.run(["systemd-analyze", "verify", "--man=no", path], capture_output=True, text=True)
+        command = ["systemd-analyze", "verify", "--man=no", path]
+        result = subprocess.run(command, capture_output=True, text=True)
         assert (result.returncode, path.name in result.stderr) == (0, False), result.stderr
