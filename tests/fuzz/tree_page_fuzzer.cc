@@ -63,7 +63,7 @@ Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& 
   for (size_t count = input.consume_count(16); count > 0; --count) {
     const Status status = co_await change_key(objects, *object, is_readable, input);
     GYREFS_CHECK(status.ok() || !is_readable);
-    CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) co_return status;
   }
   co_await objects.close(object);
   co_return Status();
