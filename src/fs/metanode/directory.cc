@@ -17,7 +17,8 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
   co_return entries.empty();
 }
 
-void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child, WallTime time, uint64_t cookie) {
+void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
+               WallTime time, uint64_t cookie) {
   proto::Inode& record = directory.record;
   record.set_entry_counter(record.entry_counter() + 1);
   proto::DirectoryRecord entry;
