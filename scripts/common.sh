@@ -15,8 +15,11 @@ get_job_count() {
 }
 
 # Usage: configure_preset PRESET BUILD_TESTING
+# Parsing library headers dominates the time of the compiler and of clang-tidy, so this is a unity build.
+# Names in anonymous namespaces must therefore be unique within a target.
 configure_preset() {
-  cmake --preset "$1" -DBUILD_TESTING="$2" --log-level=WARNING >/dev/null
+  cmake --preset "$1" -DBUILD_TESTING="$2" -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=12 \
+    --log-level=WARNING >/dev/null
 }
 
 # Usage: build_preset PRESET TARGET

@@ -44,7 +44,7 @@ class AppendWorker {
   std::filesystem::path path_;
 };
 
-Worker::TaskTable make_tasks(Worker& worker, const Json& workload) {
+Worker::TaskTable make_append_tasks(Worker& worker, const Json& workload) {
   const auto appender = std::make_shared<AppendWorker>(worker, workload.get<AppendWorkload>());
   return {
       {"append_records", [appender](const Json&) { return appender->append_records(); }},
@@ -74,7 +74,7 @@ Result<Report> run_tasks(Coordinator& coordinator) {
 Status run_append(AppendWorkload workload, const RunOptions& run_options) {
   workload.rank_count = run_options.get_total_rank_count();
   return run_benchmark(
-      {.name = "append", .workload = workload, .make_tasks = make_tasks, .coordinate = run_tasks},
+      {.name = "append", .workload = workload, .make_tasks = make_append_tasks, .coordinate = run_tasks},
       run_options);
 }
 

@@ -7,7 +7,7 @@
 namespace gyrefs::bench {
 namespace {
 
-Worker::TaskTable make_tasks(Worker& worker, const Json& workload) {
+Worker::TaskTable make_forecast_tasks(Worker& worker, const Json& workload) {
   const auto forecast_worker = std::make_shared<ForecastWorker>(worker, workload.get<ForecastWorkload>());
   const auto bind_task = [&](Status (ForecastWorker::*method)()) {
     return [forecast_worker, method](const Json&) { return (*forecast_worker.*method)(); };
@@ -88,7 +88,7 @@ Status run_forecast(ForecastOptions options, const RunOptions& run_options) {
   return run_benchmark({.name = "forecast",
                         .workload = options.workload,
                         .has_monitor = options.has_monitor && options.workload.has_progress_log,
-                        .make_tasks = make_tasks,
+                        .make_tasks = make_forecast_tasks,
                         .coordinate = std::bind_front(run_phases, options)},
                        run_options);
 }

@@ -16,8 +16,8 @@ namespace {
 constexpr size_t kDigitCount = 2 * sizeof(ClusterKey);
 constexpr Duration kCredentialCheckTimeout = 2s;
 
-Status make_file_error(std::string_view action, const std::filesystem::path& path,
-                       std::string_view advice = {}) {
+Status make_key_file_error(std::string_view action, const std::filesystem::path& path,
+                           std::string_view advice = {}) {
   const int error_number = errno;
   return make_error(error_number, fmt::format("cannot {} the cluster key {}: {}{}", action, path.string(),
                                               std::strerror(error_number), advice));
@@ -67,7 +67,7 @@ Result<bool> create_key_file(const std::filesystem::path& path) {
   // mkstemp selects mode 0600. Unlike rename, link keeps the key of a concurrent command.
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = ::mkstemp(temporary_path.data());
-  if (descriptor < 0) return make_file_error("create", path);
+  if (descriptor < 0) return make_key_file_error("create", path);
   const absl::Cleanup remove_temporary_file = [&] {
     ::close(descriptor);
     ::unlink(temporary_path.c_str());
@@ -77,20 +77,20 @@ Result<bool> create_key_file(const std::filesystem::path& path) {
     return true;
   }
   if (errno == EEXIST) return false;
-  return make_file_error("create", path);
+  return make_key_file_error("create", path);
 }
 
 Result<ClusterKey> load_cluster_key(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) {
-    return make_file_error(
+    return make_key_file_error(
         "read", path, errno == ENOENT ? "; copy it from the host on which `gyrefs format` created it" : "");
   }
   const absl::Cleanup close_descriptor = [&] { ::close(descriptor); };
   struct stat attributes{};
   std::array<char, 4 * kDigitCount> text;
   const ssize_t text_size = ::read(descriptor, text.data(), text.size());
-  if (text_size < 0 || ::fstat(descriptor, &attributes) != 0) return make_file_error("read", path);
+  if (text_size < 0 || ::fstat(descriptor, &attributes) != 0) return make_key_file_error("read", path);
   if ((attributes.st_mode & (S_IWGRP | S_IRWXO)) != 0) {
     return make_error(EACCES, fmt::format("the cluster key {0} has mode {1:04o}, which exposes it to other "
                                           "users; run `chmod 600 {0}`",

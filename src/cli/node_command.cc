@@ -4,7 +4,7 @@
 namespace gyrefs {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRecoveryPollInterval = 100ms;
 // The timeout of each step, in addition to two lease periods.
 constexpr Duration kStepTimeout = 60s;
 
@@ -51,7 +51,7 @@ Task<Status> expel_and_wait(AdminClient client, const ExpelOptions& options) {
                  (client.runtime.get_time() - start_time) / 1ms);
     }
     if (state == MemberState::kRecovered) co_return Status();
-    co_await client.runtime.sleep_for(kPollInterval);
+    co_await client.runtime.sleep_for(kRecoveryPollInterval);
   }
   co_return make_error(
       ETIMEDOUT, description + " is expelled, but its recovery is still in progress; see `gyrefs status`");

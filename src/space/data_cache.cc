@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxEntrySize = 256 * kSectorPayloadSize;
 constexpr uint64_t kMaxPrefetchBytes = 32 * kMiB;
-constexpr Duration kIdleTimeout = 20s;
+constexpr Duration kEntryIdleTimeout = 20s;
 constexpr Duration kEvictionInterval = 5s;
 
 Status validate_extent(const Extent& extent) {
@@ -105,7 +105,7 @@ void DataCache::evict_oldest_entry() {
 Task<> DataCache::evict_idle_entries() {
   Runtime& runtime = environment_.runtime;
   while (!recency_order_.empty()) {
-    const TimePoint expiry_time = recency_order_.front().last_use_time + kIdleTimeout;
+    const TimePoint expiry_time = recency_order_.front().last_use_time + kEntryIdleTimeout;
     if (expiry_time <= runtime.get_time()) {
       evict_oldest_entry();
     } else {

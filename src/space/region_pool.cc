@@ -9,7 +9,7 @@ namespace {
 // The unit in which a write is encoded and sent. A remainder of up to half of it joins the last piece.
 constexpr uint64_t kPieceSize = 1 * kMiB;
 constexpr Duration kMaintenanceInterval = 1s;
-constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kRegionIdleTimeout = 10s;
 
 proto::SpaceReleaseRequest make_release_request(const OpenRegion& region) {
   proto::SpaceReleaseRequest request;
@@ -185,7 +185,7 @@ Task<> RegionPool::run_maintenance() {
     while (regions_.empty()) co_await changed_.wait();
     co_await runtime.sleep_for(kMaintenanceInterval);
     if (std::exchange(is_used_, false)) last_use_time = runtime.get_time();
-    if (runtime.get_time() - last_use_time >= kIdleTimeout) retire_all_regions();
+    if (runtime.get_time() - last_use_time >= kRegionIdleTimeout) retire_all_regions();
 
     const uint64_t allocation_count = allocation_count_;
     const Incarnation leader = membership_.get_view().leader;

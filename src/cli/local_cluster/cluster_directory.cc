@@ -11,7 +11,7 @@ namespace gyrefs {
 namespace {
 
 namespace fs = std::filesystem;
-using FileHandle = ClusterDirectory::Lock;
+using StreamPointer = ClusterDirectory::Lock;
 
 constexpr const char* kNodeCountFileName = "node_count";
 
@@ -21,8 +21,8 @@ Status make_file_error(std::string_view action, const fs::path& path) {
                     fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(error_number)));
 }
 
-Result<FileHandle> lock_file(const fs::path& path, int operation) {
-  FileHandle file(std::fopen(path.c_str(), "ae"), std::fclose);
+Result<StreamPointer> lock_file(const fs::path& path, int operation) {
+  StreamPointer file(std::fopen(path.c_str(), "ae"), std::fclose);
   if (!file || ::flock(::fileno(file.get()), operation) != 0) return make_file_error("lock", path);
   return file;
 }
@@ -30,8 +30,8 @@ Result<FileHandle> lock_file(const fs::path& path, int operation) {
 // Atomic and durable.
 Status replace_file(const fs::path& path, std::string_view text) {
   const fs::path temporary_path = path.string() + ".new";
-  const FileHandle file(std::fopen(temporary_path.c_str(), "we"), std::fclose);
-  const FileHandle directory(std::fopen(path.parent_path().c_str(), "re"), std::fclose);
+  const StreamPointer file(std::fopen(temporary_path.c_str(), "we"), std::fclose);
+  const StreamPointer directory(std::fopen(path.parent_path().c_str(), "re"), std::fclose);
   const bool is_replaced =
       file && directory && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size() &&
       std::fflush(file.get()) == 0 && ::fsync(::fileno(file.get())) == 0 &&

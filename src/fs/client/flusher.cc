@@ -10,7 +10,7 @@ namespace {
 
 // Flushed tokens are returned once a node holds more ranges of one file.
 constexpr size_t kMaxTokenRangeCount = 1024;
-constexpr uint64_t kMaxMappingBytes = 4 * kMiB;
+constexpr uint64_t kMaxMappingBytesAfterFlush = 4 * kMiB;
 
 }  // namespace
 
@@ -76,7 +76,7 @@ Task<> Flusher::flush_batch(InodeReference inode) {
   for (size_t index = 0; index < count; ++index) log_.retire(writes[index].record.sequence());
   inode->dirty.pop_front(count);
   inode->record.reset();
-  inode->trim_mappings(inode->open_count > 0 ? kMaxMappingBytes : 0, log_.get_durable_position());
+  inode->trim_mappings(inode->open_count > 0 ? kMaxMappingBytesAfterFlush : 0, log_.get_durable_position());
 }
 
 // Replaces `records` by one record, in which the long runs of logged payloads have moved to a new extent.

@@ -7,7 +7,7 @@ namespace {
 
 using enum TokenMode;
 
-constexpr TokenKey kData{7, TokenKind::kData};
+constexpr TokenKey kDataKey{7, TokenKind::kData};
 constexpr size_t kWriterCount = 16;
 constexpr size_t kMonitor = kWriterCount;
 constexpr size_t kStepCount = 50;
@@ -24,14 +24,14 @@ class ForecastPattern : public TokenCluster {
         const Range range{file_size, file_size + kMiB + simulator.get_random_below(7 * kMiB)};
         file_size = range.end;
         get_node(node).context.environment.tasks->spawn(
-            get_node(node).acquire_and_use({kData, range, kWrite}, 2ms));
+            get_node(node).acquire_and_use({kDataKey, range, kWrite}, 2ms));
       }
       simulator.run_for(200ms);
     }
   }
 
   void use_range(size_t node, TokenMode mode, Range range) {
-    run(node, get_node(node).acquire_and_use({kData, range, mode}));
+    run(node, get_node(node).acquire_and_use({kDataKey, range, mode}));
   }
 
   // Returns the number of revokes since the previous call.
@@ -89,14 +89,15 @@ TEST(GrantPolicyTest, MonitorDisturbsOnlyTheWriterOfItsRange) {
     forecast.write_steps(1);
     EXPECT_EQ(forecast.take_revoke_count(), 0);
     TokenClient& tokens = forecast.get_node(kMonitor).tokens;
-    EXPECT_FALSE(
-        forecast.run(kMonitor, tokens.acquire_if_uncontended(kData, kRead, {forecast.file_size, kInfinity})));
+    EXPECT_FALSE(forecast.run(
+        kMonitor, tokens.acquire_if_uncontended(kDataKey, kRead, {forecast.file_size, kInfinity})));
     forecast.use_range(kMonitor, kRead, {forecast.file_size - 100, forecast.file_size});
     EXPECT_EQ(forecast.take_revoke_count(), 1);
   }
-  EXPECT_EQ(
-      forecast.get_node(kWriterCount - 1).tokens.get_held_range(kData, kWrite, forecast.file_size - 101).end,
-      forecast.file_size - 100);
+  EXPECT_EQ(forecast.get_node(kWriterCount - 1)
+                .tokens.get_held_range(kDataKey, kWrite, forecast.file_size - 101)
+                .end,
+            forecast.file_size - 100);
 }
 
 TEST(GrantPolicyTest, AppenderKeepsEndOfFileWhileReaderTails) {
@@ -114,7 +115,7 @@ TEST(GrantPolicyTest, GrantsWidenAgainWhenFileIsQuiet) {
   forecast.write_steps(2);
   forecast.simulator.run_for(6s);
   forecast.use_range(kMonitor, kWrite, {forecast.file_size + 10, forecast.file_size + 20});
-  EXPECT_EQ(forecast.get_node(kMonitor).tokens.get_held_range(kData, kWrite, forecast.file_size),
+  EXPECT_EQ(forecast.get_node(kMonitor).tokens.get_held_range(kDataKey, kWrite, forecast.file_size),
             (Range{forecast.file_size, kInfinity}));
 }
 

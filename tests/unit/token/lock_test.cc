@@ -11,16 +11,17 @@ namespace {
 
 using enum TokenMode;
 
-constexpr InodeId kInode = 7;
-constexpr size_t kNodeCount = 3;
+constexpr InodeId kLockedInode = 7;
+constexpr size_t kLockNodeCount = 3;
 
 FileLock make_lock(TokenMode mode, Range range = kWholeRange, LockFamily family = LockFamily::kFcntl) {
-  return {.inode = kInode, .family = family, .owner = 1, .process_id = 42, .mode = mode, .range = range};
+  return {
+      .inode = kLockedInode, .family = family, .owner = 1, .process_id = 42, .mode = mode, .range = range};
 }
 
 class LockTest : public testing::Test, public TokenCluster {
  protected:
-  LockTest() : TokenCluster(kNodeCount) {}
+  LockTest() : TokenCluster(kLockNodeCount) {}
 
   Status try_lock(size_t node, FileLock lock) { return run(node, get_node(node).locks.set_lock(lock)); }
   auto start_blocking_lock(size_t node, FileLock lock) {
@@ -29,7 +30,7 @@ class LockTest : public testing::Test, public TokenCluster {
     return result;
   }
 
-  std::array<Event, kNodeCount> cancellations_;
+  std::array<Event, kLockNodeCount> cancellations_;
 };
 
 TEST_F(LockTest, FamiliesDoNotConflict) {
@@ -68,9 +69,9 @@ TEST_F(LockTest, UnlockRemovesGrantOfDestroyedCall) {
   LockClient& locks = get_node(0).locks;
   EXPECT_FALSE(run(
       0, run_with_timeout(get_node(0).context.environment.runtime, 1ms, locks.set_lock(make_lock(kWrite)))));
-  ASSERT_TRUE(locks.has_locks(kInode, LockFamily::kFcntl, 1));
+  ASSERT_TRUE(locks.has_locks(kLockedInode, LockFamily::kFcntl, 1));
   ASSERT_OK(try_lock(0, make_lock(kNone)));
-  EXPECT_FALSE(locks.has_locks(kInode, LockFamily::kFcntl, 1));
+  EXPECT_FALSE(locks.has_locks(kLockedInode, LockFamily::kFcntl, 1));
   EXPECT_OK(try_lock(1, make_lock(kWrite)));
 }
 
@@ -107,7 +108,7 @@ TEST_F(LockTest, DeadOwnerKeepsLockUntilRecovered) {
 // The mode of each byte for each owner. Owner `index` is owner index % 2 of node index / 2.
 class LockModel {
  public:
-  static constexpr size_t kOwnerCount = 2 * kNodeCount;
+  static constexpr size_t kOwnerCount = 2 * kLockNodeCount;
   static constexpr uint64_t kFileSize = 48;
 
   bool has_conflict(size_t owner, const FileLock& lock) const {
@@ -154,7 +155,7 @@ void check_conflict(const LockModel& model, size_t owner, const FileLock& lock,
 TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
   for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    TokenCluster cluster(kNodeCount, seed);
+    TokenCluster cluster(kLockNodeCount, seed);
     Simulator& simulator = cluster.simulator;
     LockModel model;
     for (int step = 1; step <= 600 && !HasFailure(); ++step) {
@@ -162,7 +163,7 @@ TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
       const size_t owner = simulator.get_random_below(LockModel::kOwnerCount);
       const uint64_t begin = simulator.get_random_below(LockModel::kFileSize);
       const FileLock lock{
-          .inode = kInode,
+          .inode = kLockedInode,
           .owner = owner % 2,
           .process_id = static_cast<uint32_t>(100 + owner),
           .mode = static_cast<TokenMode>(simulator.get_random_below(4) % 3),
@@ -172,7 +173,7 @@ TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
         check_conflict(model, owner, lock, cluster.run(owner / 2, locks.find_conflict(lock)));
 
       // Every 200th request is sent while its server dies.
-      MemberProcess* server = step % 200 == 100 ? &cluster.get_token_server(kInode) : nullptr;
+      MemberProcess* server = step % 200 == 100 ? &cluster.get_token_server(kLockedInode) : nullptr;
       const auto result = cluster.start(owner / 2, locks.set_lock(lock));
       if (server != nullptr) {
         simulator.get_network().get_options() = {};
@@ -185,7 +186,7 @@ TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
       const bool has_conflict = model.has_conflict(owner, lock);
       EXPECT_ERROR(has_conflict ? EAGAIN : 0, **result);
       if (!has_conflict) model.set_lock(owner, lock);
-      EXPECT_EQ(locks.has_locks(kInode, lock.family, lock.owner), model.has_locks(owner));
+      EXPECT_EQ(locks.has_locks(kLockedInode, lock.family, lock.owner), model.has_locks(owner));
     }
   }
 }

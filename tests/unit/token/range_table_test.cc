@@ -10,16 +10,17 @@
 namespace gyrefs {
 namespace {
 
-constexpr uint64_t kFileSize = 100;
+constexpr uint64_t kModelFileSize = 100;
 constexpr HolderId kHolderCount = 6;
 
 // The mode of each byte for each holder.
-using Model = std::array<std::array<TokenMode, kFileSize>, kHolderCount + 1>;
+using Model = std::array<std::array<TokenMode, kModelFileSize>, kHolderCount + 1>;
 
 std::set<HolderId> list_conflicts(const Model& model, const HeldRange& request) {
   std::set<HolderId> holders;
   for (HolderId holder = 1; holder <= kHolderCount; ++holder) {
-    for (uint64_t offset = request.range.begin; offset < std::min(request.range.end, kFileSize); ++offset) {
+    for (uint64_t offset = request.range.begin; offset < std::min(request.range.end, kModelFileSize);
+         ++offset) {
       if (holder != request.holder && model[holder][offset] > get_compatible_mode(request.mode))
         holders.insert(holder);
     }
@@ -33,8 +34,8 @@ Range widen_range(const Model& model, const HeldRange& request) {
   };
   Range range = request.range;
   while (range.begin > 0 && is_free(range.begin - 1)) --range.begin;
-  while (range.end < kFileSize && is_free(range.end)) ++range.end;
-  return {range.begin, range.end == kFileSize ? kInfinity : range.end};
+  while (range.end < kModelFileSize && is_free(range.end)) ++range.end;
+  return {range.begin, range.end == kModelFileSize ? kInfinity : range.end};
 }
 
 TEST(RangeTableTest, MatchesByteModel) {
@@ -42,10 +43,10 @@ TEST(RangeTableTest, MatchesByteModel) {
   RangeTable table;
   Model model{};
   for (int step = 0; step < 100000; ++step) {
-    const uint64_t begin = random() % kFileSize;
+    const uint64_t begin = random() % kModelFileSize;
     const HeldRange request{1 + random() % kHolderCount,
                             random() % 2 == 0 ? TokenMode::kRead : TokenMode::kWrite,
-                            {begin, std::min(kFileSize, begin + 1 + random() % 20)}};
+                            {begin, std::min(kModelFileSize, begin + 1 + random() % 20)}};
     const std::set<HolderId> conflicts = list_conflicts(model, request);
     ASSERT_EQ(table.list_conflicting_holders(request), conflicts);
     ASSERT_EQ(table.find_conflict(request).has_value(), !conflicts.empty());
