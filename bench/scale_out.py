@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs one step of the forecast cycle on one of many machines, each with a block server and a node.
 
-Start each step on every machine at once, with any parallel shell. The hosts are PREFIX0 to PREFIX<COUNT-1>, and the
-last three also run a manager. Copy the cluster key to KEY_FILE on each beforehand.
+Start each step on every machine at once, with any parallel shell. The hosts are PREFIX0 to
+PREFIX<COUNT-1>, and the last three also run a manager. Copy the cluster key to KEY_FILE on each beforehand.
 """
 
 import argparse
@@ -69,7 +69,8 @@ class Machine:
                 while time.time() < start_time + 2 + PROBE_SECONDS:
                     connection.sendall(block)
 
-        threading.Thread(target=accept, args=[socket.create_server((self.host, PROBE_PORT))], daemon=True).start()
+        listener = socket.create_server((self.host, PROBE_PORT))
+        threading.Thread(target=accept, args=[listener], daemon=True).start()
         time.sleep(max(start_time - time.time(), 0))
         for number in range(PROBE_PEER_COUNT):
             distance = 1 + number * (len(self.hosts) - 1) // PROBE_PEER_COUNT
@@ -85,7 +86,8 @@ class Machine:
             lines += ["[[manager]]", f'name = "manager-{host}"', f'address = "{host}:{MANAGER_PORT}"']
         for host in self.hosts:
             lines += ["[[block_server]]", f'name = "disk-{host}"', f'address = "{host}:{BLOCK_SERVER_PORT}"',
-                      f"disk = {json.dumps(str(self.arguments.disk))}", f'disk_size = "{self.arguments.disk_size}"']
+                      f"disk = {json.dumps(str(self.arguments.disk))}",
+                      f'disk_size = "{self.arguments.disk_size}"']
         self.mount.mkdir(parents=True, exist_ok=True)
         self.config_file.write_text("\n".join(lines) + "\n")
         subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}"], check=True,
@@ -112,8 +114,9 @@ class Machine:
         while not self.mount.is_mount():
             time.sleep(0.2)
         os.execv(self.arguments.binary,
-                 [self.arguments.binary, "bench", *self.arguments.options, self.mount, f"--first-rank={self.index}",
-                  f"--rank-count={len(self.hosts)}", f"--coordinator={self.hosts[0]}:{COORDINATOR_PORT}"])
+                 [self.arguments.binary, "bench", *self.arguments.options, self.mount,
+                  f"--first-rank={self.index}", f"--rank-count={len(self.hosts)}",
+                  f"--coordinator={self.hosts[0]}:{COORDINATOR_PORT}"])
 
 
 def main() -> None:
@@ -123,7 +126,8 @@ def main() -> None:
     parser.add_argument("--prefix", required=True)
     parser.add_argument("--count", type=int, required=True)
     parser.add_argument("--index", type=int, required=True, help="of this machine")
-    parser.add_argument("--directory", type=Path, required=True, help="for the configuration, logs and the mount")
+    parser.add_argument("--directory", type=Path, required=True,
+                        help="for the configuration, logs and the mount")
     parser.add_argument("--disk", type=Path, required=True)
     parser.add_argument("--disk-size", default="4GiB")
     parser.add_argument("--key-file", type=Path, required=True)
