@@ -81,6 +81,9 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
     const Range step{remainder.begin, map.end()};
+    // A hole inside one mapping adds an entry to the block map.
+    if (map.mappings_size() == 1 && step.get_length() < kMiB)
+      CO_RETURN_IF_ERROR(context_.check_metadata_space());
     // Only the mapped part is logged: a cached hole must lie below the size.
     std::vector<Mapping> holes;
     if (!map.mappings().empty()) {

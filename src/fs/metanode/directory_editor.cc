@@ -63,6 +63,9 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
   Attempt attempt{.sender = sender,
                   .request = request,
                   .deadline = context_.runtime.get_time() + Duration(request.timeout_nanoseconds())};
+  const bool lengthens_name = request.rename().target_name().size() > request.name().size();
+  if (request.has_create() || request.has_link() || lengthens_name)
+    co_await context_.wait_for_metadata_space();
   if (!request.takes_over()) {
     CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
     const auto entry = co_await find_entry(directory, request.name());
@@ -206,6 +209,10 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   }
   if (target && mode != RenameMode::kExchange) {
     CO_RETURN_IF_ERROR(co_await check_removable(attempt.locked.at(target->inode()), S_ISDIR(entry.type())));
+  }
+
+  if (!target && rename.target_name().size() > attempt.request.name().size()) {
+    CO_RETURN_IF_ERROR(context_.check_metadata_space());
   }
 
   InodeChange& change = attempt.change;
