@@ -105,9 +105,10 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   suspects_.erase(peer);
   if (is_link_working || !leases_.is_renewing(reporter) || !leases_.is_renewing(peer)) co_return;
 
+  // Expelling a manager that is not the leader fails no application call.
   const auto get_rank = [&](Incarnation incarnation) {
-    return std::tuple(link_counts[incarnation], leases_.get_members().at(incarnation).role,
-                      incarnation == view_.leader, -int64_t{incarnation});
+    return std::tuple(link_counts[incarnation], incarnation == view_.leader,
+                      leases_.get_members().at(incarnation).role == MemberRole::kNode, -int64_t{incarnation});
   };
   const Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
   environment_.count_event("probe_expel_unreachable_member");

@@ -51,7 +51,8 @@ std::set<std::string> FaultInjector::inject_lasting_fault() {
   if (choice == 1) pause(process, 24h);
   std::set<std::string> hosts;
   if (choice > 1) hosts = partition(process, 24h);
-  if (std::ranges::count(cluster_.managers, &process) == 0 || hosts.size() * 2 > nodes_.size()) hosts.clear();
+  const bool is_leader = process.get_metrics().get_counter("leader_term_count") > 0;
+  if (!is_leader || hosts.size() * 2 > nodes_.size()) hosts.clear();
   hosts.insert(process.get_host());
   return hosts;
 }

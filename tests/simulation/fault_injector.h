@@ -12,7 +12,8 @@ class FaultInjector {
   // Starts one fault, and schedules its end.
   void inject_fault();
   // Kills, pauses or partitions one process until heal. Returns the hosts that need not make progress: that
-  // process, and the nodes that have lost their link to it if it is a manager that most nodes still reach.
+  // process, and the nodes that have lost their link to it if it is the leader and at least half of the nodes
+  // still reach it.
   std::set<std::string> inject_lasting_fault();
   // Ends every fault, except for the loss of disks.
   void heal();

@@ -55,10 +55,10 @@ class FileWorkload final : public Workload {
     mode_history_.observe_view(view);
   }
 
-  std::optional<std::string> find_violation() const override {
-    const auto violation = history_.find_violation({});
+  std::optional<std::string> find_violation(uint64_t& incomplete_count) const override {
+    const auto violation = history_.find_violation({}, incomplete_count);
     return violation ? fmt::format("{} (cell size {}): {}", name_, cell_size_, *violation)
-                     : mode_history_.find_violation(0);
+                     : mode_history_.find_violation(0, incomplete_count);
   }
 
  private:

@@ -55,8 +55,10 @@ class History {
     });
   }
 
-  // Returns a description of the first violation.
-  std::optional<std::string> find_violation(State initial) const {
+  // Returns a description of the first violation. The search is exponential at worst: past a limit, it leaves
+  // the rest of the history unchecked and increments `incomplete_count`.
+  std::optional<std::string> find_violation(State initial, uint64_t& incomplete_count) const {
+    constexpr size_t kMaxConfigurationCount = 4096;
     std::set<Configuration> configurations{{std::move(initial), {}}};
     std::set<Id> pending;
     for (size_t index = 0; index < events_.size(); ++index) {
@@ -70,6 +72,10 @@ class History {
       if (!pending.contains(id)) continue;
       configurations = advance(configurations, pending, id);
       if (configurations.empty()) return describe(index);
+      if (configurations.size() > kMaxConfigurationCount) {
+        ++incomplete_count;
+        break;
+      }
       pending.erase(id);
     }
     return std::nullopt;

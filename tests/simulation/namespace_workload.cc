@@ -67,7 +67,9 @@ class NamespaceWorkload final : public Workload {
   }
 
   void observe_view(const ClusterView& view) override { history_.observe_view(view); }
-  std::optional<std::string> find_violation() const override { return history_.find_violation({}); }
+  std::optional<std::string> find_violation(uint64_t& incomplete_count) const override {
+    return history_.find_violation({}, incomplete_count);
+  }
 
  private:
   static std::string describe(Path path) { return fmt::format("{}/{}", path.first, path.second); }

@@ -37,7 +37,9 @@ class Scenario {
       violations_.emplace_back(error.what());
     }
     for (const auto& workload : workloads_) {
-      if (const auto violation = workload->find_violation()) violations_.push_back(*violation);
+      if (const auto violation = workload->find_violation(
+              simulator_.get_driver().get_metrics().get_counter("incomplete_check_count")))
+        violations_.push_back(*violation);
     }
     return collect_result(simulator_, violations_);
   }

@@ -74,7 +74,9 @@ class Workload {
   // Observes the whole state, after the last operation.
   virtual Task<> read_final_state(Client& /*client*/) { co_return; }
   virtual void observe_view(const ClusterView& /*view*/) {}
-  virtual std::optional<std::string> find_violation() const { return std::nullopt; }
+  virtual std::optional<std::string> find_violation(uint64_t& /*incomplete_count*/) const {
+    return std::nullopt;
+  }
 
  protected:
   static Task<InodeId> create_in_root(Client& client, std::string name, uint32_t mode) {

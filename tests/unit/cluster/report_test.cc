@@ -51,11 +51,13 @@ TEST_P(ReportTest, OneBrokenLinkExpelsOneEnd) {
   EXPECT_EQ(get_expulsion_count(), 1);
 }
 
-TEST_P(ReportTest, BrokenLinkToAManagerExpelsTheNode) {
+TEST_P(ReportTest, BrokenLinkToAFollowerExpelsTheFollower) {
   const Incarnation node = cluster_.get_node(0).get_incarnation();
+  const Incarnation follower = get_follower().get_incarnation();
   break_link(cluster_.get_node(0), get_follower());
   send_reports(50s);
-  EXPECT_FALSE(is_active(node));
+  EXPECT_TRUE(is_active(node));
+  EXPECT_FALSE(is_active(follower));
   EXPECT_EQ(get_expulsion_count(), 1);
 }
 
