@@ -40,6 +40,7 @@ EventLoop::~EventLoop() {
 }
 
 void EventLoop::run_deferred() {
+  deferred_count_ = deferred_.size();
   while (!deferred_.empty()) {
     for (const auto& callback : std::exchange(deferred_, {})) callback();
   }

@@ -29,6 +29,8 @@ class EventLoop {
   // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
   void run_deferred();
+  // Returns the number of callbacks in the current call of run_deferred.
+  size_t get_deferred_count() const { return deferred_count_; }
   // Runs the ready handlers of the event loop's context. If `may_block` is set, first waits for one.
   void run_handlers(bool may_block);
 
@@ -45,6 +47,7 @@ class EventLoop {
   WorkGuard worker_guard_{worker_context_.get_executor()};
   WorkGuard guard_{context_.get_executor()};
   std::vector<std::function<void()>> deferred_;
+  size_t deferred_count_ = 0;
   std::vector<std::thread> workers_;
 
   Duration spin_duration_;

@@ -21,6 +21,8 @@ constexpr size_t kMaxReceiveQueueSize = 8 * kMiB;
 constexpr size_t kMaxSendQueueSize = 1 * kGiB;
 // The event loop sends this much on the bulk lane itself, which is cheaper than waking a worker.
 constexpr size_t kMaxInlineSendSize = 64 * kKiB;
+// A turn that sends on more connections, as after a group commit, spreads the system calls over the workers.
+constexpr size_t kMaxInlineSendCount = 16;
 // Bytes beyond the current part of a frame are read into a staging buffer and copied from there.
 constexpr size_t kControlStagingSize = 64 * kKiB;
 constexpr size_t kBulkStagingSize = 4 * kKiB;
@@ -39,7 +41,7 @@ void set_socket_options(int socket) {
 }
 
 // The state of a connection, shared with its pending handlers. It has one reader and at most one writer at a
-// time, which run on the event loop for the control lane and on any worker for the bulk lane.
+// time, which usually run on the event loop for the control lane and on any worker for the bulk lane.
 class TcpStream : public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(EventLoop& loop, int socket, Lane lane)
@@ -58,18 +60,22 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
     }
     if (is_shut_down_) return;
     unsent_size_ += size;
-    if (unflushed_.empty()) loop_.defer([self = shared_from_this()] { self->flush(); });
+    if (unflushed_.empty())
+      loop_.defer([self = shared_from_this()] {
+        self->flush(self->loop_.get_deferred_count() > kMaxInlineSendCount);
+      });
     unflushed_.push_back(std::move(frame));
   }
 
-  void flush() {
+  void flush(bool uses_worker) {
     if (unflushed_.empty()) return;
     {
       const std::lock_guard lock(mutex_);
       send_queue_.splice(send_queue_.end(), unflushed_);
       if (std::exchange(has_writer_, true)) return;
     }
-    if (lane_ == Lane::kControl || unsent_size_ <= kMaxInlineSendSize) return write_frames();
+    if (!uses_worker && (lane_ == Lane::kControl || unsent_size_ <= kMaxInlineSendSize))
+      return write_frames();
     asio::post(loop_.get_worker_context(), [self = shared_from_this()] { self->write_frames(); });
   }
 
@@ -200,7 +206,7 @@ class TcpConnection final : public Connection {
   TcpConnection(std::shared_ptr<TcpStream> stream, std::string peer_host)
       : stream_(std::move(stream)), peer_host_(std::move(peer_host)) {}
   ~TcpConnection() override {  // NOLINT(bugprone-exception-escape): only a failed allocation throws.
-    stream_->flush();
+    stream_->flush(false);
     stream_->shut_down();
   }
 
