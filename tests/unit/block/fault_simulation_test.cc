@@ -1,5 +1,6 @@
 #include "block/placement.h"
 #include "block_cluster.h"
+#include "simulator/seeds.h"
 
 namespace gyrefs {
 namespace {
@@ -218,16 +219,9 @@ class FaultSimulation {
   std::string violation_;
 };
 
-// GYREFS_FIRST_SEED and GYREFS_SEED_COUNT select the seeds.
-uint64_t get_setting(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
-
 TEST(FaultSimulationTest, RegistersAreLinearizable) {
-  const uint64_t first_seed = get_setting("GYREFS_FIRST_SEED", 1);
   std::map<std::string, uint64_t> probe_totals;
-  for (uint64_t seed = first_seed; seed < first_seed + get_setting("GYREFS_SEED_COUNT", 36); ++seed) {
+  for (const uint64_t seed : list_seeds(1, 36)) {
     FaultSimulation simulation(seed, "");
     EXPECT_EQ(simulation.run(), "") << "seed " << seed;
     for (const char* name : {"probe_disk_replaced", "probe_rollback_detected", "probe_metadata_log_corrupt",

@@ -1,9 +1,7 @@
-#include <absl/strings/numbers.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "invariant_checker.h"
+#include "simulator/seeds.h"
 
 namespace gyrefs {
 namespace {
@@ -121,17 +119,8 @@ class FaultRun {
   InvariantChecker checker_;
 };
 
-uint64_t get_environment_number(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  uint64_t value = 0;
-  return text != nullptr && absl::SimpleAtoi(text, &value) ? value : default_value;
-}
-
 TEST(RandomFaultTest, InvariantsHoldAndTheClusterRecovers) {
-  const uint64_t first_seed = get_environment_number("GYREFS_FIRST_SEED", 1);
-  const uint64_t seed_count = get_environment_number("GYREFS_SEED_COUNT", 100);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed)
-    EXPECT_EQ(FaultRun(seed, "").run(), "");
+  for (const uint64_t seed : list_seeds(1, 100)) EXPECT_EQ(FaultRun(seed, "").run(), "");
 }
 
 class InjectedBugTest : public testing::TestWithParam<const char*> {};

@@ -1,9 +1,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest-spi.h>
 
-#include <cstdlib>
 #include <ranges>
 
+#include "simulator/seeds.h"
 #include "space_cluster.h"
 
 namespace gyrefs {
@@ -144,17 +144,11 @@ class RandomFaultScenario {
   ClusterFixture& fixture_ = cluster_.get_fixture();
 };
 
-// The environment variable GYREFS_SEED_COUNT selects a longer run.
-uint64_t get_seed_count() {
-  const char* count = std::getenv("GYREFS_SEED_COUNT");
-  return count == nullptr ? 60 : std::stoull(count);
-}
-
 class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomFaultTest, LosesAndLeaksNothing) { RandomFaultScenario(GetParam()).run(); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::ValuesIn(list_seeds(0, 60)));
 
 TEST(RandomFaultReplayTest, DependsOnlyOnTheSeed) {
   EXPECT_EQ(RandomFaultScenario(3).run(), RandomFaultScenario(3).run());

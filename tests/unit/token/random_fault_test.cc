@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <set>
 
+#include "simulator/seeds.h"
 #include "token_cluster.h"
 
 namespace gyrefs {
@@ -228,16 +228,9 @@ class RandomScenario {
   TokenCluster cluster_;
 };
 
-uint64_t get_environment_number(const char* name, uint64_t default_value) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? default_value : std::stoull(value);
-}
-
 TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
   std::map<std::string, uint64_t> totals;
-  const uint64_t first_seed = get_environment_number("GYREFS_FIRST_SEED", 1);
-  const uint64_t seed_count = get_environment_number("GYREFS_SEED_COUNT", 16);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : list_seeds(1, 16)) {
     RandomScenario scenario(seed, "");
     ASSERT_THAT(scenario.run(), testing::IsEmpty()) << "seed " << seed;
     for (const char* name : {"token_request_count", "revoke_count", "probe_token_batch_retry",
