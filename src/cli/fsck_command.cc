@@ -28,7 +28,7 @@ Status run_fsck(const std::string& config_path) {
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(context.get_environment(), {host, 0}));
   const auto report = context.get_runtime().run(check_running_cluster(context.get_environment(), *server));
   context.cancel_tasks();
-  RETURN_IF_ERROR(report.status());
+  if (!report.ok()) return report.status();
   for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
   fmt::print("{} inodes, {} regions, {} bytes of data: {}\n", report->inode_count, report->region_count,
              report->data_bytes, report->problems.empty() ? "clean" : "damaged");

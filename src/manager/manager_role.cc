@@ -64,7 +64,8 @@ Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& 
   co_await wait_for_predecessors(membership, MemberState::kFenced);
   const Recovery recovery(node, manager);
   co_await wait_for_predecessors(membership, MemberState::kMetadataReplayed);
-  const auto space_manager = co_await SpaceManager::open(context, membership, server, node.get_objects());
+  const Environment& environment = context;
+  const auto space_manager = co_await SpaceManager::open(environment, membership, server, node.get_objects());
   if (!space_manager.ok())
     context.logger.critical("cannot load the region table: {}", space_manager.status().ToString());
   Quiescer quiescer{node};

@@ -101,7 +101,7 @@ void FaultInjector::partition_processes() { partition(pick_process(), pick_durat
 
 std::set<std::string> FaultInjector::partition(SimulatedProcess& partitioned, Duration duration) {
   std::set<std::string> nodes;
-  const std::string first = partitioned.get_host();
+  const std::string& first = partitioned.get_host();
   // The hosts that it loses: all, a random subset, or those of one role.
   const std::string prefix = pick<std::string>({"", "", "", "node", "manager", "block-server"});
   const bool is_total = simulator_.get_random_bool(0.6);

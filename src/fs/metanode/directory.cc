@@ -14,7 +14,8 @@ Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string
 Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await directory.object->scan(make_key(KeyPrefix::kName),
                                                                           make_end_key(KeyPrefix::kName), 1));
-  co_return entries.empty();
+  const bool is_empty = entries.empty();
+  co_return is_empty;
 }
 
 void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
