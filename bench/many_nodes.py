@@ -149,7 +149,7 @@ def measure_metanode(cluster: LocalCluster) -> None:
             raise BenchmarkError(f"{path}: {status}, expected {expected_size} allocated bytes")
 
     def send_updates(extent_count: int, *arguments: object) -> str:
-        return run_command(options.build_directory / "tests/benchmark/metanode_benchmark",
+        return run_command(options.build_directory / "metanode_benchmark",
                            cluster.directory / "cluster.toml", inode, f"--extents={extent_count}",
                            f"--writers={options.writers}", *arguments)
 
