@@ -69,17 +69,31 @@ class LinuxDisk final : public Disk {
 
   // Saves a round trip through the event loop, and the cache flush on a device that supports FUA.
   Task<Status> write_durably(uint64_t offset, Buffer data) override {
-    return write_with_flags(offset, std::move(data), RWF_DSYNC);
+    return order_sync(write_with_flags(offset, std::move(data), RWF_DSYNC));
   }
 
-  Task<Status> sync() override {
+  Task<Status> sync() override { return order_sync(sync_file()); }
+
+ private:
+  // The kernel reports a writeback error to only one sync of a descriptor, so a concurrent one would succeed
+  // although its data is lost. With O_DIRECT, each write reports its own error.
+  Task<Status> order_sync(Task<Status> operation) {
+    return use_direct_io_ ? std::move(operation) : run_exclusive_sync(std::move(operation));
+  }
+
+  Task<Status> run_exclusive_sync(Task<Status> operation) {
+    const Mutex::Permit lock = co_await sync_mutex_.acquire();
+    if (sync_failure_.ok()) sync_failure_ = co_await operation;
+    co_return sync_failure_;
+  }
+
+  Task<Status> sync_file() {
     io_uring_sqe request{};
     io_uring_prep_fsync(&request, file_, IORING_FSYNC_DATASYNC);
     const int result = co_await ring_->execute(request, {});
     co_return result < 0 ? make_system_error(-result, "cannot sync " + path_) : Status();
   }
 
- private:
   Task<Status> write_with_flags(uint64_t offset, Buffer data, int flags) {
     CO_RETURN_IF_ERROR(check_range(offset, data.size()));
     const Range range{offset, offset + data.size()};
@@ -133,6 +147,8 @@ class LinuxDisk final : public Disk {
   std::string path_;
   uint64_t size_;
   bool use_direct_io_;
+  Mutex sync_mutex_;
+  Status sync_failure_;
   // Excludes every range for which a write has started.
   RangeSet holes_;
   RangeSet ranges_being_zeroed_;
@@ -197,7 +213,11 @@ Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string
   const off_t size = lseek(file, 0, SEEK_END);
   if (size < 0) return make_system_error(errno, action);
   auto ring = IoRing::create(runtime.get_event_loop());
-  if (!ring.ok()) return make_system_error(get_error_number(ring.status()), action + " with io_uring");
+  if (!ring.ok()) {
+    return make_system_error(
+        get_error_number(ring.status()),
+        action + " with io_uring (see the sysctl kernel.io_uring_disabled, and any seccomp filter)");
+  }
   std::move(close_file).Cancel();
   return std::make_unique<LinuxDisk>(runtime, *std::move(ring), file, path, size / kSectorSize * kSectorSize,
                                      use_direct_io);
