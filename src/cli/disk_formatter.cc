@@ -9,6 +9,7 @@
 #include "block/block_server.h"
 #include "cli/process_context.h"
 #include "cli/value_parser.h"
+#include "cluster/cluster_admin.h"
 #include "runtime/linux/linux_disk.h"
 
 namespace gyrefs {
@@ -67,6 +68,19 @@ class DiskFormatter {
     return {};
   }
 
+  // A formatted disk claims to have complete metadata, so its block server would vote without catching up.
+  Status check_cluster_is_new(DiskId disk_id) {
+    const BlockServerConfig& server = config_.block_servers[disk_id];
+    if (server.is_data_only || std::exchange(has_asked_managers_, true)) return {};
+    RpcClient rpc(context_.get_environment(), kNoIncarnation);
+    if (!context_.get_runtime().run(is_cluster_running(context_.get_environment(), rpc))) return {};
+    return make_error(EBUSY,
+                      fmt::format("cluster {0} is already running, so {1} must not be formatted; start {1} "
+                                  "on a zeroed disk, which it fills from the other block servers "
+                                  "(see `gyrefs disk replace`)",
+                                  config_.cluster_name, server.name));
+  }
+
   Status create_missing_file(DiskId disk_id) {
     if (disks_.contains(disk_id)) return {};
     const BlockServerConfig& server = config_.block_servers[disk_id];
@@ -99,6 +113,7 @@ class DiskFormatter {
 
   const Config& config_;
   bool overwrite_;
+  bool has_asked_managers_ = false;
   ProcessContext context_;
   std::map<DiskId, std::unique_ptr<Disk>> disks_;
   std::vector<fs::path> created_paths_;
@@ -109,8 +124,8 @@ class DiskFormatter {
 Status format_disks(const Config& config, std::optional<DiskId> only_disk_id, bool overwrite) {
   DiskFormatter formatter(config, overwrite);
   absl::Cleanup remove_created_files = [&] { formatter.remove_created_files(); };
-  for (const auto step :
-       {&DiskFormatter::check_disk, &DiskFormatter::create_missing_file, &DiskFormatter::write_format}) {
+  for (const auto step : {&DiskFormatter::check_disk, &DiskFormatter::check_cluster_is_new,
+                          &DiskFormatter::create_missing_file, &DiskFormatter::write_format}) {
     for (DiskId disk_id = 0; disk_id < config.block_servers.size(); ++disk_id) {
       if (only_disk_id.value_or(disk_id) == disk_id) RETURN_IF_ERROR((formatter.*step)(disk_id));
     }

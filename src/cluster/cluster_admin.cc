@@ -40,6 +40,18 @@ Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient&
   co_return std::move(status.view);
 }
 
+Task<bool> is_cluster_running(Environment environment, RpcClient& rpc, Duration timeout) {
+  using Reply = proto::FetchClusterViewReply;
+  std::vector<Task<Result<Reply>>> calls;
+  calls.reserve(environment.config.managers.size());
+  for (const ManagerConfig& manager : environment.config.managers) {
+    calls.push_back(
+        rpc.call<Reply>(Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout}));
+  }
+  co_return std::ranges::any_of(co_await collect_all(environment.runtime, std::move(calls)),
+                                &Result<Reply>::ok);
+}
+
 Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout) {
   CO_ASSIGN_OR_RETURN(const ClusterView view, co_await fetch_cluster_view(environment, rpc, timeout));
   if (member == kNoIncarnation || member >= view.next_incarnation) {

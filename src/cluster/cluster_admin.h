@@ -28,6 +28,10 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
 // Returns the current view.
 Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout = 5s);
 
+// Asks each manager once, and returns true if one answers as the cluster manager. Unlike the other requests,
+// it does not wait for managers that refuse the connection, or for an election.
+Task<bool> is_cluster_running(Environment environment, RpcClient& rpc, Duration timeout = 2s);
+
 // Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
 // Fails with ENOENT if `member` has never joined.
 Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member,

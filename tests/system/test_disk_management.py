@@ -208,6 +208,24 @@ def test_invalid_changes_are_refused(make_cluster):
     assert has_contents(cluster.mounts[0], "data", write_file(cluster, "data", MIB))
 
 
+def test_replacement_disk_of_a_running_cluster_is_not_formatted(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, disk_size="64MiB", lease_duration="4s")
+    data = write_file(cluster, "data", MIB)
+    disk_path = cluster.get_disk_path("block-server-0")
+    cluster.kill("block-server-0")
+    disk_path.unlink()
+    assert "is already running" in get_error_message("format", cluster.config_path, "block-server-0")
+    assert not disk_path.exists()
+
+    disk_path.write_bytes(bytes(64 * MIB))
+    assert "zeroed disk" in get_error_message("format", cluster.config_path, "block-server-0", "--force")
+    assert disk_path.read_bytes() == bytes(64 * MIB)
+    cluster.start("block-server-0")
+    run_disk_command(cluster, "replace", "block-server-0")
+    cluster.kill("block-server-1")
+    assert has_contents(cluster.mounts[0], "data", data)
+
+
 def test_stopped_cluster_changes_all_addresses(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=3)
     data = write_file(cluster, "data", MIB)
@@ -218,12 +236,13 @@ def test_stopped_cluster_changes_all_addresses(make_cluster):
     assert has_contents(cluster.mounts[0], "data", data)
 
 
-@pytest.fixture
-def loop_device(tmp_path):
+@pytest.fixture(params=[512, 4096], ids=lambda sector_size: f"sector_size_{sector_size}")
+def loop_device(request, tmp_path):
     backing_path = tmp_path / "device.img"
     with backing_path.open("wb") as backing_file:
         backing_file.truncate(DISK_SIZE + 3 * MIB)
-    result = subprocess.run(["losetup", "--find", "--show", backing_path], capture_output=True, text=True)
+    result = subprocess.run(["losetup", "--find", "--show", f"--sector-size={request.param}", backing_path],
+                            capture_output=True, text=True)
     if result.returncode != 0:
         pytest.skip(f"no loop device: {result.stderr}")
     device = result.stdout.strip()
