@@ -2,11 +2,14 @@
 import errno
 import fcntl
 import functools
+import itertools
 import os
+import shutil
 import signal
 import threading
 
 from harness import run_concurrently, wait_until
+from system_calls import expect_error
 
 
 def test_calls_queued_behind_a_timeout_fail_without_waiting_again(make_cluster):
@@ -89,5 +92,32 @@ def test_metadata_logs_of_many_nodes_do_not_fill_the_disks(make_cluster):
             source, target = target, source
 
     run_concurrently([functools.partial(rename_repeatedly, index) for index in range(10)])
+    (cluster.mounts[0] / "file").write_bytes(b"data")
+    assert (cluster.mounts[1] / "file").read_bytes() == b"data"
+
+
+def call_until_enospc(function, arguments):
+    """Calls `function` with each of `arguments`, and fails unless one of the calls raises ENOSPC."""
+    with expect_error(errno.ENOSPC):
+        for argument in arguments:
+            function(argument)
+
+
+def test_growth_is_refused_and_removal_works_in_a_full_metadata_area(make_cluster):
+    cluster = make_cluster(nodes=4, disk_size="64MiB", lease_duration="4s")
+    directories = [mount / f"directory-{index}" for index, mount in enumerate(cluster.mounts)]
+
+    def create_files(directory):
+        directory.mkdir()
+        call_until_enospc(lambda index: (directory / str(index)).touch(), itertools.count())
+
+    def lengthen_names(directory):
+        call_until_enospc(lambda name: os.rename(directory / name, directory / name.zfill(250)),
+                          os.listdir(directory))
+
+    for step in (create_files, lengthen_names, shutil.rmtree):
+        run_concurrently([functools.partial(step, directory) for directory in directories])
+    assert os.listdir(cluster.mounts[0]) == []
+    wait_until(lambda: os.statvfs(cluster.mounts[0]).f_bavail > 0)
     (cluster.mounts[0] / "file").write_bytes(b"data")
     assert (cluster.mounts[1] / "file").read_bytes() == b"data"
