@@ -37,7 +37,8 @@ class LocalCluster:
     def get_incarnations(self) -> set[int]:
         status = run_command(self.binary, "status", "--json", self.directory / "cluster.toml",
                              allows_failure=True)
-        return {member["incarnation"] for member in json.loads(status)["members"]}
+        return {member["incarnation"] for member in json.loads(status)["members"]
+                if member["state"] in ("active", "silent")}
 
     def run_benchmark(self, *arguments: object, mount_count: int | None = None) -> Any:
         report = json.loads(run_command(self.binary, "bench", *arguments, "--json", "--",
