@@ -229,7 +229,7 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
       probe_totals[name] += simulation.get_cluster().get_counter(name);
     }
   }
-  for (const auto& [name, total] : probe_totals) EXPECT_GT(total, 0) << name;
+  expect_probe_coverage(probe_totals);
 }
 
 TEST(FaultSimulationTest, DetectsInjectedBugs) {

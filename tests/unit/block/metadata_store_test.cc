@@ -1,6 +1,7 @@
 #include "block/metadata_store.h"
 
 #include "block_cluster.h"
+#include "simulator/seeds.h"
 
 namespace gyrefs {
 namespace {
@@ -93,13 +94,13 @@ class StoreWorkload {
 TEST(MetadataStoreTest, KeepsAcknowledgedValuesAtHighFillAcrossPowerLoss) {
   std::map<std::string, uint64_t> totals{
       {"probe_metadata_area_full", 0}, {"probe_log_batch_invalid", 0}, {"metadata_relocated_bytes", 0}};
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+  for (const uint64_t seed : list_seeds(1, 12)) {
     SCOPED_TRACE(seed);
     StoreWorkload workload(seed);
     workload.run();
     for (auto& [name, total] : totals) total += workload.get_counter(name);
   }
-  for (const auto& [name, total] : totals) EXPECT_GT(total, 0) << name;
+  expect_probe_coverage(totals);
 }
 
 TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByGeneration) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "simulator/seeds.h"
 #include "storage/object_inspection.h"
 #include "storage_fixture.h"
 
@@ -285,12 +286,12 @@ TEST(ObjectCrashTest, MatchesTheModelAndLeaksNoBlock) {
                                                {"probe_replay_change_applied", 0},
                                                {"probe_replay_change_skipped", 0},
                                                {"probe_replay_removal", 0}};
-  for (uint64_t seed = 1; seed <= 150; ++seed) {
+  for (const uint64_t seed : list_seeds(1, 150)) {
     ObjectCrashScenario scenario(seed);
     ASSERT_EQ(scenario.simulator.run(scenario.run()), "") << "seed " << seed;
     for (auto& [name, count] : probe_counts) count += scenario.simulator.get_counter_total(name);
   }
-  for (const auto& [name, count] : probe_counts) EXPECT_GT(count, 0) << name;
+  expect_probe_coverage(probe_counts);
 }
 
 TEST(ObjectCrashTest, DetectsASkippedCloseMarker) {

@@ -239,10 +239,7 @@ TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
       totals[name] += scenario.get_simulator().get_counter_total(name);
     }
   }
-  for (const auto& [name, total] : totals) {
-    RecordProperty(name, total);
-    EXPECT_GT(total, 0) << name;
-  }
+  expect_probe_coverage(totals);
 }
 
 TEST(RandomFaultTest, IsDeterministic) {
