@@ -22,9 +22,9 @@ configure_preset() {
     --log-level=WARNING >/dev/null
 }
 
-# Usage: build_preset PRESET TARGET
+# Usage: build_preset PRESET TARGET...
 build_preset() {
-  ninja -C "build/$1" -j "$(get_job_count 1 1000)" "$2"
+  ninja -C "build/$1" -j "$(get_job_count 1 1000)" "${@:2}"
 }
 
 # Usage: run_as_root COMMAND...

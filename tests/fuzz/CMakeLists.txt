@@ -5,7 +5,7 @@ add_custom_target(fuzzers)
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
-  # The other presets only compile the source, so that it stays current and the linter sees it.
+  # The release preset has an object library instead, so that the linter sees the source.
   if(GYREFS_SANITIZERS MATCHES fuzzer)
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)

@@ -13,5 +13,5 @@ add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 foreach(bug release_dead_tokens_early skip_append_sequence skip_close_marker skip_fence skip_rebuild_gate
             skip_revoke_flush skip_silent_holder skip_sync skip_write_log_wait skip_write_replay
             skip_write_sequence space_ignore_snapshot space_skip_repair)
-  add_test(NAME simulation_detects_${bug} COMMAND simulate --seeds 3000 --injected-bug ${bug})
+  add_test(NAME simulation_detects_${bug} COMMAND simulate --seeds 3000 --jobs 1 --injected-bug ${bug})
 endforeach()
