@@ -66,9 +66,31 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
 }
 
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings) {
+  std::vector<std::pair<Range, size_t>> order;
+  order.reserve(mappings.size());
+  for (const Mapping& mapping : mappings) order.emplace_back(mapping.range, order.size());
+  std::ranges::sort(order, {}, [](const auto& entry) { return entry.first.begin; });
+  // The union of the ranges. Without overlaps, the order of the mappings has no effect on the result.
+  std::vector<Range> runs;
+  bool has_overlap = false;
+  for (const auto& [range, index] : order) {
+    if (runs.empty() || runs.back().end < range.begin) {
+      runs.push_back(range);
+    } else {
+      has_overlap |= range.begin < runs.back().end;
+      runs.back().end = std::max(runs.back().end, range.end);
+    }
+  }
+  if (!has_overlap) {
+    std::vector<Mapping> sorted;
+    sorted.reserve(mappings.size());
+    for (const auto& [range, index] : order) sorted.push_back(std::move(mappings[index]));
+    mappings = std::move(sorted);
+  }
+
   MappingSet old_mappings;
-  for (const Mapping& mapping : mappings) {
-    const Range range = mapping.range.intersect({0, inode.record.size()});
+  for (const Range& run : runs) {
+    const Range range = run.intersect({0, inode.record.size()});
     if (range.is_empty()) continue;
     CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, range, SIZE_MAX));
     for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));

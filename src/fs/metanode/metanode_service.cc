@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "fs/metanode/block_map.h"
-#include "fs/metanode/sender_state.h"
 
 namespace gyrefs {
 namespace {
@@ -22,6 +21,7 @@ MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, 
       owner_(owner),
       cleaner_(cleaner),
       compactor_(context, inodes, writer),
+      write_applier_(context, owner, compactor_),
       appender_(context, inodes, owner, flusher, compactor_),
       size_resolver_(context, owner),
       directory_editor_(context, inodes, owner, metadata),
@@ -56,44 +56,7 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& 
 
 Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::apply_batch(
     const proto::WriteBatchRequest& request, Incarnation caller) {
-  co_await owner_.wait_for_log_space();
-  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
-  InodeChange change;
-  CO_ASSIGN_OR_RETURN(auto sender, co_await load_sender_state(context_, inode, change, request.writer()));
-  CO_RETURN_IF_ERROR(check_sender(context_, caller));
-  // A late duplicate of a replayed batch. The state of its writer may be gone.
-  if (context_.is_recovered(request.writer())) co_return proto::MetanodeAcknowledgement();
-
-  std::vector<Mapping> mappings;
-  std::vector<Mapping> abandoned;
-  WallTime time = 0;
-  uint64_t minimum_size = 0;
-  for (const proto::WriteRecord& record : request.records()) {
-    const bool is_append = record.kind() == proto::WriteRecord::APPEND;
-    if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
-        !context_.has_injected_bug("skip_write_sequence")) {
-      context_.count_event("probe_duplicate_write_record");
-      continue;
-    }
-    if (is_append) {
-      // The append never returned, and placing it would need a token that a dead node may hold (I12).
-      context_.count_event("probe_abandoned_append");
-      sender.set_request_sequence(record.sequence());
-    } else {
-      sender.set_write_sequence(record.sequence());
-    }
-    time = std::max(time, record.time());
-    minimum_size = std::max(minimum_size, record.minimum_size());
-    for (const auto& message : record.mappings())
-      (is_append ? abandoned : mappings).push_back(Mapping::parse(message));
-  }
-  compactor_.observe_mappings(request.inode(), mappings);
-  CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(mappings)));
-  add_pending_frees(inode, change, abandoned);
-  record_modification(inode.record, time, minimum_size);
-  store_sender_state(inode, change, request.writer(), sender);
-  CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), inode));
-  context_.count_event("metanode_batch_count");
+  CO_RETURN_IF_ERROR(co_await write_applier_.apply(caller, request));
   co_return proto::MetanodeAcknowledgement();
 }
 

@@ -4,6 +4,7 @@
 #include "fs/metanode/cleaner.h"
 #include "fs/metanode/directory_editor.h"
 #include "fs/metanode/size_resolver.h"
+#include "fs/metanode/write_applier.h"
 
 namespace gyrefs {
 
@@ -36,6 +37,7 @@ class MetanodeService {
   InodeOwner& owner_;
   Cleaner& cleaner_;
   Compactor compactor_;
+  WriteApplier write_applier_;
   Appender appender_;
   SizeResolver size_resolver_;
   DirectoryEditor directory_editor_;

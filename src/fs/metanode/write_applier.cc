@@ -1,0 +1,85 @@
+#include "fs/metanode/write_applier.h"
+
+#include "fs/metanode/block_map.h"
+#include "fs/metanode/sender_state.h"
+
+namespace gyrefs {
+namespace {
+
+// A transaction takes no more requests once they amount to log_size divided by this.
+constexpr uint64_t kTransactionsPerLog = 8;
+
+}  // namespace
+
+WriteApplier::WriteApplier(const NodeContext& context, InodeOwner& owner, Compactor& compactor)
+    : context_(context),
+      owner_(owner),
+      compactor_(compactor),
+      batcher_(context, std::bind_front(&WriteApplier::commit_batch, this)) {}
+
+Task<Status> WriteApplier::apply(Incarnation caller, const proto::WriteBatchRequest& request) {
+  const auto update = std::make_shared<Update>(Update{.caller = caller, .request = &request});
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), update));
+  context_.count_event("metanode_batch_count");
+  co_return update->status;
+}
+
+// After a failure, the callers repeat the updates of earlier transactions too, which are then duplicates.
+Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
+  const uint64_t max_byte_count = context_.config.log_size / kTransactionsPerLog;
+  for (auto update = batch.begin();;) {
+    co_await owner_.wait_for_log_space();
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
+    InodeChange change;
+    MergedUpdates merged;
+    for (uint64_t byte_count = 0; update != batch.end() && byte_count <= max_byte_count; ++update) {
+      byte_count += (*update)->request->ByteSizeLong();
+      CO_RETURN_IF_ERROR(co_await add_update(inode, change, **update, merged));
+    }
+    compactor_.observe_mappings(id, merged.mappings);
+    CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(merged.mappings)));
+    add_pending_frees(inode, change, merged.abandoned);
+    record_modification(inode.record, merged.time, merged.minimum_size);
+    if (update == batch.end()) co_return co_await owner_.commit(std::move(change), inode);
+    CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+    context_.count_event("probe_write_batches_split");
+    inode = {};
+    co_await context_.runtime.yield();
+  }
+}
+
+Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, Update& update,
+                                      MergedUpdates& merged) {
+  const Incarnation writer = update.request->writer();
+  if (!merged.senders.contains(writer)) {
+    CO_ASSIGN_OR_RETURN(merged.senders[writer], co_await load_sender_state(context_, inode, change, writer));
+  }
+  update.status = check_sender(context_, update.caller);
+  // The batch of a recovered writer is a late duplicate of a replayed one. Its state may be gone.
+  if (!update.status.ok() || context_.is_recovered(writer)) co_return Status();
+
+  proto::SenderState& sender = merged.senders[writer];
+  for (const proto::WriteRecord& record : update.request->records()) {
+    const bool is_append = record.kind() == proto::WriteRecord::APPEND;
+    if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
+        !context_.has_injected_bug("skip_write_sequence")) {
+      context_.count_event("probe_duplicate_write_record");
+      continue;
+    }
+    if (is_append) {
+      // The append never returned, and placing it would need a token that a dead node may hold (I12).
+      context_.count_event("probe_abandoned_append");
+      sender.set_request_sequence(record.sequence());
+    } else {
+      sender.set_write_sequence(record.sequence());
+    }
+    merged.time = std::max(merged.time, record.time());
+    merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
+    for (const auto& message : record.mappings())
+      (is_append ? merged.abandoned : merged.mappings).push_back(Mapping::parse(message));
+  }
+  store_sender_state(inode, change, writer, sender);
+  co_return Status();
+}
+
+}  // namespace gyrefs

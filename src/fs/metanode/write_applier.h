@@ -1,0 +1,44 @@
+#pragma once
+
+#include "fs/metanode/compactor.h"
+#include "fs/metanode/inode_owner.h"
+#include "fs/metanode/request_batcher.h"
+
+namespace gyrefs {
+
+// Applies the write batches of all nodes at the metanode. Concurrent batches share a transaction, which
+// visits the block map in key order: alone, each update of an interleaved writer would touch another leaf.
+class WriteApplier {
+ public:
+  WriteApplier(const NodeContext& context, InodeOwner& owner, Compactor& compactor);
+
+  // Returns once `request` is durable. `request` must stay valid until then, or until this is destroyed.
+  Task<Status> apply(Incarnation caller, const proto::WriteBatchRequest& request);
+
+ private:
+  struct Update {
+    Incarnation caller = kNoIncarnation;
+    const proto::WriteBatchRequest* request = nullptr;
+    Status status;
+  };
+  using Batch = RequestBatcher<Update>::Batch;
+
+  // The effect of the updates of one transaction.
+  struct MergedUpdates {
+    std::map<Incarnation, proto::SenderState> senders;
+    std::vector<Mapping> mappings;
+    std::vector<Mapping> abandoned;
+    WallTime time = 0;
+    uint64_t minimum_size = 0;
+  };
+
+  Task<Status> commit_batch(InodeId id, const Batch& batch);
+  Task<Status> add_update(LockedInode& inode, InodeChange& change, Update& update, MergedUpdates& merged);
+
+  NodeContext context_;
+  InodeOwner& owner_;
+  Compactor& compactor_;
+  RequestBatcher<Update> batcher_;
+};
+
+}  // namespace gyrefs
