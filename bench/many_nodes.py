@@ -197,13 +197,15 @@ def run_cases(options: argparse.Namespace) -> None:
     try:
         with measure_time(f"start of {options.nodes} mounts"):
             run_command(cluster.binary, "cluster", "up", cluster.directory, f"--nodes={options.nodes}",
-                        f"--block-servers={options.block_servers}", f"--disk-size={options.disk_size}")
+                        f"--block-servers={options.block_servers}", f"--disk-size={options.disk_size}",
+                        f"--fault-tolerance={min(2, (options.block_servers - 1) // 2)}")
         incarnations = cluster.get_incarnations()
         for case in options.cases:
             CASES[case](cluster)
         print(f"expelled members: {len(incarnations - cluster.get_incarnations())}")
     finally:
-        run_command(cluster.binary, "cluster", "down", cluster.directory)
+        if (cluster.directory / "cluster.toml").exists():
+            run_command(cluster.binary, "cluster", "down", cluster.directory)
         run_command("rm", "--recursive", "--one-file-system", cluster.directory)
 
 
