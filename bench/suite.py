@@ -73,12 +73,11 @@ def load_systems(arguments: argparse.Namespace) -> list[System]:
     return [system for system in systems if not arguments.systems or system.name in arguments.systems]
 
 
-def run_system(system: System, parent_directory: Path, results: Results) -> bool:
+def run_system(system: System, directory: Path, results: Results) -> bool:
     """Runs each case once on a new cluster. Returns whether all succeeded."""
     is_successful = True
-    directory = Path(tempfile.mkdtemp(prefix="suite-", dir=parent_directory))
-    (directory / "cluster").mkdir()
-    with start_cluster(system, directory / "cluster") as cluster:
+    directory.mkdir()
+    with start_cluster(system, directory) as cluster:
         for case in system.cases or PORTABLE_CASES:
             print(f"{system.name}: {case}", file=sys.stderr)
             try:
@@ -86,7 +85,6 @@ def run_system(system: System, parent_directory: Path, results: Results) -> bool
             except (BenchmarkError, OSError) as error:
                 print(f"FAILED: {system.name}: {case}: {error}", file=sys.stderr)
                 is_successful = False
-    shutil.rmtree(directory)
     return is_successful
 
 
@@ -97,12 +95,15 @@ def main() -> int:
         results.load_csv(arguments.output)
     is_successful = True
     for system in load_systems(arguments) * arguments.runs:
+        directory = Path(tempfile.mkdtemp(prefix="suite-", dir=arguments.directory))
         try:
-            is_successful &= run_system(system, arguments.directory, results)
+            is_successful &= run_system(system, directory / "cluster", results)
         except BenchmarkError as error:
             print(f"FAILED: {system.name}: {error}", file=sys.stderr)
             is_successful = False
-        results.store_csv(arguments.output)
+        finally:
+            results.store_csv(arguments.output)
+            shutil.rmtree(directory, ignore_errors=True)
     print(results.format_summary())
     results.store_plot(arguments.output.with_suffix(".png"))
     return 0 if is_successful else 1
