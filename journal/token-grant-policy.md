@@ -17,8 +17,22 @@ Both policies are in `src/token/grant_policy.cc`, selected by `Config::token_pol
 | `kAdaptive`: exact while contended | 1 |
 
 The one revoke takes back the first writer's whole file. The client splits it around its pins, so the requester
-does not wait for an unrelated write. The price is one request for each write. Throughput on real mounts has not
-been compared.
+does not wait for an unrelated write. The price is one request for each write.
+
+On 16 real mounts, in MB/s, median (worst) of three alternating runs. The classic runs wrote half as much data.
+
+| Policy | 1 MB records | 47,008 bytes | 4,000 bytes |
+|---|---|---|---|
+| `kClassic` | 620 (616) | 81 (79) | 1.4 (1.3) |
+| Its revokes per write, and per second | 1.09, 675 | 0.91, 1,560 | 0.70, 265 |
+| Exact, requested after the payload write | | 110 (105) | |
+| Exact, requested during the payload write (default) | 659 (656) | 119 (114) | 21 (20) |
+| Its revokes per write, first step included | 0.015 | 0.003 | 0.015 |
+| Exact, and the next range prefetched by its stride | | | 21 (20) |
+
+The storm costs large writes only 6%, because no token is pinned while a payload is written. Logged payloads
+collapse 15-fold. Prefetch by stride gains nothing: a token request is short beside a log commit. Commit `996d1f8`
+has both prefetch variants, and `1763c52` removes them.
 
 The first definition of quiet was 5 s without a conflict. That is wrong for this workload: exact grants prevent
 conflicts, so the file would turn quiet in mid-checkpoint. A request from a different node than the previous one
