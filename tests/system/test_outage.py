@@ -8,8 +8,9 @@ import shutil
 import signal
 import threading
 
-from harness import run_concurrently, wait_until
-from system_calls import expect_error
+from harness import open_descriptor, run_concurrently, wait_until
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, allocate_range,
+                          expect_error)
 
 
 def test_calls_queued_behind_a_timeout_fail_without_waiting_again(make_cluster):
@@ -115,7 +116,18 @@ def test_growth_is_refused_and_removal_works_in_a_full_metadata_area(make_cluste
         call_until_enospc(lambda name: os.rename(directory / name, directory / name.zfill(250)),
                           os.listdir(directory))
 
-    for step in (create_files, lengthen_names, shutil.rmtree):
+    def add_sender_states(directory):
+        """Uses a mount that has changed neither the directory nor its files."""
+        other_mount = next(mount for mount in cluster.mounts if mount != directory.parent)
+        path = other_mount / directory.name / min(os.listdir(directory), key=len)
+        with expect_error(errno.ENOSPC):
+            path.rename(path.with_name("x"))
+        with open_descriptor(path, os.O_RDWR) as descriptor:
+            allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1)
+            with expect_error(errno.ENOSPC):
+                allocate_range(descriptor, FALLOC_FL_ZERO_RANGE, 0, 1)
+
+    for step in (create_files, lengthen_names, add_sender_states, shutil.rmtree):
         run_concurrently([functools.partial(step, directory) for directory in directories])
     assert os.listdir(cluster.mounts[0]) == []
     wait_until(lambda: os.statvfs(cluster.mounts[0]).f_bavail > 0)

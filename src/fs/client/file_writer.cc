@@ -81,6 +81,9 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
     const Range step{remainder.begin, map.end()};
+    remainder.begin = step.end;
+    // Without a mapping, the record would change only the modification time, and may add a sender state.
+    if (map.mappings().empty() && context_.blocks.is_nearly_full()) continue;
     // A hole inside one mapping adds an entry to the block map.
     if (map.mappings_size() == 1 && step.get_length() < kMiB)
       CO_RETURN_IF_ERROR(context_.check_metadata_space());
@@ -91,7 +94,6 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
     }
     co_await log_write(inode, step, std::move(holes), 0, context_.runtime.get_wall_time());
     co_await flusher_.flush(inode);
-    remainder.begin = step.end;
   }
   co_await inodes_.invalidate_pages(inode->id, range);
   co_return Status();
@@ -100,6 +102,9 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const TimePoint deadline = context_.get_deadline();
   const Range last_byte{size - 1, size};
+  // The record may add a sender state to the inode.
+  co_await context_.wait_for_metadata_space();
+  CO_RETURN_IF_ERROR(context_.check_metadata_space());
   co_await log_.wait_for_space();
   const TokenPin pin =
       co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, last_byte);

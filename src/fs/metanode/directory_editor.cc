@@ -55,6 +55,8 @@ struct DirectoryEditor::Attempt {
   LockedInodes locked;
   InodeChange change;
   WallTime time = 0;
+  // The change would add a sender state to the directory.
+  bool is_new_sender = false;
   proto::DirectoryChangeReply reply;
 };
 
@@ -63,9 +65,7 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
   Attempt attempt{.sender = sender,
                   .request = request,
                   .deadline = context_.runtime.get_time() + Duration(request.timeout_nanoseconds())};
-  const bool lengthens_name = request.rename().target_name().size() > request.name().size();
-  if (request.has_create() || request.has_link() || lengthens_name)
-    co_await context_.wait_for_metadata_space();
+  if (!request.has_remove()) co_await context_.wait_for_metadata_space();
   if (!request.takes_over()) {
     CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
     const auto entry = co_await find_entry(directory, request.name());
@@ -108,6 +108,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
     CO_RETURN_IF_ERROR(check_sender(context_, attempt.sender));
     if (request.sequence() > sender.request_sequence()) {
       attempt.time = context_.runtime.get_wall_time();
+      attempt.is_new_sender = sender.request_sequence() == 0;
       status = context_.check_deadline(attempt.deadline);
       if (status.ok()) status = co_await add_change(attempt);
       if (get_error_number(status) == EAGAIN) co_return false;
@@ -211,7 +212,9 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
     CO_RETURN_IF_ERROR(co_await check_removable(attempt.locked.at(target->inode()), S_ISDIR(entry.type())));
   }
 
-  if (!target && rename.target_name().size() > attempt.request.name().size()) {
+  const bool removes_entry = target && mode != RenameMode::kExchange;
+  const bool lengthens_name = !target && rename.target_name().size() > attempt.request.name().size();
+  if (!removes_entry && (lengthens_name || attempt.is_new_sender)) {
     CO_RETURN_IF_ERROR(context_.check_metadata_space());
   }
 
