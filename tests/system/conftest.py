@@ -1,20 +1,18 @@
 """Fixtures that start real clusters, check them after the test, and always remove them."""
 
-import ctypes
 import shutil
 
 import pytest
 
 pytest.register_assert_rewrite("harness", "fault_support")
 
-from harness import SANITIZER_REPORT, Cluster, list_mount_points  # noqa: E402
+from harness import SANITIZER_REPORT, Cluster, become_subreaper, list_mount_points  # noqa: E402
 
-PR_SET_CHILD_SUBREAPER = 36
 PRINTED_LOG_LINE_COUNT = 15
 
 
 def pytest_configure():
-    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0
+    become_subreaper()
 
 
 def print_logs(cluster):

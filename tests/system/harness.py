@@ -1,6 +1,7 @@
 """Runs the binary that $GYREFS_BINARY names, and local clusters of it."""
 
 import contextlib
+import ctypes
 import json
 import mmap
 import os
@@ -19,6 +20,12 @@ GIB = 1024 * MIB
 
 BINARY = Path(os.environ.get("GYREFS_BINARY", Path(__file__).parents[2] / "build/release/gyrefs")).resolve()
 SANITIZER_REPORT = re.compile(r"\w+Sanitizer|runtime error:")
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def become_subreaper():
+    """Cluster needs this, to wait for the daemons."""
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0
 
 
 def make_command(*arguments):

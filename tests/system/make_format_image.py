@@ -1,0 +1,141 @@
+#!/usr/bin/python3
+"""Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Usage, as root: make_format_image.py OUTPUT
+
+The archive holds the configuration and the disks of a cluster that was killed with SIGKILL, and
+expected.json, which describes a local directory that has received the same operations.
+"""
+
+import contextlib
+import hashlib
+import json
+import os
+import stat
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from harness import KIB, MIB, Cluster, become_subreaper, open_descriptor
+
+# Only this modification time is compared, because the others differ between the two directories.
+FIXED_TIME_NS = 1_000_000_000_123_456_789
+
+
+def make_contents(label, size):
+    """Compresses well, although every 512 bytes are unique."""
+    lines = (f"{label} {offset}".ljust(511, label[0]) + "\n" for offset in range(0, size, 512))
+    return "".join(lines).encode()[:size]
+
+
+def describe_file(path):
+    attributes = path.lstat()
+    description = {"mode": stat.filemode(attributes.st_mode), "owner": [attributes.st_uid, attributes.st_gid],
+                   "link_count": attributes.st_nlink, "device": attributes.st_rdev,
+                   "has_fixed_time": attributes.st_mtime_ns == FIXED_TIME_NS}
+    if path.is_symlink():
+        return description | {"target": os.readlink(path)}
+    if path.is_dir():
+        # Local file systems differ in the link counts of directories.
+        del description["link_count"]
+    if path.is_file():
+        description |= {"size": attributes.st_size, "sha256": hashlib.sha256(path.read_bytes()).hexdigest()}
+    names = (name for name in os.listxattr(path) if name.startswith("user."))
+    return description | {"extended_attributes": {name: os.getxattr(path, name).hex() for name in names}}
+
+
+def describe_tree(root):
+    return {str(path.relative_to(root)): describe_file(path) for path in sorted(root.rglob("*"))}
+
+
+def create_checkpointed_files(root):
+    (root / "extent").write_bytes(make_contents("extent", MIB + 1234))
+    (root / "inline").write_bytes(make_contents("inline", 1000))
+    (root / "empty").touch()
+    os.utime(root / "empty", ns=(FIXED_TIME_NS, FIXED_TIME_NS))
+    with open_descriptor(root / "sparse") as descriptor:
+        # The block map needs several pages.
+        for index in range(30):
+            os.pwrite(descriptor, make_contents(f"sparse-{index}", 700), index * 100_000)
+        os.pwrite(descriptor, make_contents("tail", 40 * KIB), 4 * MIB + 1)
+    with open_descriptor(root / "overwritten") as descriptor:
+        os.write(descriptor, make_contents("old", 200 * KIB))
+        os.pwrite(descriptor, make_contents("new", 30 * KIB), 50_001)
+        os.ftruncate(descriptor, 150_000)
+
+    directory = root / "parent" / "large"
+    directory.mkdir(parents=True)
+    # The directory needs several pages.
+    for index in range(100):
+        os.link(root / "inline", directory / f"link-{index}".ljust(120, "x"))
+    (root / "symlink").symlink_to("parent/large")
+    os.mkfifo(root / "fifo")
+    os.mknod(root / "device", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    os.chown(root / "extent", 1234, 5678)
+    os.chmod(root / "extent", 0o2750)
+    os.setxattr(root / "extent", "user.binary", bytes(range(256)))
+    os.setxattr(root / "parent", "user.empty", b"")
+
+
+def make_logged_changes(first_root, second_root, descriptors):
+    """Leaves its descriptors open in the ExitStack `descriptors`, because a close would flush the writes."""
+    def open_file(path, flags=0):
+        return descriptors.enter_context(open_descriptor(path, os.O_RDWR | os.O_CREAT | flags))
+
+    (first_root / "logged").mkdir()
+    (first_root / "logged" / "closed").write_bytes(make_contents("closed", 50 * KIB))
+    (first_root / "parent" / "large" / "link-7".ljust(120, "x")).unlink()
+    (first_root / "fifo").rename(first_root / "logged" / "fifo")
+    (first_root / "logged" / "symlink").symlink_to("../extent")
+    os.setxattr(first_root / "inline", "user.logged", b"value")
+
+    unlinked = open_file(first_root / "unlinked")
+    os.write(unlinked, make_contents("unlinked", 64 * KIB))
+    os.fsync(unlinked)
+    (first_root / "unlinked").unlink()
+
+    for index, root in enumerate((first_root, second_root)):
+        appended = open_file(root / "logged" / "appended", os.O_APPEND)
+        os.write(appended, make_contents(f"append-{index}", (100, 20 * KIB)[index]))
+    dirty = open_file(second_root / "logged" / "dirty")
+    os.write(dirty, make_contents("dirty-extent", 100 * KIB))
+    os.write(dirty, make_contents("dirty-payload", 10 * KIB))
+    os.pwrite(open_file(first_root / "extent"), make_contents("dirty-inline", 300), 12_345)
+
+
+def write_disks(cluster):
+    # The default stripe of 4 + 2 shards, because the coefficients of the code are part of the format.
+    cluster.up(nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
+               flush_interval="60s")
+    create_checkpointed_files(cluster.mounts[0])
+    # The clean shutdown checkpoints these files into pages.
+    cluster.down()
+    cluster.up()
+    # The descriptors fail to close, because their nodes are dead.
+    with contextlib.suppress(OSError), contextlib.ExitStack() as descriptors:
+        make_logged_changes(*cluster.mounts, descriptors)
+        cluster.kill_all()
+    assert cluster.pids == {}, "an operation failed before the processes were killed"
+
+
+def make_image(output_path, directory):
+    reference_root = directory / "reference"
+    reference_root.mkdir()
+    create_checkpointed_files(reference_root)
+    with contextlib.ExitStack() as descriptors:
+        make_logged_changes(reference_root, reference_root, descriptors)
+
+    cluster = Cluster(directory / "cluster")
+    try:
+        write_disks(cluster)
+    finally:
+        cluster.down()
+    (cluster.directory / "expected.json").write_text(json.dumps(describe_tree(reference_root), indent=1))
+    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file", output_path,
+                    "--directory", cluster.directory, "cluster.toml", "expected.json", "disk"], check=True)
+
+
+if __name__ == "__main__":
+    become_subreaper()
+    os.umask(0o022)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        make_image(Path(sys.argv[1]), Path(temporary_directory))

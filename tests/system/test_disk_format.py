@@ -1,0 +1,56 @@
+"""Every version opens the image of disk format version 1. Never regenerate the image to make this pass."""
+
+import hashlib
+import json
+import random
+import secrets
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness import KIB
+from make_format_image import describe_tree, make_contents
+
+IMAGE_PATH = Path(__file__).parent / "images" / "version-1.tar.xz"
+IMAGE_SHA256 = "388a53dca0a96ac610a1ce5ccac13f5dfde239eae0d2141a4eb622d74380311b"
+# With the root directory, and without the file that was open and unlinked.
+INODE_COUNT = 16
+
+
+def extract_image(cluster):
+    """Returns the description of the expected files."""
+    assert hashlib.sha256(IMAGE_PATH.read_bytes()).hexdigest() == IMAGE_SHA256
+    with tarfile.open(IMAGE_PATH) as archive:
+        archive.extractall(cluster.directory)
+    config = cluster.load_config()
+    key_path = cluster.directory / f"{config['cluster_name']}.key"
+    key_path.touch(0o600)
+    key_path.write_text(secrets.token_hex(32))
+    # Concurrent tests need different addresses.
+    old_host = config["manager"][0]["address"].split(":")[0]
+    new_host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
+    cluster.config_path.write_text(cluster.config_path.read_text().replace(old_host, new_host))
+    return json.loads((cluster.directory / "expected.json").read_text())
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("lost_indices", [(), (0, 1), (2, 3), (4, 5)], ids=str)
+def test_version_1_image_is_replayed_and_intact(make_cluster, lost_indices):
+    cluster = make_cluster(start=False)
+    expected_files = extract_image(cluster)
+    cluster.up(nodes=2, address_generation=1, flush_interval="100ms")
+    # Without these disks, reads must decode the stored parity.
+    lost_names = [f"block-server-{index}" for index in lost_indices]
+    cluster.kill(*lost_names)
+    assert describe_tree(cluster.mounts[0]) == expected_files
+    for name in lost_names:
+        cluster.start(name)
+
+    contents = make_contents("later", 300 * KIB)
+    (cluster.mounts[0] / "later").write_bytes(contents)
+    assert (cluster.mounts[1] / "later").read_bytes() == contents
+    (cluster.mounts[1] / "later").unlink()
+    assert describe_tree(cluster.mounts[1]) == expected_files
+    result = cluster.fsck()
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert f"\n{INODE_COUNT} inodes" in f"\n{result.stdout}"
