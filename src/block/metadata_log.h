@@ -61,7 +61,7 @@ class MetadataLog {
   Task<> wait_until_durable(uint64_t end);
   // Reads durable bytes, without verification.
   Task<Result<Buffer>> read(Range positions);
-  // Durably gives up the batches before `tail`, and records the durable end. One call at a time.
+  // Durably discards the batches before `tail`, and records the durable end. One call at a time.
   Task<Status> write_anchors(uint64_t tail);
 
   uint64_t get_capacity() const { return capacity_; }

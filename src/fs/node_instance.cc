@@ -175,7 +175,7 @@ Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hol
   if (punch_hole) {
     CO_RETURN_IF_ERROR(co_await writer_.punch_hole(open_file.inode, range));
   } else {
-    // Redirect-on-write cannot reserve a place for later writes, but a request that cannot fit now is
+    // Redirect-on-write cannot reserve sectors for later writes, but a request that cannot fit now is
     // refused.
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(file.inode));
     const SpaceUsage usage = co_await extents_.get_usage();

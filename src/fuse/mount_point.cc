@@ -45,7 +45,7 @@ Status check_device() {
 }
 
 bool is_daemon_dead(const std::string& path) {
-  // A paused daemon would block the query for good, so the thread is not joined.
+  // A paused daemon would block the query forever, so the thread is not joined.
   std::packaged_task<int()> query(
       [path] { return get_error_number(query_mount(path, kStatisticsAttribute).status()); });
   std::future<int> result = query.get_future();

@@ -73,7 +73,7 @@ class Transaction {
   void set_header(Object& object, std::string header);
   void put(Object& object, std::string key, std::string value);
   void erase(Object& object, std::string key);
-  // Deletes the object, with any remaining entries, for good.
+  // Permanently deletes the object, with any remaining entries.
   void remove(Object& object);
   // Adds `id` to the store's cleanup set.
   void request_cleanup(ObjectId id);
