@@ -137,7 +137,8 @@ def measure_slow_server(cluster: Cluster) -> Metrics:
     if not BLKIO_ROOT.is_dir():
         raise BenchmarkError(f"{BLKIO_ROOT} is missing: the case requires the cgroup v1 blkio controller")
     initial_bytes = cluster.sum_counter("disk_write_bytes")
-    seconds = run_checkpoint(cluster)["checkpoint_seconds"]
+    healthy_report = run_checkpoint(cluster)
+    seconds = healthy_report["checkpoint_seconds"]
     healthy_rate = (cluster.sum_counter("disk_write_bytes") - initial_bytes) / SERVER_COUNT / seconds
     pid = cluster.get_pid("block-server-0")
     parent = BLKIO_ROOT / Path(f"/proc/{pid}/cgroup").read_text().split(":blkio:/")[1].split("\n")[0]
@@ -148,7 +149,8 @@ def measure_slow_server(cluster: Cluster) -> Metrics:
         limit = f"{os.major(device)}:{os.minor(device)} {int(healthy_rate / 10)}"
         (group / "blkio.throttle.write_bps_device").write_text(limit)
         (group / "cgroup.procs").write_text(str(pid))
-        return get_throughput(run_checkpoint(cluster))
+        return get_throughput(run_checkpoint(cluster)) | {
+            "healthy_mb_per_second": healthy_report["checkpoint_mb_per_second"]}
     finally:
         (parent / "cgroup.procs").write_text(str(pid))
         group.rmdir()
