@@ -1,0 +1,35 @@
+# Duration of the test command
+
+## Problem
+
+`scripts/test` must finish in 25 minutes on 32 cores, and in 90 minutes (10,800 CPU seconds) on 2. It built about 290
+sources in four presets, linted each source, and ran every unit test under both sanitizers, one stage after another.
+All numbers below come from a machine with a load average of 40 to 190 on 32 cores, and each was measured once.
+
+One typical source took 7.4 s to compile, of which 4.8 s was parsing, and 13.6 s in clang-tidy. Parsing the whole
+`fs` library as one translation unit took 12.1 s. The library headers were the cost, not the project's code.
+
+## Changes
+
+| Change | CPU time before | CPU time after |
+|---|---|---|
+| Unity build in batches of 12, release preset | 2,080 s | 790 to 860 s |
+| Unity build for clang-tidy | about 4,000 s (290 times the sample) | 870 to 960 s |
+| ASan unit tests with 4 seeds, without the injected bugs and the 700-server test | 2,010 s | 530 s |
+| TSan builds only `gyrefs` and the two test programs that have threads | not measured | 460 to 610 s to build, 26 s to run |
+
+The system tests mostly wait for leases and timeouts. Running the other checks beside them hides 468 s of elapsed time.
+
+## Costs and rejected options
+
+- A unity build needs unique file-local names in each target; ten were renamed. It can hide a missing `#include`, and
+  clang-tidy checks that inspect only the main file no longer apply. A plain `cmake --preset` still compiles each
+  source separately.
+- Precompiled headers were not tried, because clang-tidy would still traverse the declarations once for each source.
+- The first guess was that the whole-cluster simulation was expensive. It is not: a seed takes 0.25 s, and each injected
+  bug is found within 65 seeds. The release stage therefore keeps all of it.
+
+## Result
+
+With an empty compiler cache, on 16 of the loaded cores, the command took 948 s and 9,470 CPU seconds. That extrapolates
+to 79 minutes on 2 cores, which leaves little slack. The system tests use 48% of the CPU time, and the builds 33%.
