@@ -22,12 +22,12 @@ The system tests mostly wait for leases and timeouts. Running the other checks b
 
 ## Costs and rejected options
 
-- A unity build needs unique file-local names in each target; ten were renamed. It can hide a missing `#include`, and
+- A unity build needs unique file-local names in each target; twelve were renamed. It can hide a missing `#include`, and
   clang-tidy checks that inspect only the main file no longer apply. A plain `cmake --preset` still compiles each
   source separately.
 - Precompiled headers were not tried, because clang-tidy would still traverse the declarations once for each source.
 - The first guess was that the whole-cluster simulation was expensive. It is not: a seed takes 0.25 s, and each injected
-  bug is found within 65 seeds. The release stage therefore keeps all of it.
+  bug was found within 65 seeds (522 for `skip_silent_holder` at a later commit). The release stage keeps all of it.
 
 ## Result
 
