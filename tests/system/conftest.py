@@ -31,6 +31,7 @@ def check_and_remove_cluster(cluster):
     finally:
         cluster.run_command("down", check=False)
         print_logs(cluster)
+        print(f"Unexpected exits: {cluster.unexpected_exits}")
         reporting_processes = [name for name, log in cluster.read_logs().items()
                                if SANITIZER_REPORT.search(log)]
         assert list_mount_points(cluster.directory) == []
