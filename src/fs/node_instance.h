@@ -18,6 +18,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   ObjectStore& get_objects() { return objects_; }
   InodeCache& get_inodes() { return inodes_; }
   Cleaner& get_cleaner() { return cleaner_; }
+  bool has_background_work() const { return !cleaner_.is_idle() || metanode_.is_compacting(); }
   // Flushes, and gives up every role and region, so that leaving the cluster delays no other node.
   Task<> hand_over();
 

@@ -37,7 +37,7 @@ void collect_member_gauges(const ClusterView& view, GaugeList& gauges) {
 // Brings the stored metadata up to date for fsck.
 struct Quiescer {
   Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, CallContext&) {
-    while (!node.get_cleaner().is_idle()) {
+    while (node.has_background_work()) {
       co_await node.get_cleaner().run_now();
       co_await node.get_context().runtime.sleep_for(10ms);
     }

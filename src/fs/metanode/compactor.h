@@ -15,6 +15,8 @@ class Compactor {
   // `mappings` are being stored in the block map of the inode.
   void observe_mappings(InodeId id, const std::vector<Mapping>& mappings);
 
+  bool is_idle() const { return candidates_.empty(); }
+
  private:
   struct Candidates {
     RangeSet inline_ranges;

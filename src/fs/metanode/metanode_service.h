@@ -14,6 +14,8 @@ class MetanodeService {
   MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes, InodeOwner& owner,
                   Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata);
 
+  bool is_compacting() const { return !compactor_.is_idle(); }
+
  private:
   // Runs `handler`, and answers only with a valid lease (I7).
   template <typename Request, typename Reply,
