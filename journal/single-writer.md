@@ -2,7 +2,7 @@
 
 ## Problem
 
-One rank with synchronous writes of 1-8 MiB reaches 35% of the disk roofline. The target is 70%.
+One rank with synchronous writes of 1-8 MiB reaches 35 to 39% of the disk roofline. The target is 70%.
 
 ## Profile
 

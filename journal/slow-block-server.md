@@ -32,6 +32,7 @@ MB/s in three alternating runs on a loaded machine, where the healthy rate is th
 | After | 577, 586, 571 | 566, 576, 673 | 529, 599, 544 |
 
 About 70 pieces of 2,000 are written twice, and none in the healthy runs whose counters were read.
+On a quiet machine, three runs gave 1,091, 1,257 and 1,174 MB/s, against healthy rates of 1,156, 1,300 and 1,307.
 
 ## Limit
 
