@@ -38,7 +38,7 @@ class NamespaceCluster(Cluster):
         """Formats and starts the cluster. `disk_size` is one size, or a list with one for each disk."""
         counts = {"block-server": block_servers, "manager": managers, "node": nodes}
         names = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
-        self.addresses = {name: f"10.77.0.{index + 1}" for index, name in enumerate(names)}
+        self.addresses = {name: f"192.168.213.{index + 1}" for index, name in enumerate(names)}
         self.mounts = [self.directory / "mnt" / str(index) for index in range(nodes)]
         for path in (self.directory / "log", *self.mounts):
             path.mkdir(parents=True)
@@ -83,7 +83,7 @@ class NamespaceCluster(Cluster):
 
     def _create_network(self):
         self._add_namespace(SWITCH)
-        commands = ["link add bridge0 up type bridge", "address add 10.77.0.254/24 dev bridge0"]
+        commands = ["link add bridge0 up type bridge", "address add 192.168.213.254/24 dev bridge0"]
         for name in self.addresses:
             self._add_namespace(name)
             commands.append(f"link add {name} up master bridge0 type veth "

@@ -41,7 +41,7 @@ class Deployment(NamespaceCluster):
     def create_hosts(self, package_root):
         self.package_root = package_root
         hosts = STORAGE_HOSTS + NODE_HOSTS
-        self.addresses = {host: f"10.77.0.{index + 1}" for index, host in enumerate(hosts)}
+        self.addresses = {host: f"192.168.213.{index + 1}" for index, host in enumerate(hosts)}
         self.config_path = self.get_config_path("store1")
         self.mounts = [self.directory / "mnt" / host for host in NODE_HOSTS]
         for path in (self.directory / "log", *self.mounts, *(self.directory / host for host in hosts)):
@@ -116,7 +116,7 @@ def write_config(deployment):
     text = (deployment.package_root / "usr/share/gyrefs/gyrefs.toml").read_text()
     text = re.sub(r"/dev/disk/by-id/nvme-EXAMPLE_(\d)A", rf"{deployment.directory}/store\1/disk.img", text)
     text = text.replace('# lease_duration = "10s"', 'lease_duration = "20s"')
-    deployment.config_path.write_text(text.replace("192.0.2.", "10.77.0.").replace("3500GiB", "384MiB"))
+    deployment.config_path.write_text(text.replace("192.0.2.", "192.168.213.").replace("3500GiB", "384MiB"))
 
 
 def install_cluster(deployment):
@@ -154,7 +154,7 @@ def run_forecast_cycle(deployment):
 
 def add_disk(deployment):
     with deployment.config_path.open("a") as config:
-        config.write('[[block_server]]\nname = "store4a"\naddress = "10.77.0.4:7100"\n'
+        config.write('[[block_server]]\nname = "store4a"\naddress = "192.168.213.4:7100"\n'
                      f'disk = "{deployment.directory}/store4/disk.img"\n'
                      'disk_size = "384MiB"\ndata_only = true\n')
     deployment.distribute_config()
