@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Runs one step of the forecast cycle on one of many machines, each with a block server and a node.
 
-Start each step on every machine at once, with any parallel shell. The hosts are PREFIX0 to
-PREFIX<COUNT-1>, and the last three also run a manager. Copy the cluster key to KEY_FILE on each beforehand.
+Run each step on every machine at once, with any parallel shell, and finish it before the next.
+The hosts are PREFIX0 to PREFIX<COUNT-1>, and the last three also run a manager. Copy the cluster key to
+KEY_FILE on each beforehand.
 """
 
 import argparse

@@ -55,3 +55,10 @@ The random schedules with real processes found none. Directed simulator tests fo
 | ENOSPC for small writes while their metanode was dead, on 64 MiB disks | The untrimmed log made the metadata area nearly full. | Wait three lease periods before ENOSPC. |
 | ENOSPC for a node that overwrote one 8 MiB range | The metanode had finished its reclamation before the writer's flush gave it extents to free. | A second round. |
 | Block servers counted refused requests of incarnation 0. | A manager polled a nearly full server with a key that it may not read. | Poll the cluster record's key space. |
+
+## One unexplained failure
+
+In one run of `test_history_keeps_the_promises`, a block server stopped answering and logging around a pause. The history
+was right, but the final fsck could not read that disk. The kernel log had no segmentation fault and no out-of-memory kill,
+and other clusters were being started and stopped on the machine. Six reruns, and 500 pauses of six loaded block servers,
+did not reproduce it. The teardown now prints the exit code of any daemon that has ended.

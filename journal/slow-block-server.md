@@ -38,3 +38,11 @@ On a quiet machine, three runs gave 1,091, 1,257 and 1,174 MB/s, against healthy
 
 If every stripe needs all disks and more than a quarter of the capacity is in use, writes still run at the rate of
 the slow disk. A narrower stripe costs capacity, and nothing widens it later.
+
+## Reverted
+
+The change is commit `f2e75e3`. In the whole test suite, where many clusters share one disk, healthy disks stalled for
+100 ms often enough that three capacity tests failed: a file system held 95.8% of what `df` had promised, and cycles at 93%
+got ENOSPC. The likely cause is the narrower stripes that followed each false alarm. A false ENOSPC is worse than a slow
+checkpoint, so the change was reverted, and the figure is 29% again. It can return once repair widens narrow stripes, or for
+clusters with more disks than a stripe, where avoiding one costs nothing.
