@@ -28,7 +28,6 @@ Task<Status> BlockClient::wait_until_hung(DiskId disk) {
 
 template <typename Request>
 Task<Status> BlockClient::call_server(DiskId disk, const Request& request, CallOptions options) {
-  options.lane = Lane::kBulk;
   co_return (
       co_await rpc_.call<proto::SectorsReply>(get_disk_peer(environment_, disk), request, std::move(options)))
       .status();
@@ -38,9 +37,9 @@ Task<Status> BlockClient::write_sectors(DiskId disk, uint64_t first_sector, Buff
   proto::WriteSectorsRequest request;
   request.set_first_sector(first_sector);
   environment_.metrics.get_counter("disk_write_bytes") += data.size();
-  co_return co_await run_until_first(environment_.runtime,
-                                     call_server(disk, request, {.payload = {std::move(data)}}),
-                                     wait_until_hung(disk));
+  co_return co_await run_until_first(
+      environment_.runtime, call_server(disk, request, {.lane = Lane::kBulk, .payload = {std::move(data)}}),
+      wait_until_hung(disk));
 }
 
 Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_sector, uint64_t sector_count,
@@ -50,8 +49,12 @@ Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_secto
   request.set_sector_count(sector_count);
   request.set_use_cache(use_cache);
   Buffer sectors;
+  // The control lane saves four hops between threads, which are most of the latency of a small read.
+  constexpr uint64_t kMaxControlSectorCount = 2;
+  const Lane lane = sector_count <= kMaxControlSectorCount ? Lane::kControl : Lane::kBulk;
   CO_RETURN_IF_ERROR(co_await run_until_first(
-      environment_.runtime, call_server(disk, request, {.reply_payload = &sectors}), wait_until_hung(disk)));
+      environment_.runtime, call_server(disk, request, {.lane = lane, .reply_payload = &sectors}),
+      wait_until_hung(disk)));
   if (sectors.size() != sector_count * kSectorSize) {
     co_return make_error(
         EIO, fmt::format("disk {} returned {} bytes for {} sectors", disk, sectors.size(), sector_count));
