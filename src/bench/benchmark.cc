@@ -159,7 +159,8 @@ Status run_coordinator(const Benchmark& benchmark, const RunOptions& options) {
     return coordinate_and_report(benchmark, options, coordinator);
   });
   coordinator.end_workers(outcome);
-  return outcome.ok() ? processes.wait_for_exit() : outcome;
+  // A failed rank is in the report, and may have been killed.
+  return outcome.ok() && coordinator.get_rank_failures().empty() ? processes.wait_for_exit() : outcome;
 }
 
 }  // namespace

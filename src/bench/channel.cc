@@ -20,6 +20,8 @@ using MessageSize = boost::endian::little_uint32_t;
 
 constexpr uint32_t kMaxMessageSize = 256 * kMiB;
 constexpr Duration kConnectRetryInterval = 200ms;
+// A machine that loses power does not close its connections.
+constexpr int kKeepAliveSeconds = 10;
 
 Status make_socket_error(std::string_view action, const boost::system::error_code& error) {
   return make_error(ECONNRESET, fmt::format("{}: {}", action, error.message()));
@@ -41,6 +43,9 @@ struct ChannelListener::Acceptor {
 Channel::Channel(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
   socket_->stream.set_option(tcp::no_delay(true));
   socket_->stream.set_option(tcp::socket::keep_alive(true));
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    ::setsockopt(get_descriptor(), IPPROTO_TCP, option, &kKeepAliveSeconds, sizeof(kKeepAliveSeconds));
+  }
 }
 Channel::Channel(Channel&&) noexcept = default;
 Channel& Channel::operator=(Channel&&) noexcept = default;

@@ -16,9 +16,8 @@ Json make_command(const std::string& task_name, const Json& argument) {
   return {{"task", task_name}, {"argument", argument}};
 }
 
-void show_progress(const ProgressFormat& format, const std::vector<uint64_t>& counts, bool is_final) {
+void show_progress(const ProgressFormat& format, uint64_t count, bool is_final) {
   if (format.label.empty()) return;
-  const uint64_t count = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
   const std::string amount =
       format.total == 0
           ? std::to_string(count)
@@ -71,9 +70,8 @@ Result<TaskResult> Coordinator::run_task(const std::string& name, const Progress
                                          const Json& argument) {
   const auto start_time = Clock::now();
   RETURN_IF_ERROR(send_command(0, rank_count_, make_command(name, argument)));
-  ASSIGN_OR_RETURN(const std::vector<Json> replies, collect_replies(0, rank_count_, format));
-  TaskResult result{.elapsed_seconds = std::chrono::duration<double>(Clock::now() - start_time).count()};
-  for (const Json& reply : replies) result.progress.push_back(reply.at("progress"));
+  ASSIGN_OR_RETURN(TaskResult result, collect_replies(0, rank_count_, format));
+  result.elapsed_seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
   return result;
 }
 
@@ -87,10 +85,11 @@ Status Coordinator::stop_monitor() {
 }
 
 Result<Json> Coordinator::collect_latencies() {
-  ASSIGN_OR_RETURN(const std::vector<Json> replies, call_all_workers(Worker::kReportLatenciesTask, {}));
+  ASSIGN_OR_RETURN(const TaskResult result, call_all_workers(Worker::kReportLatenciesTask, {}));
   LatencySamples merged;
-  for (const Json& reply : replies) {
-    for (const auto& [name, samples] : reply.at("latencies").get<LatencySamples>()) {
+  for (const Json& value : result.values) {
+    if (value.is_null()) continue;
+    for (const auto& [name, samples] : value.get<LatencySamples>()) {
       merged[name].insert(merged[name].end(), samples.begin(), samples.end());
     }
   }
@@ -109,51 +108,69 @@ void Coordinator::end_workers(const Status& outcome) {
 
 Status Coordinator::send_command(uint64_t begin_rank, uint64_t end_rank, const Json& command) {
   for (uint64_t rank = begin_rank; rank < end_rank; ++rank) {
-    RETURN_IF_ERROR(annotate_error(rank, channels_[rank]->send(command)));
+    if (!channels_[rank]) continue;
+    const Status status = channels_[rank]->send(command);
+    if (!status.ok()) RETURN_IF_ERROR(remove_failed_rank(rank, status));
   }
   return {};
 }
 
-Result<std::vector<Json>> Coordinator::collect_replies(uint64_t begin_rank, uint64_t end_rank,
-                                                       const ProgressFormat& format) {
+Result<TaskResult> Coordinator::collect_replies(uint64_t begin_rank, uint64_t end_rank,
+                                                const ProgressFormat& format) {
   std::vector<int> descriptors;
   for (uint64_t rank = begin_rank; rank < end_rank; ++rank)
-    descriptors.push_back(channels_[rank]->get_descriptor());
-  std::vector<Json> replies(descriptors.size());
-  std::vector<uint64_t> progress(descriptors.size());
+    descriptors.push_back(channels_[rank] ? channels_[rank]->get_descriptor() : -1);
+  TaskResult result;
+  result.progress.resize(descriptors.size());
+  result.values.resize(descriptors.size());
   auto next_display_time = Clock::now() + kDisplayInterval;
-  for (size_t pending_count = descriptors.size(); pending_count > 0;) {
+  for (size_t pending_count = descriptors.size() - std::ranges::count(descriptors, -1); pending_count > 0;) {
     for (const size_t index : wait_until_readable(descriptors, kDisplayInterval)) {
-      const uint64_t rank = begin_rank + index;
-      Result<Json> reply = channels_[rank]->receive();
-      RETURN_IF_ERROR(annotate_error(rank, reply.status()));
-      progress[index] = reply->at("progress");
-      if (!reply->contains("is_final")) continue;
-      if (reply->contains("error")) {
-        Status error = annotate_error(
-            rank, make_error(reply->at("error_number"), reply->at("error").get<std::string>()));
-        if (get_error_number(error) != kWrongResult) return error;
-        wrong_results_.emplace_back(error.message());
-      }
-      replies[index] = *std::move(reply);
+      const Result<bool> is_final = receive_reply(begin_rank + index, index, result);
+      if (is_final.ok() && !*is_final) continue;
+      if (!is_final.ok()) RETURN_IF_ERROR(remove_failed_rank(begin_rank + index, is_final.status()));
       descriptors[index] = -1;
       --pending_count;
     }
     if (pending_count == 0 || Clock::now() >= next_display_time) {
-      show_progress(format, progress, pending_count == 0);
+      const uint64_t total = std::accumulate(result.progress.begin(), result.progress.end(), uint64_t{0});
+      const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
+      result.timeline.emplace_back(unix_time.count(), total);
+      show_progress(format, total, pending_count == 0);
       next_display_time = Clock::now() + kDisplayInterval;
     }
   }
-  return replies;
+  return result;
 }
 
-Result<std::vector<Json>> Coordinator::call_all_workers(const std::string& task_name, const Json& argument) {
+Result<bool> Coordinator::receive_reply(uint64_t rank, size_t index, TaskResult& result) {
+  ASSIGN_OR_RETURN(Json reply, channels_[rank]->receive());
+  result.progress[index] = reply.at("progress");
+  if (!reply.contains("is_final")) return false;
+  if (reply.contains("error")) {
+    Status error = make_error(reply.at("error_number"), reply.at("error").get<std::string>());
+    if (get_error_number(error) != kWrongResult) return error;
+    wrong_results_.emplace_back(annotate_error(rank, error).message());
+  }
+  result.values[index] = std::move(reply.at("value"));
+  return true;
+}
+
+Status Coordinator::remove_failed_rank(uint64_t rank, const Status& error) {
+  Status annotated_error = annotate_error(rank, error);
+  if (!tolerates_failed_ranks_ || rank >= rank_count_) return annotated_error;
+  rank_failures_.emplace_back(annotated_error.message());
+  channels_[rank]->send(make_command(Worker::kExitTask, {})).IgnoreError();
+  channels_[rank].reset();
+  return {};
+}
+
+Result<TaskResult> Coordinator::call_all_workers(const std::string& task_name, const Json& argument) {
   RETURN_IF_ERROR(send_command(0, channels_.size(), make_command(task_name, argument)));
   return collect_replies(0, channels_.size(), {});
 }
 
 Status Coordinator::annotate_error(uint64_t rank, const Status& status) const {
-  if (status.ok()) return status;
   const std::string worker_name = rank < rank_count_ ? fmt::format("rank {}", rank) : "monitor";
   return make_error(get_error_number(status), worker_name + ": " + std::string(status.message()));
 }

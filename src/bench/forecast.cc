@@ -2,6 +2,8 @@
 
 #include <spdlog/fmt/fmt.h>
 
+#include <numeric>
+
 #include "bench/forecast_worker.h"
 
 namespace gyrefs::bench {
@@ -15,25 +17,81 @@ Worker::TaskTable make_forecast_tasks(Worker& worker, const Json& workload) {
   return {{"create_directory", bind_task(&ForecastWorker::create_directory)},
           {"write_terrain", bind_task(&ForecastWorker::write_terrain)},
           {"read_terrain", bind_task(&ForecastWorker::read_terrain)},
+          {"create_checkpoint",
+           [forecast_worker](const Json& rank) { return forecast_worker->create_checkpoint(rank); }},
           {"write_checkpoint", bind_task(&ForecastWorker::write_checkpoint)},
           {"monitor_checkpoint", bind_task(&ForecastWorker::monitor_checkpoint)},
+          {"report_outcome", bind_task(&ForecastWorker::report_outcome)},
+          {"set_outcomes",
+           [forecast_worker](const Json& outcomes) { return forecast_worker->set_outcomes(outcomes); }},
           {"verify_checkpoint", bind_task(&ForecastWorker::verify_checkpoint)},
           {"remove_checkpoint", bind_task(&ForecastWorker::remove_checkpoint)},
           {"remove_directory", bind_task(&ForecastWorker::remove_directory)}};
 }
 
-// Runs a task that transfers format.total bytes, and adds its throughput to `report` under `key`.
+// Runs a task that transfers at most format.total bytes, and adds its throughput to `report` under `key`.
 Status measure_throughput(Coordinator& coordinator, const std::string& task_name,
                           const ProgressFormat& format, const std::string& key, std::string_view title,
                           Report& report) {
   ASSIGN_OR_RETURN(const TaskResult result, coordinator.run_task(task_name, format));
-  const double megabytes = format.total / 1e6;
+  const uint64_t byte_count = std::accumulate(result.progress.begin(), result.progress.end(), uint64_t{0});
+  const double megabytes = byte_count / 1e6;
   const double throughput = megabytes / result.elapsed_seconds;
-  report.values[key + "_bytes"] = format.total;
+  report.values[key + "_bytes"] = byte_count;
+  report.values[key + "_timeline"] = result.timeline;
   report.values[key + "_seconds"] = result.elapsed_seconds;
   report.values[key + "_mb_per_second"] = throughput;
   report.lines.push_back(fmt::format("{:<31}{:>9.1f} MB/s  ({:.1f} MB in {:.3f} s)", title, throughput,
                                      megabytes, result.elapsed_seconds));
+  return {};
+}
+
+Status run_checkpoint_phase(const ForecastOptions& options, const ForecastLayout& layout,
+                            Coordinator& coordinator, Report& report) {
+  RETURN_IF_ERROR(coordinator.run_task("create_directory"));
+  RETURN_IF_ERROR(coordinator.run_task("remove_checkpoint"));
+  if (options.creator_rank)
+    RETURN_IF_ERROR(coordinator.run_task("create_checkpoint", {}, *options.creator_rank));
+  RETURN_IF_ERROR(coordinator.start_monitor("monitor_checkpoint"));
+  if (!options.workload.outcome_directory.empty()) coordinator.tolerate_failed_ranks();
+  RETURN_IF_ERROR(measure_throughput(coordinator, "write_checkpoint",
+                                     {"Writing checkpoint", layout.get_total_size()}, "checkpoint",
+                                     "Durable checkpoint throughput:", report));
+  report.values["rank_failures"] = coordinator.get_rank_failures();
+  for (const std::string& failure : coordinator.get_rank_failures())
+    report.lines.push_back("Failed: " + failure);
+  return coordinator.stop_monitor();
+}
+
+Status run_verify_phase(const ForecastLayout& layout, Coordinator& coordinator, Report& report) {
+  ASSIGN_OR_RETURN(const TaskResult result, coordinator.run_task("report_outcome"));
+  Json& interrupted_ranks = report.values["interrupted_ranks"] = Json::object();
+  uint64_t region_count = 0;
+  for (size_t rank = 0; rank < result.values.size(); ++rank) {
+    const RankOutcome outcome = result.values[rank];
+    region_count += outcome.acknowledged.region_count;
+    if (outcome.attempted != outcome.acknowledged) interrupted_ranks[std::to_string(rank)] = outcome;
+  }
+  report.values["acknowledged_region_count"] = region_count;
+  RETURN_IF_ERROR(coordinator.run_task("set_outcomes", {}, result.values));
+  return measure_throughput(coordinator, "verify_checkpoint",
+                            {"Verifying checkpoint", layout.get_total_size()}, "verify",
+                            "Checkpoint read-back:", report);
+}
+
+Status validate_forecast_options(const ForecastOptions& options) {
+  const ForecastWorkload& workload = options.workload;
+  if (workload.min_region_size > workload.max_region_size) {
+    return make_error(EINVAL, fmt::format("the minimum region size, {}, exceeds the maximum, {}",
+                                          workload.min_region_size, workload.max_region_size));
+  }
+  if (options.creator_rank >= workload.rank_count) {
+    return make_error(EINVAL, fmt::format("--creator-rank must be less than {}", workload.rank_count));
+  }
+  if (!workload.outcome_directory.empty() && options.phases.contains("checkpoint") &&
+      (options.phases.contains("verify") || options.phases.contains("cleanup"))) {
+    return make_error(EINVAL, "with --outcome-directory, the phases after checkpoint need a separate run");
+  }
   return {};
 }
 
@@ -54,20 +112,9 @@ Result<Report> run_phases(const ForecastOptions& options, Coordinator& coordinat
         {"Reading terrain", workload.terrain_size * (workload.splits_terrain ? 1 : workload.rank_count)},
         "terrain", "Terrain read, all ranks:", report));
   }
-  if (options.phases.contains("checkpoint")) {
-    RETURN_IF_ERROR(coordinator.run_task("create_directory"));
-    RETURN_IF_ERROR(coordinator.run_task("remove_checkpoint"));
-    RETURN_IF_ERROR(coordinator.start_monitor("monitor_checkpoint"));
-    RETURN_IF_ERROR(measure_throughput(coordinator, "write_checkpoint",
-                                       {"Writing checkpoint", layout.get_total_size()}, "checkpoint",
-                                       "Durable checkpoint throughput:", report));
-    RETURN_IF_ERROR(coordinator.stop_monitor());
-  }
-  if (options.phases.contains("verify")) {
-    RETURN_IF_ERROR(measure_throughput(coordinator, "verify_checkpoint",
-                                       {"Verifying checkpoint", layout.get_total_size()}, "verify",
-                                       "Checkpoint read-back:", report));
-  }
+  if (options.phases.contains("checkpoint"))
+    RETURN_IF_ERROR(run_checkpoint_phase(options, layout, coordinator, report));
+  if (options.phases.contains("verify")) RETURN_IF_ERROR(run_verify_phase(layout, coordinator, report));
   if (options.phases.contains("cleanup") && coordinator.get_wrong_results().empty()) {
     RETURN_IF_ERROR(coordinator.run_task("remove_checkpoint"));
     RETURN_IF_ERROR(coordinator.run_task("remove_directory"));
@@ -78,13 +125,9 @@ Result<Report> run_phases(const ForecastOptions& options, Coordinator& coordinat
 }  // namespace
 
 Status run_forecast(ForecastOptions options, const RunOptions& run_options) {
-  if (options.workload.min_region_size > options.workload.max_region_size) {
-    return make_error(EINVAL,
-                      fmt::format("the minimum region size, {}, exceeds the maximum, {}",
-                                  options.workload.min_region_size, options.workload.max_region_size));
-  }
   options.workload.rank_count = run_options.get_total_rank_count();
   options.workload.verifier_distance = run_options.ranks_per_mount;
+  RETURN_IF_ERROR(validate_forecast_options(options));
   return run_benchmark({.name = "forecast",
                         .workload = options.workload,
                         .has_monitor = options.has_monitor && options.workload.has_progress_log,

@@ -22,6 +22,7 @@ ForecastWorker::ForecastWorker(Worker& worker, const ForecastWorkload& workload)
       workload_(workload),
       layout_(workload, worker.get_mount()),
       regions_(layout_.get_regions(rank_)),
+      region_pattern_(layout_.get_region_pattern(rank_)),
       buffer_(std::max(layout_.get_largest_write_size(), kTerrainChunkSize)) {}
 
 Status ForecastWorker::create_directory() {
@@ -54,7 +55,15 @@ Status ForecastWorker::read_terrain() {
   return file.close();
 }
 
+Status ForecastWorker::create_checkpoint(uint64_t creator_rank) {
+  if (rank_ != creator_rank) return {};
+  if (workload_.has_progress_log) RETURN_IF_ERROR(File::create_shared(layout_.get_log_path(), O_WRONLY));
+  return File::create_shared(layout_.get_checkpoint_path(rank_), O_WRONLY).status();
+}
+
 Status ForecastWorker::write_checkpoint() {
+  const auto deadline = Clock::now() + std::chrono::microseconds(workload_.time_limit_us);
+  ASSIGN_OR_RETURN(OutcomeFile outcome_file, OutcomeFile::create(layout_.get_outcome_path(rank_)));
   const auto open_for_writing = [&](const std::filesystem::path& path, int flags) {
     return worker_.measure_latency("open", [&] { return File::create_shared(path, O_WRONLY | flags); });
   };
@@ -67,18 +76,9 @@ Status ForecastWorker::write_checkpoint() {
   if (rank_ == layout_.get_straggler_rank()) {
     std::this_thread::sleep_for(std::chrono::microseconds(workload_.straggler_delay_us));
   }
-  const DataPattern pattern = layout_.get_region_pattern(rank_);
   for (uint64_t step = 0; step < regions_.size(); ++step) {
-    RETURN_IF_ERROR(write_range("write", checkpoint, pattern, regions_[step]));
-    if (rank_ == 0) {
-      RETURN_IF_ERROR(write_range("header_write", checkpoint, layout_.get_header_pattern(step),
-                                  layout_.get_header_range()));
-    }
-    if (log) {
-      const std::string record = format_record(layout_.get_log_format(), {rank_, step, regions_[step].end});
-      RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log->append(record); }));
-    }
-    worker_.add_progress(regions_[step].get_length());
+    if (workload_.time_limit_us > 0 && Clock::now() > deadline) break;
+    RETURN_IF_ERROR(write_step(step, checkpoint, log, outcome_file));
   }
   for (File* file : {&checkpoint, log ? &*log : nullptr}) {
     if (file == nullptr) continue;
@@ -113,30 +113,41 @@ Status ForecastWorker::monitor_checkpoint() {
     }
     previous_size = size;
   } while (!worker_.wait_for_stop_request(interval));
+  // With outcome files, the number of records is known only in the verify phase.
+  if (!workload_.outcome_directory.empty()) return log.read_new_records();
   return log.verify_complete(std::vector(workload_.rank_count, layout_.get_step_count()));
+}
+
+Status ForecastWorker::report_outcome() {
+  const uint64_t step_count = layout_.get_step_count();
+  const CheckpointPosition end{step_count, rank_ == 0 ? step_count : 0, step_count, regions_.back().end};
+  RankOutcome outcome{end, end};
+  if (!workload_.outcome_directory.empty()) {
+    ASSIGN_OR_RETURN(outcome, OutcomeFile::load(layout_.get_outcome_path(rank_)));
+  }
+  worker_.set_task_value(outcome);
+  return {};
+}
+
+Status ForecastWorker::set_outcomes(std::vector<RankOutcome> outcomes) {
+  outcomes_ = std::move(outcomes);
+  return {};
 }
 
 Status ForecastWorker::verify_checkpoint() {
   const uint64_t writer_rank = (rank_ + workload_.verifier_distance) % workload_.rank_count;
+  const auto& [acknowledged, attempted] = outcomes_.at(writer_rank);
   ASSIGN_OR_RETURN(File file, File::open(layout_.get_checkpoint_path(writer_rank), O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
-  if (const uint64_t expected_size = layout_.get_file_size(writer_rank); size != expected_size) {
-    return make_wrong_result(file.get_path(),
-                             fmt::format("the size is {}, expected {}", size, expected_size));
-  }
+  RETURN_IF_ERROR(verify_size(file, writer_rank));
   const DataPattern pattern = layout_.get_region_pattern(writer_rank);
-  for (const Range& region : layout_.get_regions(writer_rank)) {
-    RETURN_IF_ERROR(verify_range("read", file, pattern, region));
+  const std::vector<Range> regions = layout_.get_regions(writer_rank);
+  for (uint64_t step = 0; step < attempted.region_count; ++step) {
+    RETURN_IF_ERROR(step < acknowledged.region_count ? verify_range("read", file, pattern, regions.at(step))
+                                                     : verify_atomicity(file, pattern, regions.at(step)));
   }
-  if (writer_rank == 0) {
-    const DataPattern header_pattern = layout_.get_header_pattern(layout_.get_step_count() - 1);
-    RETURN_IF_ERROR(verify_range("read", file, header_pattern, layout_.get_header_range()));
-  }
+  if (writer_rank == 0) RETURN_IF_ERROR(verify_header(file));
   // Two mounts read the log, so that each record is read on a mount other than its writer's.
-  if (workload_.has_progress_log && (writer_rank == 0 || rank_ == 0)) {
-    ASSIGN_OR_RETURN(LogReader log, open_log_reader());
-    RETURN_IF_ERROR(log.verify_complete(std::vector(workload_.rank_count, layout_.get_step_count())));
-  }
+  if (workload_.has_progress_log && (writer_rank == 0 || rank_ == 0)) RETURN_IF_ERROR(verify_log());
   return file.close();
 }
 
@@ -150,6 +161,72 @@ Status ForecastWorker::remove_directory() {
   if (rank_ != 0) return {};
   RETURN_IF_ERROR(remove_path(layout_.get_terrain_path()));
   return remove_path(layout_.get_directory());
+}
+
+Status ForecastWorker::write_step(uint64_t step, const File& checkpoint, const std::optional<File>& log,
+                                  OutcomeFile& outcome_file) {
+  const Range region = regions_[step];
+  CheckpointPosition position{step + 1, rank_ == 0 ? step : 0, step, region.end};
+  RETURN_IF_ERROR(outcome_file.record_call(
+      position, [&] { return write_range("write", checkpoint, region_pattern_, region); }));
+  worker_.add_progress(region.get_length());
+  if (rank_ == 0) {
+    ++position.header_count;
+    RETURN_IF_ERROR(outcome_file.record_call(position, [&] {
+      return write_range("header_write", checkpoint, layout_.get_header_pattern(step),
+                         layout_.get_header_range());
+    }));
+    if (step == 0) worker_.add_progress(layout_.get_header_range().get_length());
+  }
+  if (!log) return {};
+  ++position.record_count;
+  const std::string record = format_record(layout_.get_log_format(), {rank_, step, region.end});
+  return outcome_file.record_call(
+      position, [&] { return worker_.measure_latency("append", [&] { return log->append(record); }); });
+}
+
+Status ForecastWorker::verify_size(const File& file, uint64_t writer_rank) const {
+  uint64_t min_size = 0;
+  uint64_t max_size = 0;
+  for (uint64_t rank = 0; rank < workload_.rank_count; ++rank) {
+    if (workload_.has_file_per_rank && rank != writer_rank) continue;
+    min_size = std::max(min_size, outcomes_.at(rank).acknowledged.end_offset);
+    max_size = std::max(max_size, outcomes_.at(rank).attempted.end_offset);
+  }
+  ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
+  const uint64_t expected_size = std::clamp(size, min_size, max_size);
+  if (size == expected_size) return {};
+  return make_wrong_result(file.get_path(), fmt::format("the size is {}, expected {}", size, expected_size));
+}
+
+Status ForecastWorker::verify_header(const File& file) {
+  const auto& [acknowledged, attempted] = outcomes_.at(0);
+  if (acknowledged.header_count == 0) return {};
+  const auto verify_version = [&](uint64_t header_count) {
+    return verify_range("read", file, layout_.get_header_pattern(header_count - 1),
+                        layout_.get_header_range());
+  };
+  if (attempted.header_count > acknowledged.header_count && verify_version(attempted.header_count).ok())
+    return {};
+  return verify_version(acknowledged.header_count);
+}
+
+Status ForecastWorker::verify_atomicity(const File& file, const DataPattern& pattern, Range range) {
+  const auto data = std::span(buffer_).first(range.get_length());
+  ASSIGN_OR_RETURN(const size_t size, file.read(range.begin, data));
+  if (std::ranges::all_of(data.first(size), std::logical_not())) return {};
+  return verify_range("read", file, pattern, range);
+}
+
+Status ForecastWorker::verify_log() const {
+  std::vector<uint64_t> min_counts;
+  std::vector<uint64_t> max_counts;
+  for (const auto& [acknowledged, attempted] : outcomes_) {
+    min_counts.push_back(acknowledged.record_count);
+    max_counts.push_back(attempted.record_count);
+  }
+  ASSIGN_OR_RETURN(LogReader log, open_log_reader());
+  return log.verify_complete(min_counts, max_counts);
 }
 
 Status ForecastWorker::write_range(const char* operation_name, const File& file, const DataPattern& pattern,

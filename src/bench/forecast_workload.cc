@@ -31,6 +31,11 @@ std::filesystem::path ForecastLayout::get_checkpoint_path(uint64_t rank) const {
   return directory_ / (workload_.has_file_per_rank ? fmt::format("checkpoint.{}", rank) : "checkpoint");
 }
 
+std::filesystem::path ForecastLayout::get_outcome_path(uint64_t rank) const {
+  if (workload_.outcome_directory.empty()) return {};
+  return fmt::format("{}/forecast-{}.{}.outcome", workload_.outcome_directory, workload_.seed, rank);
+}
+
 uint64_t ForecastLayout::get_largest_write_size() const {
   return align_size(std::max(workload_.max_region_size, kHeaderSize));
 }
@@ -49,10 +54,6 @@ std::vector<Range> ForecastLayout::get_regions(uint64_t rank) const {
     }
   }
   return regions;
-}
-
-uint64_t ForecastLayout::get_file_size(uint64_t rank) const {
-  return workload_.has_file_per_rank ? get_regions(rank).back().end : total_size_;
 }
 
 uint64_t ForecastLayout::get_straggler_rank() const {

@@ -29,11 +29,15 @@ struct ForecastWorkload {
   bool has_progress_log = true;
   // Rank r verifies the data of rank r + verifier_distance, which ran on another mount.
   uint64_t verifier_distance = 1;
+  // A local directory on each machine, for its OutcomeFiles. If it is set, ranks may fail in the checkpoint.
+  std::string outcome_directory;
+  // No rank starts a step of the checkpoint after this time. 0 is no limit.
+  uint64_t time_limit_us = 0;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(ForecastWorkload, seed, rank_count, checkpoint_size, min_region_size,
                                  max_region_size, alignment, terrain_size, straggler_delay_us,
                                  monitor_interval_us, has_file_per_rank, splits_terrain, has_progress_log,
-                                 verifier_distance)
+                                 verifier_distance, outcome_directory, time_limit_us)
 };
 
 // The files of a forecast cycle, as seen through one mount. A checkpoint is a header, which rank 0 rewrites
@@ -46,6 +50,8 @@ class ForecastLayout {
   std::filesystem::path get_terrain_path() const { return directory_ / "terrain"; }
   std::filesystem::path get_log_path() const { return directory_ / "progress.log"; }
   std::filesystem::path get_checkpoint_path(uint64_t rank) const;
+  // Returns an empty path without an outcome_directory.
+  std::filesystem::path get_outcome_path(uint64_t rank) const;
 
   uint64_t get_step_count() const { return step_count_; }
   // Includes the header.
@@ -54,8 +60,6 @@ class ForecastLayout {
   Range get_header_range() const;
   // Returns the region of `rank` in each step.
   std::vector<Range> get_regions(uint64_t rank) const;
-  // Returns the final size of get_checkpoint_path(rank).
-  uint64_t get_file_size(uint64_t rank) const;
   uint64_t get_straggler_rank() const;
 
   LogFormat get_log_format() const { return {workload_.seed, workload_.rank_count}; }

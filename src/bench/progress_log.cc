@@ -68,13 +68,16 @@ Status LogReader::read_new_records() {
   return {};
 }
 
-Status LogReader::verify_complete(const std::vector<uint64_t>& expected_counts) {
+Status LogReader::verify_complete(const std::vector<uint64_t>& min_counts,
+                                  const std::vector<uint64_t>& max_counts) {
   RETURN_IF_ERROR(read_new_records());
   if (offset_ != largest_size_) return make_wrong_result(fmt::format("partial record at offset {}", offset_));
   for (uint64_t rank = 0; rank < format_.rank_count; ++rank) {
-    if (record_counts_[rank] != expected_counts.at(rank)) {
-      return make_wrong_result(fmt::format("{} records of rank {}, expected {}", record_counts_[rank], rank,
-                                           expected_counts[rank]));
+    const uint64_t expected_count =
+        std::clamp(record_counts_[rank], min_counts.at(rank), max_counts.at(rank));
+    if (record_counts_[rank] != expected_count) {
+      return make_wrong_result(
+          fmt::format("{} records of rank {}, expected {}", record_counts_[rank], rank, expected_count));
     }
   }
   return {};

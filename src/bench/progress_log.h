@@ -33,8 +33,9 @@ class LogReader {
 
   // Checks the records between the previous end of the file and the current one.
   Status read_new_records();
-  // Reads the rest, and checks that the log has exactly expected_counts[rank] records of each rank.
-  Status verify_complete(const std::vector<uint64_t>& expected_counts);
+  // Reads the rest, and checks that each rank has from min_counts[rank] to max_counts[rank] records.
+  Status verify_complete(const std::vector<uint64_t>& min_counts, const std::vector<uint64_t>& max_counts);
+  Status verify_complete(const std::vector<uint64_t>& counts) { return verify_complete(counts, counts); }
   // Returns the end_offset of the latest record of each rank.
   const std::vector<uint64_t>& get_end_offsets() const { return end_offsets_; }
 

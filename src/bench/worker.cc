@@ -25,12 +25,13 @@ Status Worker::run(const Json& greeting, const TaskFactory& make_tasks) {
     if (task_name == kSetUpTask) {
       tasks = make_tasks(*this, argument);
     } else if (task_name == kReportLatenciesTask) {
-      reply["latencies"] = latencies_;
+      task_value_ = latencies_;
     } else if (const Status status = tasks.at(task_name)(argument); !status.ok()) {
       reply["error_number"] = get_error_number(status);
       reply["error"] = std::string(status.message());
     }
     reply["progress"] = progress_;
+    reply["value"] = std::exchange(task_value_, {});
     RETURN_IF_ERROR(channel_.send(reply));
   }
 }

@@ -39,6 +39,8 @@ class Worker {
   const std::filesystem::path& get_mount() const { return mount_; }
   // Counts bytes or records of the current task.
   void add_progress(uint64_t count);
+  // Sets the value that the current task returns to the coordinator.
+  void set_task_value(Json value) { task_value_ = std::move(value); }
   // Returns true as soon as the coordinator asks the current task to stop, and false after `timeout`.
   bool wait_for_stop_request(Duration timeout);
 
@@ -57,6 +59,7 @@ class Worker {
   uint64_t rank_;
   std::filesystem::path mount_;
   uint64_t progress_ = 0;
+  Json task_value_;
   Clock::time_point next_report_time_;
   LatencySamples latencies_;
 };

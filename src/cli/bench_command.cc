@@ -82,6 +82,14 @@ void add_forecast_command(CLI::App& parent) {
                   0, kMiB * kGiB);
   add_duration_option(command, "--straggler-delay", workload.straggler_delay_us, "Late start of one rank");
   add_duration_option(command, "--monitor-interval", workload.monitor_interval_us, "Time between two polls");
+  command.add_option("--creator-rank", options->creator_rank,
+                     "Rank that creates the checkpoint and the log beforehand");
+  CLI::Option* outcome_option = command.add_option(
+      "--outcome-directory", workload.outcome_directory,
+      "Local directory for each rank's acknowledged calls; lets ranks fail in the checkpoint");
+  add_duration_option(command, "--time-limit", workload.time_limit_us,
+                      "Time after which no step of the checkpoint starts");
+  command.get_option("--time-limit")->needs(outcome_option);
   command.add_flag("--split-terrain", workload.splits_terrain,
                    "Let each rank read only its share of the terrain");
   command.add_flag("--file-per-rank", workload.has_file_per_rank, "Give each rank its own checkpoint file");
@@ -115,6 +123,11 @@ void add_record_command(CLI::App& parent) {
   command.add_option("--output", options->output_path, "History file to append to, on another file system")
       ->required();
   add_duration_option(command, "--duration", options->duration_us, "Time until the final pass");
+  add_duration_option(command, "--step-interval", options->step_interval_us,
+                      "Pause of each client after each step");
+  command.add_flag_callback(
+      "--no-final-pass", [options] { options->has_final_pass = false; },
+      "Leave the final pass to another invocation");
   command.add_option("--directory", options->directory_name, "Directory of the run, below each mount")
       ->capture_default_str();
   command.add_option("--workloads", options->workloads, "Comma-separated workloads to run; all by default")

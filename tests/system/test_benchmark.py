@@ -60,20 +60,57 @@ def test_forecast_uses_a_fresh_seed(tmp_path):
     assert len(seeds) == 2
 
 
-def test_forecast_runs_as_several_invocations(tmp_path):
+@pytest.fixture
+def coordinator_option():
     # A bound socket that does not listen reserves the port, and SO_REUSEADDR shares it with the coordinator.
     with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
-        arguments = ["forecast", tmp_path, tmp_path, "--rank-count=6",
-                     f"--coordinator=127.0.0.1:{reservation.getsockname()[1]}"]
-        *_, report = run_concurrently([
-            lambda: run_gyrefs("bench", *arguments, "--first-rank=4"),
-            lambda: run_gyrefs("bench", *arguments, "--first-rank=2"),
-            lambda: run_benchmark(*arguments, *SMALL_CYCLE),
-        ])
+        yield f"--coordinator=127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def test_forecast_runs_as_several_invocations(tmp_path, coordinator_option):
+    arguments = ["forecast", tmp_path, tmp_path, "--rank-count=6", coordinator_option]
+    *_, report = run_concurrently([
+        lambda: run_gyrefs("bench", *arguments, "--first-rank=4"),
+        lambda: run_gyrefs("bench", *arguments, "--first-rank=2"),
+        lambda: run_benchmark(*arguments, *SMALL_CYCLE),
+    ])
     assert report["verified"]
     assert report["latencies"]["write"]["count"] == 6 * report["step_count"]
+
+
+def test_forecast_verifies_the_acknowledged_calls_of_a_killed_rank(tmp_path, coordinator_option):
+    # The header and each region have 1 MiB. SIGXFSZ kills rank 1 in its third write, at 6 MiB.
+    arguments = ["forecast", tmp_path, "--seed=5", "--size=9MiB", "--alignment=1MiB",
+                 "--max-region-size=1MiB", f"--outcome-directory={tmp_path}"]
+    writer_arguments = [*arguments, "--phases=checkpoint", "--rank-count=2", coordinator_option]
+    limited_command = make_command("bench", *writer_arguments, "--first-rank=1")
+    _, report = run_concurrently([
+        lambda: subprocess.run(["prlimit", f"--fsize={6 * MIB}", "--core=0", *limited_command]),
+        lambda: run_benchmark(*writer_arguments, "--creator-rank=1"),
+    ])
+    assert [failure.split(":")[0] for failure in report["rank_failures"]] == ["rank 1"]
+
+    verifier_arguments = [*arguments, "--phases=verify", "--ranks-per-mount=2"]
+    report = run_benchmark(*verifier_arguments)
+    assert report["verified"]
+    assert report["acknowledged_region_count"] == 4 + 2
+    assert list(report["interrupted_ranks"]) == ["1"]
+    for offset, message in (4 * MIB, "an acknowledged write"), (6 * MIB + 9, "a torn write"):
+        flip_byte(tmp_path / "forecast-5" / "checkpoint", offset)
+        assert "wrong byte" in get_error_message("bench", *verifier_arguments), message
+        flip_byte(tmp_path / "forecast-5" / "checkpoint", offset)
+    log_path = tmp_path / "forecast-5" / "progress.log"
+    records = log_path.read_text().splitlines(keepends=True)
+    log_path.write_text("".join(record for record in records if not record.startswith("000001 0000000001")))
+    assert "1 records of rank 1, expected 2" in get_error_message("bench", *verifier_arguments)
+
+
+def test_forecast_stops_at_the_time_limit(tmp_path):
+    arguments = ["forecast", tmp_path, "--seed=5", *SMALL_CYCLE, f"--outcome-directory={tmp_path}"]
+    assert run_benchmark(*arguments, "--phases=checkpoint", "--time-limit=1us")["checkpoint_bytes"] == 0
+    assert run_benchmark(*arguments, "--phases=verify")["acknowledged_region_count"] == 0
 
 
 @pytest.mark.parametrize("options, message", [
@@ -82,6 +119,9 @@ def test_forecast_runs_as_several_invocations(tmp_path):
     (["--phases=write"], "--phases"),
     (["--rank-count=4"], "--coordinator is required"),
     (["--first-rank=1"], "--rank-count must be at least 2"),
+    (["--creator-rank=1"], "--creator-rank must be less than 1"),
+    (["--time-limit=1s"], "requires --outcome-directory"),
+    (["--outcome-directory=outcomes"], "need a separate run"),
     (["/nonexistent"], "open /nonexistent"),
 ])
 def test_forecast_refuses_invalid_options(tmp_path, options, message):

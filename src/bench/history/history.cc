@@ -16,6 +16,7 @@ constexpr std::array kKindNames{"write", "append", "rename", "truncate",     "re
                                 "sync",  "open",   "lock",   "private_call", "final_pass"};
 // Bounds each offset, count and time, so that sums of them cannot overflow.
 constexpr uint64_t kMaxNumber = uint64_t{1} << 62;
+constexpr Duration kMaxClockOffset = std::chrono::hours(24);
 
 // The leading line end separates the line from an incomplete one.
 std::string format_line(const Json& object) {
@@ -36,6 +37,8 @@ class HistoryParser {
   void parse_line(const Json& line) {
     if (line.contains("client")) {
       history_.client_names[line["client"]] = line.at("name");
+    } else if (line.contains("min_clock_offset")) {
+      parse_clock_offset(line);
     } else if (line.contains("kind")) {
       parse_request(line);
     } else {
@@ -43,7 +46,27 @@ class HistoryParser {
     }
   }
 
+  void finish_file() {
+    const size_t first_index = std::exchange(first_index_of_file_, history_.operations.size());
+    if (clock_offsets_.empty()) return;
+    const auto [min_offset, max_offset] = std::ranges::minmax(std::exchange(clock_offsets_, {}));
+    for (Operation& operation : std::span(history_.operations).subspan(first_index)) {
+      operation.begin_time += min_offset;
+      if (operation.end_time) *operation.end_time += max_offset;
+    }
+  }
+
  private:
+  void parse_clock_offset(const Json& line) {
+    for (const char* key : {"min_clock_offset", "max_clock_offset"}) {
+      const Json& offset = line.at(key);
+      if (!offset.is_number_integer() || std::abs(offset.get<double>()) > kMaxClockOffset.count())
+        throw std::out_of_range(
+            fmt::format("{} {} is not a whole number of ns within 24 h", key, offset.dump()));
+      clock_offsets_.push_back(offset);
+    }
+  }
+
   void parse_request(const Json& line) {
     const auto kind_name = std::ranges::find(kKindNames, line["kind"].get<std::string>());
     if (kind_name == kKindNames.end()) throw std::invalid_argument("unknown kind " + line["kind"].dump());
@@ -75,6 +98,8 @@ class HistoryParser {
 
   History& history_;
   std::unordered_map<uint64_t, size_t> indices_;
+  size_t first_index_of_file_ = 0;
+  std::vector<WallTime> clock_offsets_;
 };
 
 }  // namespace
@@ -129,6 +154,7 @@ Result<History> load_history(const std::vector<std::filesystem::path>& paths) {
         return make_error(EINVAL, fmt::format("{}:{}: {}", path.string(), line_number, error.what()));
       }
     }
+    parser.finish_file();
   }
   if (history.operations.empty()) return make_error(EINVAL, "the history files contain no operation");
   return history;

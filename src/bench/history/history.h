@@ -74,6 +74,9 @@ std::string format_client_line(uint64_t client_id, const std::string& name);
 std::string format_request_line(const Operation& operation);
 std::string format_result_line(const Operation& operation);
 
+// A file may have lines {"min_clock_offset": NS, "max_clock_offset": NS}, each a measurement of a reference
+// clock minus the clock of its machine. Its operations are then converted to the reference clock: each begins
+// at the earliest time and ends at the latest time that any of the measurements allows.
 Result<History> load_history(const std::vector<std::filesystem::path>& paths);
 
 }  // namespace gyrefs::bench

@@ -76,10 +76,12 @@ Status record_history(const RecordOptions& options) {
     RETURN_IF_ERROR(run_clients(options, output, [&](RecordingClient& client) {
       while (Clock::now() < deadline && !*is_stop_requested) {
         if (!client.run_random_step().ok()) std::this_thread::sleep_for(kRetryInterval);
+        std::this_thread::sleep_for(std::chrono::microseconds(options.step_interval_us));
       }
       client.close_files().IgnoreError();
     }));
   }
+  if (!options.has_final_pass) return {};
   RETURN_IF_ERROR(run_clients(options, output, [](RecordingClient& client) {
     const auto deadline = Clock::now() + kFinalPassTimeout;
     while (!client.run_final_pass().ok() && Clock::now() < deadline) {

@@ -20,6 +20,8 @@ struct RecordOptions {
   std::string directory_name = "record";
   std::vector<std::string> workloads = get_all_workloads();
   uint64_t duration_us = 10'000'000;
+  uint64_t step_interval_us = 0;
+  bool has_final_pass = true;
   // Each write must be atomic on the file system under test.
   uint64_t max_write_size = 2 * kMiB;
   // The checkpoint is overwritten from its start when it reaches this size.

@@ -50,8 +50,9 @@ TEST(ForecastLayoutTest, InterleavesRegionsWithoutGaps) {
 
 TEST(ForecastLayoutTest, AlignsRegionsInFilePerRank) {
   const ForecastLayout layout({.rank_count = 3, .alignment = kMiB, .has_file_per_rank = true}, "mount");
-  EXPECT_EQ(layout.get_file_size(0) + layout.get_file_size(1) + layout.get_file_size(2),
-            layout.get_total_size());
+  EXPECT_EQ(
+      layout.get_regions(0).back().end + layout.get_regions(1).back().end + layout.get_regions(2).back().end,
+      layout.get_total_size());
   for (const Range& region : layout.get_regions(1)) EXPECT_EQ(region.begin % kMiB, 0);
 }
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <spdlog/fmt/fmt.h>
 
 #include "bench/history/checker.h"
 #include "temporary_file.h"
@@ -205,6 +206,33 @@ TEST_F(HistoryTest, LoadsTheFileOfAKilledClient) {
   EXPECT_EQ(history->incomplete_line_count, 1);
   EXPECT_THAT(load_history({file.get_path(), file.get_path()}).status().ToString(),
               HasSubstr(":3: duplicate operation 1"));
+}
+
+TEST_F(HistoryTest, AppliesTheMeasuredClockOffsetsOfEachFile) {
+  const auto format_lines = [](const Operation& operation) {
+    return format_client_line(0, "host:/mount") + format_request_line(operation) +
+           format_result_line(operation);
+  };
+  const auto format_offset = [](WallTime min_offset, WallTime max_offset) {
+    return fmt::format("\n{{\"min_clock_offset\": {}, \"max_clock_offset\": {}}}", min_offset, max_offset);
+  };
+  // By the recorded times, the stat begins 1 s after the write has ended.
+  const TemporaryFile writer_file(format_lines(add_operation(kWrite, 0, 1)));
+  const std::string stat_lines = format_lines(add_operation(kStat));
+  const auto load_with_offsets = [&](const std::string& offset_lines) {
+    const TemporaryFile reader_file(stat_lines + offset_lines);
+    history_ = load_history({reader_file.get_path(), writer_file.get_path()}).value();
+  };
+  load_with_offsets(format_offset(-kSecond / 2, 0));
+  EXPECT_THAT(get_violated_promises(), ElementsAre(kP3));
+  load_with_offsets(format_offset(-kSecond / 2, 7) + format_offset(-2 * kSecond, -kSecond));
+  EXPECT_THAT(get_violated_promises(), IsEmpty());
+  EXPECT_EQ(history_.operations[0].begin_time, 2 * kSecond);
+  EXPECT_EQ(history_.operations[0].end_time, 5 * kSecond + 7);
+  EXPECT_EQ(history_.operations[1].begin_time, 2 * kSecond);
+
+  const TemporaryFile invalid_file(format_offset(0, 100'000 * kSecond));
+  EXPECT_THAT(load_history({invalid_file.get_path()}).status().ToString(), HasSubstr("max_clock_offset"));
 }
 
 }  // namespace
