@@ -1,0 +1,86 @@
+"""The daemons of one machine: a block server, a node, and on the first three machines a manager."""
+
+import argparse
+import json
+import os
+import subprocess
+from pathlib import Path
+
+from commands import wait_until
+
+MANAGER_COUNT = 3
+MANAGER_PORT, BLOCK_SERVER_PORT, NODE_PORT, COORDINATOR_PORT, PROBE_PORT, RENDEZVOUS_PORT = range(7000, 7006)
+MOUNT_TIMEOUT_SECONDS = 120
+
+
+class Machine:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.index: int = arguments.index
+        self.hosts = [f"{arguments.prefix}{index}" for index in range(arguments.count)]
+        self.host = self.hosts[self.index]
+        self.directory: Path = arguments.directory
+        self.config_file = self.directory / "cluster.toml"
+        self.mount = self.directory / "mount"
+        self.output_directory = self.directory / "output"
+        self.output_directory.mkdir(parents=True, exist_ok=True)
+
+    def format_disk(self) -> None:
+        lines = ['cluster_name = "scale-out"', f"key_file = {json.dumps(str(self.arguments.key_file))}",
+                 *self.arguments.set]
+        for host in self.hosts[:MANAGER_COUNT]:
+            lines += ["[[manager]]", f'name = "manager-{host}"', f'address = "{host}:{MANAGER_PORT}"']
+        for host in self.hosts:
+            lines += ["[[block_server]]", f'name = "disk-{host}"', f'address = "{host}:{BLOCK_SERVER_PORT}"',
+                      f"disk = {json.dumps(str(self.arguments.disk))}",
+                      f'disk_size = "{self.arguments.disk_size}"']
+        self.mount.mkdir(exist_ok=True)
+        self.config_file.write_text("\n".join(lines) + "\n")
+        subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}"], check=True,
+                       stdout=subprocess.DEVNULL)
+
+    def start_daemons(self) -> None:
+        self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
+        if self.index < MANAGER_COUNT:
+            self.start_process("manager", "manager", self.config_file, f"manager-{self.host}")
+        self.start_node()
+
+    def start_node(self) -> None:
+        """Returns when the mount works."""
+        self.start_process("node", "mount", self.config_file, self.mount, f"--name={self.host}",
+                           f"--listen={self.host}:{NODE_PORT}")
+        wait_until(self.is_mounted, f"a mount at {self.mount}", MOUNT_TIMEOUT_SECONDS)
+
+    def is_mounted(self) -> bool:
+        try:
+            os.statvfs(self.mount)
+        except OSError:
+            return False
+        return self.mount.is_mount()
+
+    def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        """Runs `gyrefs ARGUMENTS`, with its output in NAME.out and NAME.log of the output directory."""
+        path = self.output_directory / name
+        with open(path.with_suffix(".out"), "a") as output, open(path.with_suffix(".log"), "a") as log:
+            process = subprocess.Popen([self.arguments.binary, *map(str, arguments)],
+                                       stdin=subprocess.DEVNULL, stdout=output, stderr=log)
+        (self.directory / f"{name}.pid").write_text(str(process.pid))
+        return process
+
+    def get_process_id(self, name: str) -> int:
+        return int((self.directory / f"{name}.pid").read_text())
+
+    def get_cpu_seconds(self) -> dict[str, float]:
+        """Returns the CPU time of each daemon."""
+        seconds = {}
+        for name in ["node", "block-server"] + ["manager"] * (self.index < MANAGER_COUNT):
+            fields = Path(f"/proc/{self.get_process_id(name)}/stat").read_text().split()
+            seconds[name] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+        return seconds
+
+    def get_benchmark_arguments(self) -> list[str]:
+        ranks_per_mount = self.arguments.ranks_per_mount
+        return [str(self.mount), f"--ranks-per-mount={ranks_per_mount}",
+                f"--first-rank={self.index * ranks_per_mount}",
+                f"--rank-count={len(self.hosts) * ranks_per_mount}",
+                f"--coordinator={self.hosts[0]}:{COORDINATOR_PORT}"]
