@@ -88,10 +88,10 @@ class Results:
         times = [event["time"] - self.start_time for name in FAULT_EVENTS
                  for events in self.find_events(name) for event in events]
         paths = self.directories[METANODE_INDEX].glob("inspect-*.out")
-        metanodes = {path.stem: json.loads(path.read_text())["metanode"]["name"] for path in paths}
+        metanodes = {path.stem: json.loads(path.read_text())["metanode"] for path in paths}
         print("Metanodes before the kill:", metanodes)
         return (len(times) == len(FAULT_EVENTS) and max(times) < self.checkpoint["checkpoint_seconds"]
-                and metanodes["inspect-checkpoint"] == self.events[METANODE_INDEX][0]["host"])
+                and set(metanodes.values()) == {self.events[METANODE_INDEX][0]["host"]})
 
     def check_history(self, binary: str) -> bool:
         paths = [path / "history" for path in self.directories]

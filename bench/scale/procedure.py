@@ -86,6 +86,9 @@ class Procedure:
         self.set_up_cluster()
         if machine.index == METANODE_INDEX:
             self.start_recorder("1ms").wait()
+            # This makes the node their metanode.
+            for path in (machine.mount / "record").iterdir():
+                os.utime(path)
         self.wait_at_barrier("created_recorded_files")
         self.log_event("cpu", **machine.get_cpu_seconds())
         recorder = self.start_recorder("1h")

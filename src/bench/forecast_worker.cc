@@ -14,6 +14,12 @@ Status make_wrong_result(const std::filesystem::path& path, std::string_view cau
   return make_error(kWrongResult, fmt::format("{}: {}", path.string(), cause));
 }
 
+Status create_empty_file(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::create_shared(path, O_WRONLY));
+  // On GyreFS, this takes the metanode role from the metanode of the directory.
+  return file.truncate(0);
+}
+
 }  // namespace
 
 ForecastWorker::ForecastWorker(Worker& worker, const ForecastWorkload& workload)
@@ -57,8 +63,8 @@ Status ForecastWorker::read_terrain() {
 
 Status ForecastWorker::create_checkpoint(uint64_t creator_rank) {
   if (rank_ != creator_rank) return {};
-  if (workload_.has_progress_log) RETURN_IF_ERROR(File::create_shared(layout_.get_log_path(), O_WRONLY));
-  return File::create_shared(layout_.get_checkpoint_path(rank_), O_WRONLY).status();
+  if (workload_.has_progress_log) RETURN_IF_ERROR(create_empty_file(layout_.get_log_path()));
+  return create_empty_file(layout_.get_checkpoint_path(rank_));
 }
 
 Status ForecastWorker::write_checkpoint() {
