@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import tarfile
 from pathlib import Path
 from typing import Any
 
+from scale.machine import MANAGER_COUNT
 from scale.procedure import METANODE_INDEX, PAUSED_INDEX, POWER_LOSS_INDEX
 
 FAULTY_INDICES = [METANODE_INDEX, PAUSED_INDEX, POWER_LOSS_INDEX]
@@ -48,9 +50,9 @@ class Results:
             print(f"Machine {index}, s:", ", ".join(
                 f"{event['event']} {event['time'] - self.start_time:.1f}" for event in self.events[index]
                 if index == 0 or event["event"].startswith(("fault", "restarted", "remounted"))))
-        for name in "fixed_peers", "all_to_all", "disk_write", "disk_read":
-            print(f"Roofline {name}, MB/s:",
-                  describe_values([event[name] for event, in self.find_events("roofline")]))
+        rooflines = [event["rates"] for event, in self.find_events("roofline")]
+        for name in rooflines[0]:
+            print(f"Roofline {name}, MB/s:", describe_values([rates[name] for rates in rooflines]))
         clocks = [[(event["min_clock_offset"] / 1e6, event["max_clock_offset"] / 1e6) for event in events]
                   for events in self.find_events("clock")]
         print("Clock offset, ms:", describe_values([sum(before) / 2 for before, _ in clocks]))
@@ -63,6 +65,14 @@ class Results:
             print(f"CPU of {name} during the checkpoint, s:", describe_values([
                 after[name] - before[name] for index, (before, after) in enumerate(cpu_events)
                 if name in before and index not in FAULTY_INDICES]))
+        print("CPU of the metanode until the kill, s:",
+              self.find_events("fault_kill")[METANODE_INDEX][0]["node"])
+
+    def check_expulsions(self) -> bool:
+        logs = "".join((path / "manager.log").read_text() for path in self.directories[:MANAGER_COUNT])
+        expelled_hosts = re.findall(r"\] expelled (\S+)", logs)
+        print("Expelled:", expelled_hosts, "Marked down:", re.findall(r"block server (\S+) is down", logs))
+        return sorted(expelled_hosts) == sorted(self.events[index][0]["host"] for index in FAULTY_INDICES)
 
     def check_forecast(self) -> bool:
         verify = self.load_report(0, "verify")
@@ -121,7 +131,7 @@ def main() -> int:
     results = Results(arguments.directory)
     results.print_measurements()
     checks = {"forecast": results.check_forecast(), "faults": results.check_faults(),
-              "history": results.check_history(arguments.binary)}
+              "expulsions": results.check_expulsions(), "history": results.check_history(arguments.binary)}
     print("Passed:", checks)
     return 0 if all(checks.values()) else 1
 

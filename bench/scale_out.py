@@ -33,8 +33,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", default="/usr/bin/gyrefs")
     parser.add_argument("--set", action="append", default=[], metavar="TOML_LINE", help="a tuning key")
     parser.add_argument("--ranks-per-mount", type=int, default=1)
-    parser.add_argument("--fault-times", type=float, nargs=3, default=[15, 40, 65],
-                        metavar=("KILL", "PAUSE", "POWER_LOSS"), help="seconds into the checkpoint")
+    parser.add_argument("--fault-times", type=float, nargs=3, default=[10, 30, 60],
+                        metavar=("PAUSE", "POWER_LOSS", "KILL"), help="seconds into the checkpoint")
+    parser.add_argument("--probe-peer-counts", type=lambda text: list(map(int, text.split(","))),
+                        default=[6, 24], help="comma-separated; a node writes to 24 block servers at a time")
+    parser.add_argument("--probe-seconds", type=float, default=4.5)
     parser.add_argument("step", choices=["up", "bench", "faults", "resume"])
     parser.add_argument("options", nargs=argparse.REMAINDER)
     return parser.parse_args()

@@ -1,12 +1,12 @@
 """The roofline of one machine, while all others measure theirs. Rates are in MB/s."""
 
+import contextlib
+import itertools
 import mmap
 import os
-import random
 import socket
 import threading
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,8 +16,7 @@ BLOCK_SIZE = 1 << 20
 DISK_PROBE_SIZE = 512 << 20
 # As many as a stripe has shards.
 STREAM_COUNT = 6
-WARM_UP_SECONDS = 1
-PROBE_SECONDS = 3
+SOCKET_TIMEOUT_SECONDS = 5
 
 
 def probe_disk(path: Path) -> dict[str, float]:
@@ -35,6 +34,12 @@ def probe_disk(path: Path) -> dict[str, float]:
         rates[name] = byte_count / 1e6 / (time.monotonic() - start_time)
     os.close(descriptor)
     return rates
+
+
+def connect_to_peer(host: str) -> socket.socket:
+    connection = socket.create_connection((host, PROBE_PORT), SOCKET_TIMEOUT_SECONDS)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
 
 
 class NetworkProbe:
@@ -57,31 +62,27 @@ class NetworkProbe:
             while connection.recv_into(buffer, BLOCK_SIZE, socket.MSG_WAITALL) == BLOCK_SIZE:
                 connection.sendall(b"\0")
 
-    def measure_fixed_peers(self) -> float:
-        return self.measure_rate(lambda stream: self.peers[stream * len(self.peers) // STREAM_COUNT])
-
-    def measure_all_to_all(self) -> float:
-        """Sends each block to a random machine, as a checkpoint does."""
-        return self.measure_rate(
-            lambda stream: random.choice(self.peers[stream::STREAM_COUNT] or self.peers))
-
-    def measure_rate(self, select_peer: Callable[[int], str]) -> float:
-        start_time = time.monotonic() + WARM_UP_SECONDS
-        end_time = start_time + PROBE_SECONDS
+    def measure_rate(self, peer_count: int, seconds: float) -> float:
+        """Sends to `peer_count` machines in turn, after a warm-up of a third of `seconds`."""
+        start_time = time.monotonic() + seconds / 3
+        end_time = start_time + seconds
 
         def send_blocks(stream: int) -> int:
-            connections: dict[str, socket.socket] = {}
+            peers = [self.peers[number * len(self.peers) // peer_count]
+                     for number in range(stream, peer_count, STREAM_COUNT)]
             block_count = 0
-            while time.monotonic() < end_time:
-                if (peer := select_peer(stream)) not in connections:
-                    connections[peer] = socket.create_connection((peer, PROBE_PORT))
-                    connections[peer].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                connections[peer].sendall(self.block)
-                connections[peer].recv(1)
-                block_count += start_time <= time.monotonic() < end_time
-            for connection in connections.values():
-                connection.close()
+            with contextlib.ExitStack() as stack:
+                connections = [stack.enter_context(connect_to_peer(peer)) for peer in peers]
+                for connection in itertools.cycle(connections):
+                    connection.sendall(self.block)
+                    connection.recv(1)
+                    if time.monotonic() >= end_time:
+                        break
+                    block_count += time.monotonic() >= start_time
             return block_count
 
         with ThreadPoolExecutor(STREAM_COUNT) as executor:
-            return sum(executor.map(send_blocks, range(STREAM_COUNT))) * BLOCK_SIZE / 1e6 / PROBE_SECONDS
+            streams = [executor.submit(send_blocks, stream) for stream in range(STREAM_COUNT)]
+        # A stream that timed out counts as 0, so that one bad link does not end the run.
+        block_count = sum(stream.result() for stream in streams if not stream.exception())
+        return block_count * BLOCK_SIZE / 1e6 / seconds

@@ -21,6 +21,7 @@ METANODE_INDEX = 1
 PAUSED_INDEX = MANAGER_COUNT
 POWER_LOSS_INDEX = MANAGER_COUNT + 1
 PAUSE_SECONDS = 40
+INSPECTION_SECONDS = 5
 SEED = 1
 SHARED_FILES = {"checkpoint": f"forecast-{SEED}/checkpoint", "log": f"forecast-{SEED}/progress.log",
                 "recorded-checkpoint": "record/checkpoint", "recorded-log": "record/log"}
@@ -61,14 +62,13 @@ class Procedure:
         machine = self.machine
         self.log_event("launched", host=machine.host, host_name=socket.gethostname())
         probe = NetworkProbe(machine.hosts, machine.index)
-        disk_rates = probe_disk(self.arguments.disk.with_suffix(".probe"))
+        rates = probe_disk(self.arguments.disk.with_suffix(".probe"))
         machine.format_disk()
         self.wait_at_barrier("formatted")
-        fixed_rate = probe.measure_fixed_peers()
-        self.wait_at_barrier("probed_fixed_peers")
-        all_to_all_rate = probe.measure_all_to_all()
-        self.log_event("roofline", fixed_peers=fixed_rate, all_to_all=all_to_all_rate, **disk_rates)
-        self.wait_at_barrier("probed_all_to_all")
+        for peer_count in self.arguments.probe_peer_counts:
+            rates[f"send_to_{peer_count}"] = probe.measure_rate(peer_count, self.arguments.probe_seconds)
+            self.wait_at_barrier(f"probed_{peer_count}")
+        self.log_event("roofline", rates=rates)
         self.record_clock_offset()
         self.wait_at_barrier("measured_clocks")
         machine.start_daemons()
@@ -123,12 +123,12 @@ class Procedure:
     def inject_fault(self) -> None:
         machine = self.machine
         wait_until(lambda: any(machine.directory.glob("*.outcome")), "the start of the checkpoint", 120)
-        kill_delay, pause_delay, power_loss_delay = self.arguments.fault_times
+        pause_delay, power_loss_delay, kill_delay = self.arguments.fault_times
         if machine.index == METANODE_INDEX:
-            time.sleep(kill_delay / 2)
+            time.sleep(kill_delay - INSPECTION_SECONDS)
             for name, path in SHARED_FILES.items():
                 machine.start_process(f"inspect-{name}", "inspect", "--json", machine.mount / path)
-            time.sleep(kill_delay / 2)
+            time.sleep(INSPECTION_SECONDS)
             self.log_event("fault_kill", **machine.get_cpu_seconds())
             os.kill(machine.get_process_id("node"), signal.SIGKILL)
             time.sleep(1)
