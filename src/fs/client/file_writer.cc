@@ -58,11 +58,20 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
     *record.mutable_mappings() = request.mappings();
     co_await log_.append(record);
   }
-  const auto reply = co_await call_metanode<proto::AppendReply>(context_, *inode, std::move(request));
+  bool has_attempt_in_doubt = false;
+  const auto reply = co_await call_metanode<proto::AppendReply>(
+      context_, *inode, std::move(request),
+      [&](proto::AppendRequest&, bool is_in_doubt) { has_attempt_in_doubt = is_in_doubt; });
   if (!extents.empty()) {
-    // After any other failure, an earlier attempt may have been applied.
+    // ESTALE and EFBIG hold for every attempt. EIO, for unreadable metadata, holds only for the last one.
     const int error_number = get_error_number(reply.status());
-    if (error_number == ESTALE || error_number == EFBIG) co_await context_.extents.free(extents);
+    if (error_number == ESTALE || error_number == EFBIG || (error_number == EIO && !has_attempt_in_doubt)) {
+      co_await context_.extents.free(extents);
+    } else if (!reply.ok()) {
+      context_.count_event("probe_append_failed_in_doubt");
+      context_.logger.error("inode {}: an append may have been applied, so its extents stay allocated: {}",
+                            inode->id, reply.status().ToString());
+    }
     log_.retire(position);
   }
   if (!reply.ok()) co_return reply.status();

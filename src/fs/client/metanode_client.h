@@ -19,10 +19,12 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
     const Incarnation metanode = inode.metanode;
     remote_wait->peer = metanode;
     prepare_attempt(request, is_in_doubt);
+    // No request is sent to an incarnation that has ended.
+    const bool has_ended = !context.is_active(metanode);
     Result<Reply> reply = co_await context.membership.call_member<Reply>(metanode, request);
     const int error_number = get_error_number(reply.status());
     if (error_number != EREMOTE && error_number != ECONNRESET) co_return reply;
-    is_in_doubt |= error_number == ECONNRESET;
+    is_in_doubt |= error_number == ECONNRESET && !has_ended;
     context.count_event(error_number == EREMOTE ? "metanode_redirect_count" : "probe_metanode_call_in_doubt");
     if (inode.metanode == metanode) inode.metanode = kNoIncarnation;
     co_await context.runtime.sleep_for(backoff);
