@@ -7,14 +7,10 @@
 #include <csignal>
 
 #include "cli/cluster_key.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs {
 namespace {
-
-Task<> set_event_after(Task<int> task, Event& event) {
-  co_await task;
-  event.set();
-}
 
 Task<Status> succeed_after(Task<> task) {
   co_await task;
@@ -37,7 +33,7 @@ ProcessContext::ProcessContext(Config config, const std::string& name)
 
 Event& ProcessContext::get_termination_event() {
   if (!termination_event_) {
-    tasks_.spawn(set_event_after(runtime_.wait_for_termination_signal(), termination_event_.emplace()));
+    tasks_.spawn(set_event_after(runtime_.wait_for_termination_signal(), &termination_event_.emplace()));
   }
   return *termination_event_;
 }

@@ -68,6 +68,13 @@ Task<T> run_until_first(Runtime& runtime, Task<T> first, Task<T> second) {
   co_return std::move(first_result ? first_result : second_result).value();
 }
 
+// Awaits `task`, and then sets `event`, which is a plain or a shared pointer to an Event.
+template <typename T, typename EventPointer>
+Task<> set_event_after(Task<T> task, EventPointer event) {
+  co_await task;
+  event->set();
+}
+
 // Returns work(), computed on a worker thread. `work` captures by value, because it continues if the
 // caller is cancelled.
 template <typename Work, typename T = std::invoke_result_t<Work>>

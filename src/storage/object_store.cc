@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "proto/storage.pb.h"
+#include "runtime/combinators.h"
 #include "storage/concurrency.h"
 #include "storage/object_state.h"
 
@@ -15,11 +16,6 @@ constexpr size_t kMaxBackgroundCheckpoints = kMaxObjectRequests / 2;
 
 // The limit of the ring while a metadata area is nearly full.
 constexpr uint64_t kReducedLogSize = 32 * kKiB;
-
-Task<> set_event_after(Task<> task, std::shared_ptr<Event> finished) {
-  co_await task;
-  finished->set();
-}
 
 // The change of one object in a transaction, with the pages that it needs.
 struct PreparedChange {

@@ -125,7 +125,6 @@ class ObjectStore {
 
   // The cleanup set holds ids with unfinished background work, open or not. It survives trimming, and
   // read_cleanup_set returns it. Removal is lazy, so that may return removed ids as well.
-  const std::set<ObjectId>& get_cleanup_set() const { return cleanup_set_; }
   void finish_cleanup(ObjectId id) { cleanup_set_.erase(id); }
 
  private:

@@ -1,4 +1,4 @@
-add_library(fuzz_support STATIC ../unit/storage/memory_store.cc)
+add_library(fuzz_support STATIC entry_point.cc ../unit/storage/memory_store.cc)
 target_link_libraries(fuzz_support PUBLIC gyrefs_fsck gyrefs_simulator)
 
 add_custom_target(fuzzers)

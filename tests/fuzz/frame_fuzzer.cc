@@ -76,11 +76,10 @@ Task<> send_frames(Simulator& simulator, FuzzInput& input) {
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  gyrefs::FuzzInput input(data, size);
-  gyrefs::Simulator simulator;
-  simulator.run(gyrefs::send_frames(simulator, input));
-  return 0;
+void run_fuzz_case(FuzzInput& input) {
+  Simulator simulator;
+  simulator.run(send_frames(simulator, input));
 }
+
+}  // namespace gyrefs

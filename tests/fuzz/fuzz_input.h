@@ -15,8 +15,11 @@ namespace gyrefs {
 // parsers.
 class FuzzInput : public FuzzedDataProvider {
  public:
-  using FuzzedDataProvider::FuzzedDataProvider;
+  FuzzInput(const uint8_t* data, size_t size)
+      : FuzzedDataProvider(data, size), all_bytes_(reinterpret_cast<const char*>(data), size) {}
 
+  // Includes the consumed ones.
+  std::string_view get_all_bytes() const { return all_bytes_; }
   bool has_bytes() { return remaining_bytes() > 0; }
   size_t consume_count(uint8_t maximum) { return ConsumeIntegralInRange<uint8_t>(0, maximum); }
   std::string consume_string() { return ConsumeRandomLengthString(); }
@@ -68,6 +71,12 @@ class FuzzInput : public FuzzedDataProvider {
     const size_t index = consume_count(26);
     return index == 0 ? "" : std::string(1, static_cast<char>('a' + index - 1));
   }
+
+ private:
+  std::string_view all_bytes_;
 };
+
+// Each fuzzer defines this.
+void run_fuzz_case(FuzzInput& input);
 
 }  // namespace gyrefs

@@ -64,11 +64,8 @@ Task<Status> check_block_map(ObjectStore& objects, InodeId id, std::vector<Objec
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace gyrefs;
-  FuzzInput input(data, size);
+void run_fuzz_case(FuzzInput& input) {
   Simulator simulator;
   MemoryStore store(simulator);
   ObjectStore objects(simulator.get_environment(), store, 1);
@@ -89,5 +86,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   checker.check_namespace();
   checker.check_allocation({});
-  return 0;
 }
+
+}  // namespace gyrefs

@@ -42,11 +42,8 @@ void write_log(FuzzInput& input, SimulatedDisk& disk) {
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace gyrefs;
-  FuzzInput input(data, size);
+void run_fuzz_case(FuzzInput& input) {
   Simulator simulator;
   DiskLayout layout(DiskLayout::kMinDiskSize);
   layout.log_size = 16 * kSectorSize;
@@ -59,5 +56,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // The next commit relies on these.
   GYREFS_CHECK(!status.ok() ||
                (log.get_end() % kSectorSize == 0 && log.get_end() - log.get_tail() <= log.get_capacity()));
-  return 0;
 }
+
+}  // namespace gyrefs

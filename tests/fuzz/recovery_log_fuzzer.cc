@@ -60,13 +60,12 @@ Task<> replay_ring(Environment environment, MemoryStore& store) {
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  gyrefs::FuzzInput input(data, size);
-  gyrefs::Simulator simulator(1, {.page_size = 128});
-  gyrefs::MemoryStore store(simulator);
-  gyrefs::store_ring(input, store);
-  simulator.run(gyrefs::replay_ring(simulator.get_environment(), store));
-  return 0;
+void run_fuzz_case(FuzzInput& input) {
+  Simulator simulator(1, {.page_size = 128});
+  MemoryStore store(simulator);
+  store_ring(input, store);
+  simulator.run(replay_ring(simulator.get_environment(), store));
 }
+
+}  // namespace gyrefs

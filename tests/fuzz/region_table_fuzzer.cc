@@ -29,11 +29,8 @@ void add_region(FuzzInput& input, RegionId id, std::vector<ObjectEntry>& entries
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace gyrefs;
-  FuzzInput input(data, size);
+void run_fuzz_case(FuzzInput& input) {
   DiskTable disks;
   for (const char* group : {"a", "b", "c", "c"}) {
     disks.entries.push_back({.failure_group = group, .size = 16 * kMiB});
@@ -42,10 +39,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (RegionId id = 1; id < 8 && input.has_bytes(); ++id) add_region(input, id, entries);
   std::ranges::sort(entries, {}, &ObjectEntry::key);
   const auto table = parse_region_table(disks, input.damage(encode_table_header(8)), entries);
-  if (!table.ok()) return 0;
+  if (!table.ok()) return;
   for (const auto& [id, region] : table->regions) {
     GYREFS_CHECK(region.live_bytes.is_empty() || region.live_bytes.get_end() <= region.layout.get_size());
   }
   check_region_table(disks, *table);
-  return 0;
 }
+
+}  // namespace gyrefs

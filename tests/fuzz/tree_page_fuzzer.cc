@@ -70,15 +70,14 @@ Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& 
 }
 
 }  // namespace
-}  // namespace gyrefs
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  gyrefs::check_page({data, data + size});
-  gyrefs::FuzzInput input(data, size);
-  gyrefs::Simulator simulator(1, {.page_size = 128});
-  gyrefs::MemoryStore store(simulator);
-  gyrefs::store_object(input, store);
-  const gyrefs::Status status = simulator.run(gyrefs::use_object(simulator.get_environment(), store, input));
-  GYREFS_CHECK(status.ok() || gyrefs::get_error_number(status) == EIO);
-  return 0;
+void run_fuzz_case(FuzzInput& input) {
+  check_page(std::string(input.get_all_bytes()));
+  Simulator simulator(1, {.page_size = 128});
+  MemoryStore store(simulator);
+  store_object(input, store);
+  const Status status = simulator.run(use_object(simulator.get_environment(), store, input));
+  GYREFS_CHECK(status.ok() || get_error_number(status) == EIO);
 }
+
+}  // namespace gyrefs

@@ -1,6 +1,5 @@
 """Recorded load and cluster state for the fault tests."""
 
-import contextlib
 import json
 import os
 import re
@@ -65,14 +64,3 @@ def get_expelled_nodes(cluster):
 def get_leader(cluster):
     return max((int(epoch), name) for name, log in cluster.read_logs().items()
                for epoch in re.findall(r"became the cluster manager in epoch (\d+)", log))[1]
-
-
-@contextlib.contextmanager
-def open_on_failing_node(path):
-    """Like open_descriptor, for a node that the test kills, so that close may fail."""
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
-    try:
-        yield descriptor
-    finally:
-        with contextlib.suppress(OSError):
-            os.close(descriptor)

@@ -114,9 +114,9 @@ def expect_error(error_number):
 
 
 @contextlib.contextmanager
-def open_doomed_descriptor(path):
-    """For a descriptor whose close is expected to fail."""
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+def open_on_failing_node(path):
+    """Like open_descriptor, for a node that is killed, expelled or cut off, so that close may fail."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
     try:
         yield descriptor
     finally:

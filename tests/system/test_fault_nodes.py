@@ -5,9 +5,10 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
-from fault_support import SHORT_LEASE, get_expelled_nodes, open_on_failing_node
+from fault_support import SHORT_LEASE, get_expelled_nodes
 from harness import MIB, open_descriptor
 from namespace_cluster import NamespaceCluster
+from system_calls import open_on_failing_node
 
 MAX_STALL_SECONDS = 60
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, get_error_message, list_mount_points, make_command, open_descriptor, wait_until
-from system_calls import open_doomed_descriptor
+from system_calls import open_on_failing_node
 
 MAX_PAGES_LIMIT = "/proc/sys/fs/fuse/max_pages_limit"
 SENDFILE_LOOP = """
@@ -63,7 +63,7 @@ def test_mount_point_in_use_is_refused(cluster):
 @pytest.mark.sanitizer
 def test_killed_daemon_fails_calls_and_its_mount_is_replaced(cluster):
     path = cluster.mounts[0] / "file"
-    with open_doomed_descriptor(path) as descriptor:
+    with open_on_failing_node(path) as descriptor:
         os.write(descriptor, b"data")
         cluster.kill("node-0")
         assert get_error_number(os.pread, descriptor, 4, 0) == errno.ENOTCONN
@@ -92,7 +92,7 @@ def test_daemon_ends_during_page_reads_and_invalidations(make_cluster, method):
 @pytest.mark.sanitizer
 def test_termination_detaches_a_busy_mount_and_releases_its_locks(cluster):
     local, remote, *_ = cluster.get_paths("file")
-    with open_doomed_descriptor(local) as descriptor:
+    with open_on_failing_node(local) as descriptor:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         cluster.terminate("node-0")
         assert list_mount_points(cluster.directory) == cluster.mounts[1:]
@@ -105,7 +105,7 @@ def test_termination_detaches_a_busy_mount_and_releases_its_locks(cluster):
 def test_descriptor_fails_after_expulsion(make_cluster):
     cluster = make_cluster(nodes=2, lease_duration="2s")
     local, remote = cluster.get_paths("file")
-    with open_doomed_descriptor(local) as descriptor, open(os.memfd_create("output"), "wb") as output:
+    with open_on_failing_node(local) as descriptor, open(os.memfd_create("output"), "wb") as output:
         os.write(descriptor, b"old")
         assert os.sendfile(output.fileno(), descriptor, 0, 3) == 3
         cluster.pause("node-0")

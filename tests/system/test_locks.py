@@ -13,7 +13,7 @@ import sys
 import pytest
 from fault_support import get_leader
 from harness import open_descriptor, run_concurrently, wait_until
-from system_calls import call_fcntl_lock, expect_error, open_doomed_descriptor
+from system_calls import call_fcntl_lock, expect_error, open_on_failing_node
 
 LOCK_FAMILIES = ["posix", "ofd", "flock"]
 # Enough files for every manager to serve the locks of some.
@@ -60,7 +60,7 @@ def executor():
 def open_on_each_mount(cluster):
     """Returns a function that opens one name through every mount, until the end of the test."""
     with contextlib.ExitStack() as stack:
-        yield lambda name: [stack.enter_context(open_doomed_descriptor(path))
+        yield lambda name: [stack.enter_context(open_on_failing_node(path))
                             for path in cluster.get_paths(name)]
 
 

@@ -8,7 +8,7 @@ import random
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, expect_error,
-                          open_doomed_descriptor)
+                          open_on_failing_node)
 
 # Not a multiple of any sector or stripe size.
 CHUNK_SIZE = MIB + 1001
@@ -109,7 +109,7 @@ def test_unlinked_file_keeps_its_space_until_its_last_user_ends(cluster, ending)
     paths = cluster.get_paths("old")
     chunk_count = int(0.6 * get_free_bytes(cluster.mounts[0])) // CHUNK_SIZE
     write_checkpoint(paths, 0, chunk_count)
-    with open_doomed_descriptor(paths[0]) as descriptor:
+    with open_on_failing_node(paths[0]) as descriptor:
         paths[1].unlink()
         with expect_error(errno.ENOSPC):
             write_checkpoint([cluster.mounts[2] / "new"], 1, chunk_count)

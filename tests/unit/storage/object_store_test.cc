@@ -166,7 +166,6 @@ TEST_F(ObjectStoreTest, CleanupSetSurvivesTrimming) {
   transaction.request_cleanup(6);
   EXPECT_OK(apply(std::move(transaction)));
   objects->finish_cleanup(5);
-  EXPECT_THAT(objects->get_cleanup_set(), ElementsAre(6));
   simulator.run(objects->checkpoint_all());
   EXPECT_THAT(simulator.run(read_cleanup_set(environment, store, incarnation, 1)), ElementsAre(6));
 }
