@@ -38,6 +38,7 @@ class MetadataStore {
   // Returns a bounded page of the keys and versions from `first` on, in the buckets below `end_bucket`.
   proto::StorePage list(const StoreKey& first, uint32_t end_bucket) const;
   bool is_nearly_full() const { return index_.get_live_bytes() >= get_live_limit() / 4 * 3; }
+  bool is_full() const { return index_.get_live_bytes() >= get_live_limit() / 6 * 5; }
 
  private:
   struct LiveRecord {

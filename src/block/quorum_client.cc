@@ -98,7 +98,8 @@ Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const R
   generation = std::max(generation, reply->generation());
   if (!reply->is_nearly_full()) {
     full_servers_.erase(disk);
-  } else if (full_servers_.emplace(disk, request.replica_set()).second) {
+  } else if (full_servers_.insert_or_assign(disk, NearlyFullServer{request.replica_set(), reply->is_full()})
+                 .second) {
     if (full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
     server_filled_.notify_all();
   }
@@ -127,9 +128,9 @@ Task<> QuorumClient::poll_full_servers() {
   while (true) {
     while (full_servers_.empty()) co_await server_filled_.wait();
     co_await environment_.runtime.sleep_for(kPollInterval);
-    for (const auto& [disk, replica_set] : std::map(full_servers_)) {
+    for (const auto& [disk, server] : std::map(full_servers_)) {
       Request request;
-      request.set_replica_set(replica_set);
+      request.set_replica_set(server.replica_set);
       // An absent key in the only space that a manager without an incarnation may read.
       request.mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kClusterRecord));
       request.mutable_entry()->set_index(1);

@@ -30,9 +30,18 @@ class QuorumClient {
   // Returns the unreachable replicas of the oldest operation, if it has waited for at least `duration`.
   std::vector<DiskId> get_blocking_disks(Duration duration) const;
   bool is_nearly_full() const { return !full_servers_.empty(); }
+  bool is_full() const {
+    return std::ranges::any_of(full_servers_, [](const auto& entry) { return entry.second.is_full; });
+  }
   TimePoint get_fill_time() const { return fill_time_; }
 
  private:
+  struct NearlyFullServer {
+    // One of its sets.
+    ReplicaSetId replica_set;
+    bool is_full;
+  };
+
   // Bounds the memory that requests to a slow or paused server retain.
   static constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
 
@@ -62,8 +71,7 @@ class QuorumClient {
   Placement placement_;
   std::map<ReplicaSetId, uint64_t> generations_;
   std::map<DiskId, Semaphore> budgets_;
-  // Each nearly full server, with one of its replica sets.
-  std::map<DiskId, ReplicaSetId> full_servers_;
+  std::map<DiskId, NearlyFullServer> full_servers_;
   Condition server_filled_;
   TimePoint fill_time_;
   // In start order.

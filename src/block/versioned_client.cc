@@ -123,6 +123,8 @@ std::vector<DiskId> VersionedClient::get_blocking_disks(Duration duration) const
 
 bool VersionedClient::is_nearly_full() const { return quorum_->is_nearly_full(); }
 
+bool VersionedClient::is_full() const { return quorum_->is_full(); }
+
 TimePoint VersionedClient::get_fill_time() const { return quorum_->get_fill_time(); }
 
 Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ballot, Version& highest_ballot) {

@@ -21,6 +21,7 @@ class VersionedClient final : public VersionedStore {
   Task<> erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
   Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
   bool is_nearly_full() const override;
+  bool is_full() const override;
   TimePoint get_fill_time() const override;
 
   // Returns the unreachable block servers that have kept an operation waiting for at least `duration`.

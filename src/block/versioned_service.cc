@@ -46,6 +46,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, Call
   CO_RETURN_IF_ERROR(check_call(call));
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   call.reply.set_is_nearly_full(store_.is_nearly_full());
+  call.reply.set_is_full(store_.is_full());
   co_return std::move(call.reply);
 }
 

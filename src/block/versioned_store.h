@@ -65,6 +65,8 @@ class VersionedStore {
   // True while a block server's metadata area is filled up to its reserve. Callers then refuse work that
   // adds metadata, with ENOSPC. Writes still succeed, from the reserve.
   virtual bool is_nearly_full() const = 0;
+  // True while the rest of such a reserve is needed for removals. Implies is_nearly_full.
+  virtual bool is_full() const = 0;
   // Returns the last time at which is_nearly_full became true.
   virtual TimePoint get_fill_time() const = 0;
 };

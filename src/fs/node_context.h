@@ -7,6 +7,13 @@
 
 namespace gyrefs {
 
+// How a change may add metadata. Removals and truncations need no space: they have a reserve (I11).
+enum class MetadataUse : uint8_t {
+  kGrowth,
+  // Frees file data, but may split an entry of the block map or the region table, or add a sender state.
+  kDeallocation,
+};
+
 // The services of one incarnation on which the file system is built. Copied freely.
 struct NodeContext : Environment {
   Membership& membership;
@@ -20,15 +27,18 @@ struct NodeContext : Environment {
   Status check_deadline(TimePoint deadline) const {
     return runtime.get_time() <= deadline ? Status() : make_error(EIO, "operation timed out");
   }
-  Status check_metadata_space() const { return blocks.is_nearly_full() ? make_error(ENOSPC) : Status(); }
-  // Logs that wait for the recovery of a metanode can fill the metadata area, so ENOSPC is not reported at
-  // once.
-  bool expects_metadata_space() const {
-    return blocks.is_nearly_full() && runtime.get_time() < blocks.get_fill_time() + 3 * config.lease_duration;
+  bool has_metadata_space(MetadataUse use) const {
+    return !(use == MetadataUse::kGrowth ? blocks.is_nearly_full() : blocks.is_full());
   }
-  // Called without a pin or a lock, before check_metadata_space.
-  Task<> wait_for_metadata_space() const {
-    while (expects_metadata_space()) co_await runtime.sleep_for(100ms);
+  // Waits until has_metadata_space, or fails with ENOSPC. Logs that wait for the recovery of a metanode can
+  // fill the metadata area, so that is not reported at once. Called without a pin (I6).
+  Task<Status> ensure_metadata_space(MetadataUse use) const {
+    while (!has_metadata_space(use)) {
+      if (runtime.get_time() >= blocks.get_fill_time() + 3 * config.lease_duration)
+        co_return make_error(ENOSPC);
+      co_await runtime.sleep_for(100ms);
+    }
+    co_return Status();
   }
   bool is_active(Incarnation incarnation) const {
     return membership.get_view().get_state(incarnation) == MemberState::kActive;

@@ -18,22 +18,13 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
     tasks_.spawn(prefetch_token(inode, range));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
-  TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-  // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
-  while (log_.is_full() || context_.expects_metadata_space()) {
-    pin.reset();
-    co_await context_.wait_for_metadata_space();
-    co_await log_.wait_for_space();
-    pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-  }
-  Status status = context_.check_deadline(deadline);
-  status.Update(context_.check_metadata_space());
-  if (!status.ok()) {
+  Result<TokenPin> pin = co_await pin_for_logging(key, range, MetadataUse::kGrowth, deadline);
+  if (!pin.ok()) {
     discard_payload(mappings);
-    co_return status;
+    co_return pin.status();
   }
   co_await log_write(inode, range, std::move(mappings), range.end, context_.runtime.get_wall_time());
-  pin.reset();
+  pin->reset();
   context_.count_event("write_count");
   co_await inodes_.invalidate_pages(inode->id, range);
   co_return Status();
@@ -41,6 +32,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
+  CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
   const Mutex::Permit lock = co_await inode->request_mutex.acquire();
   proto::AppendRequest request;
@@ -83,19 +75,14 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
   const TimePoint deadline = context_.get_deadline();
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
-    co_await log_.wait_for_space();
-    const TokenPin pin =
-        co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, remainder);
+    CO_ASSIGN_OR_RETURN(const TokenPin pin,
+                        co_await pin_for_logging(inode->get_key(TokenKind::kData), remainder,
+                                                 MetadataUse::kDeallocation, deadline));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
     const Range step{remainder.begin, map.end()};
     remainder.begin = step.end;
-    // Without a mapping, the record would change only the modification time, and may add a sender state.
-    if (map.mappings().empty() && context_.blocks.is_nearly_full()) continue;
-    // A hole inside one mapping adds an entry to the block map.
-    if (map.mappings_size() == 1 && step.get_length() < kMiB)
-      CO_RETURN_IF_ERROR(context_.check_metadata_space());
     // Only the mapped part is logged: a cached hole must lie below the size.
     std::vector<Mapping> holes;
     if (!map.mappings().empty()) {
@@ -109,15 +96,11 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 }
 
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
-  const TimePoint deadline = context_.get_deadline();
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  co_await context_.wait_for_metadata_space();
-  CO_RETURN_IF_ERROR(context_.check_metadata_space());
-  co_await log_.wait_for_space();
-  const TokenPin pin =
-      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, last_byte);
-  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  CO_ASSIGN_OR_RETURN(const TokenPin pin,
+                      co_await pin_for_logging(inode->get_key(TokenKind::kData), last_byte,
+                                               MetadataUse::kGrowth, context_.get_deadline()));
   co_await log_write(inode, last_byte, {}, size, context_.runtime.get_wall_time());
   co_return Status();
 }
@@ -137,9 +120,19 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_return Status();
 }
 
+Task<Result<TokenPin>> FileWriter::pin_for_logging(TokenKey key, Range range, MetadataUse use,
+                                                   TimePoint deadline) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(use));
+    co_await log_.wait_for_space();
+    TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
+    CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+    // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
+    if (!log_.is_full() && context_.has_metadata_space(use)) co_return pin;
+  }
+}
+
 Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
-  co_await context_.wait_for_metadata_space();
-  CO_RETURN_IF_ERROR(context_.check_metadata_space());
   if (data.size() <= context_.config.logged_payload_limit) {
     CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
     co_return std::vector{Mapping::make_inline(offset, std::move(data))};

@@ -19,6 +19,8 @@ class FileWriter {
   Task<Status> move_inline_data(InodeReference inode, Range range);
 
  private:
+  // Returns a write pin on `range` at a time at which the log and the metadata areas have space.
+  Task<Result<TokenPin>> pin_for_logging(TokenKey key, Range range, MetadataUse use, TimePoint deadline);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   void discard_payload(const std::vector<Mapping>& mappings);
   // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.

@@ -85,10 +85,7 @@ Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string nam
   if (name.empty() || name.size() > kMaxNameLength) co_return make_error(ERANGE);
   if (value && value->size() > kMaxExtendedAttributeSize) co_return make_error(E2BIG);
   const TimePoint deadline = context_.get_deadline();
-  if (value) {
-    co_await context_.wait_for_metadata_space();
-    CO_RETURN_IF_ERROR(context_.check_metadata_space());
-  }
+  if (value) CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
   CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
   const std::string key = make_key(KeyPrefix::kExtendedAttribute, name);

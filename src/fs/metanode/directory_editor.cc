@@ -39,6 +39,12 @@ struct DirectoryEditor::Attempt {
     required_ids.erase(0);
     return std::ranges::all_of(required_ids, [&](InodeId id) { return locked.contains(id); });
   }
+  // Fails with EAGAIN if the change has to wait for space, which it does between two attempts.
+  Status require_metadata_space(const NodeContext& context) {
+    needs_metadata_space = !context.has_metadata_space(MetadataUse::kGrowth);
+    if (!needs_metadata_space) return {};
+    return space_status.ok() ? make_error(EAGAIN) : space_status;
+  }
   LockedInode& get_directory() { return locked.at(request.inode()); }
 
   Incarnation sender;
@@ -50,6 +56,9 @@ struct DirectoryEditor::Attempt {
   std::optional<TokenPin> rename_pin;
   std::set<InodeId> source_ancestors;
   std::set<InodeId> target_ancestors;
+  bool needs_metadata_space = false;
+  // The result of the last wait for it.
+  Status space_status;
 
   InodeId new_id = 0;
   LockedInodes locked;
@@ -65,7 +74,6 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
   Attempt attempt{.sender = sender,
                   .request = request,
                   .deadline = context_.runtime.get_time() + Duration(request.timeout_nanoseconds())};
-  if (!request.has_remove()) co_await context_.wait_for_metadata_space();
   if (!request.takes_over()) {
     CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
     const auto entry = co_await find_entry(directory, request.name());
@@ -81,6 +89,10 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     if (is_finished) co_return std::move(attempt.reply);
     attempt.change = {};
     attempt.locked.clear();
+    if (std::exchange(attempt.needs_metadata_space, false)) {
+      attempt.rename_pin.reset();
+      attempt.space_status = co_await context_.ensure_metadata_space(MetadataUse::kGrowth);
+    }
     if (attempt.needs_rename_token && !attempt.rename_pin) {
       attempt.rename_pin =
           co_await context_.tokens.acquire({kRootInode, TokenKind::kRename}, TokenMode::kWrite);
@@ -163,7 +175,7 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
 Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry& entry) {
   const proto::DirectoryChangeRequest& request = attempt.request;
   if (entry) co_return make_error(EEXIST);
-  CO_RETURN_IF_ERROR(context_.check_metadata_space());
+  CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   LockedInode& directory = attempt.get_directory();
   LockedInode& child = attempt.locked.at(request.has_link() ? request.link().inode() : attempt.new_id);
   proto::Inode& record = child.record;
@@ -215,7 +227,7 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   const bool removes_entry = target && mode != RenameMode::kExchange;
   const bool lengthens_name = !target && rename.target_name().size() > attempt.request.name().size();
   if (!removes_entry && (lengthens_name || attempt.is_new_sender)) {
-    CO_RETURN_IF_ERROR(context_.check_metadata_space());
+    CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   }
 
   InodeChange& change = attempt.change;

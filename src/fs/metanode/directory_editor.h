@@ -19,7 +19,8 @@ class DirectoryEditor {
   struct Attempt;
 
   Task<Result<bool>> run_attempt(Attempt& attempt);
-  // Each fails with EAGAIN, and changes nothing, if it needs an inode or a token that the attempt lacks.
+  // Each fails with EAGAIN, and changes nothing, if it needs an inode, a token or space that the attempt
+  // lacks.
   Task<Status> add_change(Attempt& attempt);
   Task<Status> add_creation(Attempt& attempt, const OptionalEntry& entry);
   Task<Status> add_rename(Attempt& attempt, const proto::DirectoryRecord& entry);

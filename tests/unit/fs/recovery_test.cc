@@ -149,6 +149,34 @@ TEST_F(RecoveryTest, LogThatFillsTheMetadataAreaDuringARecoveryCausesNoError) {
   EXPECT_TRUE(observer_.read_file(inode_) == expected);
 }
 
+TEST_F(RecoveryTest, HolePunchingLeavesTheMetadataReserveToRemovals) {
+  writer_.write(inode_, 0, large_data_);
+  const FileHandle file = writer_.get_handle(inode_);
+  const auto punch_hole = [&](uint64_t offset) {
+    return writer_.run([=](FileSystem& fs) { return fs.allocate(file, {offset, offset + 1}, true, true); });
+  };
+  VersionedStore& blocks = writer_.get_instance().get_context().blocks;
+  const ObjectId unused_id = inode_ + 1000;
+  uint64_t block_count = 0;
+  const auto add_block = [&] {
+    writer_.get_process().run(
+        blocks.write({KeySpace::kObject, unused_id, block_count++}, {1, 1}, std::string(16 * kKiB, 'v')));
+  };
+
+  while (!blocks.is_nearly_full()) add_block();
+  add_block();
+  EXPECT_ERROR(
+      ENOSPC, writer_.run([&](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from(large_data_)); }));
+  EXPECT_OK(punch_hole(1));
+  while (!blocks.is_full()) add_block();
+  add_block();
+  EXPECT_ERROR(ENOSPC, punch_hole(3));
+  EXPECT_OK(writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 4}); }));
+  EXPECT_EQ(observer_.read_file(inode_), std::string("a\0aa", 4));
+  EXPECT_OK(observer_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
+  writer_.get_process().run(blocks.erase(KeySpace::kObject, unused_id, {kWholeRange}));
+}
+
 TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
   // Only block servers 0 and 1 have the record, and block server 0 misses the fence.
   const FileHandle file = writer_.get_handle(inode_);

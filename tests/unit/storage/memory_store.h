@@ -28,6 +28,7 @@ class MemoryStore final : public VersionedStore {
   // Includes the keys of writes in doubt.
   Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
   bool is_nearly_full() const override { return false; }
+  bool is_full() const override { return false; }
   TimePoint get_fill_time() const override { return {}; }
 
   // Every request then takes exactly `latency`.
