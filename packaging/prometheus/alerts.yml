@@ -88,6 +88,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of {{ $labels.cluster }} is free."
+      - alert: GyreFSMetadataLost
+        expr: gyrefs_metadata_lost == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} reports that metadata may be lost. Run gyrefs fsck."
       - alert: GyreFSMetadataNearlyFull
         expr: gyrefs_metadata_nearly_full == 1
         for: 5m

@@ -9,15 +9,18 @@ constexpr Duration kMinScrubInterval = 1s;
 }  // namespace
 
 AdminService::AdminService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
-                           MetadataStore& store, uint64_t boot_id, std::function<bool()> is_caught_up)
+                           MetadataStore& store, ReplicaTable& replicas, uint64_t boot_id,
+                           std::function<bool()> is_caught_up)
     : environment_(environment),
       disk_(disk),
       store_(store),
+      replicas_(replicas),
       boot_id_(boot_id),
       is_caught_up_(std::move(is_caught_up)),
       gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
         gauges.add("disk_hung", disk_.is_hung());
         gauges.add("metadata_caught_up", is_caught_up_());
+        gauges.add("metadata_lost", has_loss());
         gauges.add("metadata_nearly_full", store_.is_nearly_full());
         gauges.add("metadata_used_bytes", store_.get_index().get_live_bytes());
       })),
@@ -27,6 +30,7 @@ AdminService::AdminService(const Environment& environment, RpcServer& server, Mo
   environment.metrics.get_counter("fenced_request_count");
   service_.add_method(this, &AdminService::handle_status);
   service_.add_method(this, &AdminService::handle_scrub);
+  service_.add_method(this, &AdminService::acknowledge_loss);
   if (environment.config.scrub_interval > 0s) tasks_.spawn(run_background_scrubs());
 }
 
@@ -37,6 +41,23 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
   reply.set_is_hung(disk_.is_hung());
   reply.set_is_caught_up(is_caught_up_());
   reply.set_is_metadata_nearly_full(store_.is_nearly_full());
+  reply.set_has_metadata_loss(has_loss());
+  co_return reply;
+}
+
+bool AdminService::has_loss() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.has_loss(); });
+}
+
+Task<Result<proto::AcknowledgeMetadataLossReply>> AdminService::acknowledge_loss(
+    const proto::AcknowledgeMetadataLossRequest& /*request*/, CallContext& /*context*/) {
+  co_await store_.wait_for_space();
+  proto::AcknowledgeMetadataLossReply reply;
+  reply.set_had_metadata_loss(has_loss());
+  for (auto& [replica_set, replica] : replicas_) {
+    if (replica.has_loss()) replica.acknowledge_loss();
+  }
+  co_await store_.flush();
   co_return reply;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "block/metadata_store.h"
 #include "block/monitored_disk.h"
+#include "block/replica.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs {
@@ -11,13 +11,16 @@ namespace gyrefs {
 class AdminService {
  public:
   AdminService(const Environment& environment, RpcServer& server, MonitoredDisk& disk, MetadataStore& store,
-               uint64_t boot_id, std::function<bool()> is_caught_up);
+               ReplicaTable& replicas, uint64_t boot_id, std::function<bool()> is_caught_up);
 
  private:
   Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest& request,
                                                             CallContext& context);
   Task<Result<proto::ScrubMetadataReply>> handle_scrub(const proto::ScrubMetadataRequest& request,
                                                        CallContext& context);
+  Task<Result<proto::AcknowledgeMetadataLossReply>> acknowledge_loss(
+      const proto::AcknowledgeMetadataLossRequest& request, CallContext& context);
+  bool has_loss() const;
   // Verifies the entries at the log `positions`, one at a time, until `deadline`.
   Task<proto::ScrubMetadataReply> scrub_entries(Range positions, TimePoint deadline);
   Task<> run_background_scrubs();
@@ -25,6 +28,7 @@ class AdminService {
   Environment environment_;
   MonitoredDisk& disk_;
   MetadataStore& store_;
+  ReplicaTable& replicas_;
   uint64_t boot_id_;
   std::function<bool()> is_caught_up_;
   GaugeRegistration gauges_;

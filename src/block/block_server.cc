@@ -88,7 +88,8 @@ void BlockServer::Components::start_services(RpcServer& server, const DiskLayout
   data_service.emplace(environment, server, disk, layout, access);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
-  admin_service.emplace(environment, server, disk, store, boot_id, [this] { return is_caught_up(); });
+  admin_service.emplace(environment, server, disk, store, replicas, boot_id,
+                        [this] { return is_caught_up(); });
 }
 
 void BlockServer::Components::handle_lost_entry(const StoreKey& key) {

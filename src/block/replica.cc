@@ -46,6 +46,20 @@ void Replica::finish_catch_up() {
   changed_.notify_all();
 }
 
+void Replica::record_loss() {
+  environment_.count_event("probe_metadata_loss");
+  environment_.logger.error(
+      "replica set {}: more than fault_tolerance = {} replicas have lost their contents", replica_set_,
+      environment_.config.fault_tolerance);
+  state_.set_loss_count(state_.loss_count() + 1);
+}
+
+void Replica::acknowledge_loss() {
+  state_.set_acknowledged_loss_count(state_.loss_count());
+  store_state();
+  request_synchronization();
+}
+
 Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
   if (peer.boot_numbers_size() != state_.boot_numbers_size()) {
     return make_error(EINVAL, fmt::format("the peer has {} replicas instead of {}", peer.boot_numbers_size(),
@@ -57,6 +71,13 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
       return make_error(EXDEV, "the disk belongs to another cluster than its peers: the cluster ids differ");
     }
     state_.set_cluster_id(peer.cluster_id());
+    is_changed = true;
+  }
+  if (peer.loss_count() > state_.loss_count() ||
+      peer.acknowledged_loss_count() > state_.acknowledged_loss_count()) {
+    state_.set_loss_count(std::max(state_.loss_count(), peer.loss_count()));
+    state_.set_acknowledged_loss_count(
+        std::max(state_.acknowledged_loss_count(), peer.acknowledged_loss_count()));
     is_changed = true;
   }
   const uint64_t boot_number = get_boot_number();

@@ -26,8 +26,16 @@ class Replica {
   // Records that acknowledged entries are lost. Followed by start_boot.
   void mark_damaged() { state_.set_integrity(proto::ReplicaState::DAMAGED); }
   void finish_catch_up();
+  // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
+  void record_loss();
+  void acknowledge_loss();
+  bool is_complete(const proto::ReplicaState& state) const {
+    return state.integrity() == proto::ReplicaState::COMPLETE && !is_obsolete(state.generation());
+  }
+  bool has_loss() const { return state_.loss_count() > state_.acknowledged_loss_count(); }
 
-  // Learns the cluster id and boot numbers from a peer. Fails with EXDEV if it belongs to another cluster.
+  // Learns the cluster id, boot numbers and losses from a peer. Fails with EXDEV if it belongs to another
+  // cluster.
   Status merge_peer_state(const proto::ReplicaState& peer);
   // Raises the generation, and purges the tombstones that expire.
   void raise_generation(uint64_t generation);

@@ -31,6 +31,7 @@ Task<> Synchronizer::run_boot() {
   if (!environment_.has_injected_bug("skip_catch_up")) co_await catch_up();
   co_await store_.wait_for_space();
   if (!is_boot_current()) co_return;
+  if (is_beyond_fault_tolerance()) replica_.record_loss();
   replica_.finish_catch_up();
 
   Duration round_duration{};
@@ -123,8 +124,7 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
     const proto::ReplicaState& state = is_own ? replica_.get_state() : reports_[slot]->state();
     ++heard_count;
     is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
-    if (state.integrity() != proto::ReplicaState::COMPLETE || replica_.is_obsolete(state.generation()))
-      continue;
+    if (!replica_.is_complete(state)) continue;
     ++complete_count;
     if (!is_own && reports_[slot]->is_caught_up()) ++caught_up_count;
   }
@@ -132,6 +132,14 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   // Without any complete replica, a damaged one would present older values as current.
   return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
          (heard_count == reports_.size() && (complete_count > 0 || !is_any_damaged));
+}
+
+// Every incomplete replica is still incomplete when the first of them ends its catch-up.
+bool Synchronizer::is_beyond_fault_tolerance() const {
+  const size_t incomplete_peer_count = std::ranges::count_if(
+      reports_, [&](const auto& report) { return report && !replica_.is_complete(report->state()); });
+  return !replica_.is_complete(replica_.get_state()) &&
+         incomplete_peer_count >= environment_.config.fault_tolerance;
 }
 
 Task<bool> Synchronizer::run_anti_entropy_round() {

@@ -5,20 +5,43 @@
 #include "cli/process_context.h"
 #include "cluster/cluster_admin.h"
 #include "fsck/fsck.h"
+#include "proto/block.pb.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs {
 namespace {
 
 constexpr Duration kConnectTimeout = 60s;
+constexpr Duration kAcknowledgementTimeout = 5s;
+
+// A block server that does not answer learns the acknowledgement from its peers.
+Task<> acknowledge_metadata_loss(Runtime& runtime, RpcClient& rpc, const DiskTable& disks) {
+  using Reply = proto::AcknowledgeMetadataLossReply;
+  const proto::AcknowledgeMetadataLossRequest request;
+  std::vector<Task<Result<Reply>>> calls;
+  for (const DiskEntry& disk : disks.entries) {
+    if (disk.phase == DiskPhase::kRemoved) continue;
+    calls.push_back(rpc.call<Reply>(Peer{disk.address}, request, {.timeout = kAcknowledgementTimeout}));
+  }
+  const std::vector<Result<Reply>> replies = co_await collect_all(runtime, std::move(calls));
+  if (std::ranges::any_of(replies,
+                          [](const auto& reply) { return reply.ok() && reply->had_metadata_loss(); })) {
+    fmt::print(
+        "Metadata may have been lost, but what remains is consistent; status no longer reports the loss\n");
+  }
+}
 
 Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
   CO_RETURN_IF_ERROR(co_await check_credentials(environment));
   RpcClient rpc(environment, kNoIncarnation);
-  if (!(co_await fetch_cluster_view(environment, rpc, kConnectTimeout)).ok()) {
+  const Result<ClusterView> view = co_await fetch_cluster_view(environment, rpc, kConnectTimeout);
+  if (!view.ok()) {
     co_return make_error(ETIMEDOUT,
                          "no cluster manager answers; fsck needs the block servers and one manager");
   }
-  co_return co_await check_file_system(environment, server);
+  CO_ASSIGN_OR_RETURN(FsckReport report, co_await check_file_system(environment, server));
+  if (report.problems.empty()) co_await acknowledge_metadata_loss(environment.runtime, rpc, view->disk_table);
+  co_return report;
 }
 
 Status run_fsck(const std::string& config_path) {

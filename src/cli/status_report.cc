@@ -159,6 +159,13 @@ class StatusCollector {
            {"capacity_bytes", has_usage ? Json(space_->disks(disk).capacity_bytes()) : Json()},
            {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()}});
     }
+    if (std::ranges::any_of(disks_,
+                            [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {
+      add_critical_problem(
+          fmt::format("metadata may be lost: more than {} of its replicas were wiped or damaged together; "
+                      "run gyrefs fsck",
+                      config_.fault_tolerance));
+    }
     report_["fault_tolerance"] = config_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
     if (failed_groups.size() > config_.fault_tolerance) {

@@ -104,6 +104,12 @@ def open_descriptor(path, flags=os.O_RDWR | os.O_CREAT):
         os.close(descriptor)
 
 
+def zero_file(path):
+    size = path.stat().st_size
+    os.truncate(path, 0)
+    os.truncate(path, size)
+
+
 def corrupt_data_area(path):
     """Flips one bit in every sector of the data area, which follows the metadata area in the first eighth."""
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:

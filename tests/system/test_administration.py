@@ -8,8 +8,9 @@ import signal
 import subprocess
 
 import pytest
+from fault_support import SHORT_LEASE
 from harness import (KIB, MIB, corrupt_data_area, get_error_message, make_command, open_descriptor,
-                     run_gyrefs, wait_until)
+                     run_gyrefs, wait_until, zero_file)
 
 pytestmark = pytest.mark.sanitizer
 
@@ -94,6 +95,45 @@ def test_status_follows_failures_and_repair(cluster):
     assert "no cluster manager answers" in run_gyrefs("status", cluster.config_path, check=False).stdout
     cluster.up()
     wait_for_health(cluster, "healthy")
+
+
+def wipe_disks(cluster, *indices):
+    """Restarts the cluster with those disks zeroed."""
+    cluster.down()
+    for index in indices:
+        zero_file(cluster.get_disk_path(f"block-server-{index}"))
+    cluster.up()
+
+
+def reports_metadata_loss(cluster):
+    status = get_status(cluster)
+    return status["health"] == "critical" and "metadata may be lost" in " ".join(status["problems"])
+
+
+def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_a_clean_fsck(make_cluster):
+    cluster = make_cluster(**SMALL_CLUSTER, lease_duration=SHORT_LEASE)
+    (cluster.mounts[0] / "file").write_bytes(b"data")
+    wipe_disks(cluster, 2)
+    wait_for_health(cluster, "healthy")
+    wipe_disks(cluster, 0, 1)
+    assert reports_metadata_loss(cluster)
+    result = cluster.fsck()
+    assert result.returncode == 0 and "may have been lost" in result.stdout
+    cluster.up()
+    wait_for_health(cluster, "healthy")
+
+
+def test_status_reports_lost_inodes_after_a_failed_fsck(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=6, managers=1, disk_size="64MiB", fault_tolerance=1,
+                           lease_duration=SHORT_LEASE)
+    cluster.expects_clean_fsck = False
+    for index in range(60):
+        (cluster.mounts[0] / str(index)).write_bytes(b"data")
+    wipe_disks(cluster, 3, 4, 5)
+    assert reports_metadata_loss(cluster)
+    assert "missing inode" in cluster.fsck().stdout
+    cluster.up()
+    assert reports_metadata_loss(cluster)
 
 
 def test_status_watch_prints_one_json_line_for_each_report(cluster):

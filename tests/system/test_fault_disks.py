@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from fault_support import SHORT_LEASE, Recording, get_expelled_nodes, get_nodes_with_errors
-from harness import MIB, make_command, open_descriptor, wait_until
+from harness import MIB, make_command, open_descriptor, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
 
 CONTENTS = random.Random(1).randbytes(24 * MIB)
@@ -19,10 +19,7 @@ def destroy_disks(cluster, *indices):
     names = [f"block-server-{index}" for index in indices]
     cluster.kill(*names)
     for name in names:
-        path = cluster.get_disk_path(name)
-        size = path.stat().st_size
-        os.truncate(path, 0)
-        os.truncate(path, size)
+        zero_file(cluster.get_disk_path(name))
 
 
 @pytest.mark.parametrize("indices", [(0, 1), (2, 5), (3, 4)], ids=str)

@@ -1,5 +1,6 @@
 #include "block/disk_layout.h"
 #include "block_cluster.h"
+#include "proto/block.pb.h"
 
 namespace gyrefs {
 namespace {
@@ -172,6 +173,21 @@ TEST_F(LostCopyTest, BothAnchorsCorrupt) {
   get_process(0).restart();
   get_process(2).restart();
   expect_no_answer_until_server_returns();
+}
+
+TEST_F(LostCopyTest, LossBeyondTheFaultToleranceIsRememberedAcrossLaterWipes) {
+  cluster_.restart_with_snapshot(0, {});
+  cluster_.restart_with_snapshot(1, {});
+  get_process(2).restart();
+  EXPECT_EQ(read().value, "old value");
+  for (DiskId disk = 0; disk < cluster_.servers.size(); ++disk) {
+    simulator_.run_for(10s);
+    cluster_.restart_with_snapshot(disk, {});
+    wait_until_caught_up();
+    const auto status = simulator_.run(cluster_.clients.rpc.call<proto::BlockServerStatusReply>(
+        Peer{simulator_.get_config().block_servers[disk].address}, proto::BlockServerStatusRequest()));
+    EXPECT_TRUE(status.value().has_metadata_loss());
+  }
 }
 
 TEST_F(VersionedBlocksTest, AcknowledgementOfASupersededBootIsDiscarded) {
