@@ -121,6 +121,12 @@ Task<Reply> Session::rename_entry(const Request& request, size_t argument_size) 
                                            request.get_string(argument_size + source_name.size() + 1), mode));
 }
 
+// The handle only keeps the inode alive after its removal.
+Task<Reply> Session::open_directory(const Request& request) {
+  CO_ASSIGN_OR_RETURN(const FileHandle directory, co_await call(&FileSystem::open, request.header.nodeid));
+  co_return make_reply(fuse_open_out{.fh = files_.add_file({directory})});
+}
+
 Task<Reply> Session::read_directory(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const size_t max_count = input.size / FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1);

@@ -79,7 +79,8 @@ Task<> Session::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
-  const bool releases_state = header.opcode == FUSE_RELEASE || header.opcode == FUSE_FLUSH;
+  const bool releases_state =
+      header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR || header.opcode == FUSE_FLUSH;
   Reply reply = !releases_state && has_recent_timeout(header.nodeid) ? make_error(EIO)
                                                                      : co_await handle_request(request);
   std::move(fail_request).Cancel();
@@ -157,10 +158,8 @@ Task<Reply> Session::handle_request(const Request& request) {
     case FUSE_READLINK:
       co_return co_await read_symlink(request);
     case FUSE_OPENDIR:
-      // ENOSYS would save this request, but makes the kernel cache listings.
-      co_return make_reply(fuse_open_out{});
+      co_return co_await open_directory(request);
     case FUSE_FSYNCDIR:  // Namespace operations are durable on return.
-    case FUSE_RELEASEDIR:
     case FUSE_DESTROY:
       co_return make_reply();
 
@@ -185,6 +184,7 @@ Task<Reply> Session::handle_request(const Request& request) {
     case FUSE_FSYNC:
       co_return co_await synchronize_file(request);
     case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
       co_await release_file(request.get_argument<fuse_release_in>().fh);
       co_return make_reply();
     case FUSE_READ:

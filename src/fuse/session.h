@@ -46,6 +46,7 @@ class Session {
   Task<Reply> create_and_open_file(const Request& request);
   Task<Reply> link_entry(const Request& request);
   Task<Reply> rename_entry(const Request& request, size_t argument_size);
+  Task<Reply> open_directory(const Request& request);
   Task<Reply> read_directory(const Request& request);
   Task<Reply> read_symlink(const Request& request);
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import platform
@@ -111,6 +112,15 @@ def expect_error(error_number):
     with pytest.raises(OSError) as error:
         yield
     assert error.value.errno == error_number
+
+
+def is_stale(descriptor):
+    try:
+        os.fstat(descriptor)
+    except OSError as error:
+        assert error.errno == errno.ESTALE
+        return True
+    return False
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ import threading
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, RENAME_EXCHANGE, RENAME_NOREPLACE,
-                          UNPRIVILEGED_ID, call_fcntl_lock, drop_privileges, expect_error)
+                          UNPRIVILEGED_ID, call_fcntl_lock, drop_privileges, expect_error, is_stale)
 
 pytestmark = pytest.mark.sanitizer
 
@@ -60,15 +60,6 @@ def test_racing_creation_keeps_the_permission_check(cluster):
         assert opening_users == [(cluster.mounts[0] / name).stat().st_uid]
     assert any("probe_create_found_existing_file" in cluster.get_stats(index)
                for index in range(barrier.parties))
-
-
-def is_stale(descriptor):
-    try:
-        os.fstat(descriptor)
-    except OSError as error:
-        assert error.errno == errno.ESTALE
-        return True
-    return False
 
 
 def test_lookup_after_estale_retains_its_file_for_a_limited_time(cluster):

@@ -10,7 +10,7 @@ import threading
 
 import pytest
 from harness import MIB, open_descriptor, run_concurrently, wait_until
-from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, expect_error, rename_with_flags
+from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, expect_error, is_stale, rename_with_flags
 
 LARGE_DIRECTORY_ENTRY_COUNT = int(os.environ.get("GYREFS_DIRECTORY_ENTRY_COUNT", 10_000))
 
@@ -183,6 +183,28 @@ def test_unlinked_file_stays_usable_on_every_node_that_has_it_open(cluster, remo
         status = os.fstat(second)
         assert (status.st_nlink, status.st_size, stat.S_IMODE(status.st_mode)) == (0, MIB + 6, 0o600)
         assert os.pread(second, 6, 0) + os.pread(first, 7, MIB - 1) == b"firstxxsecond"
+
+
+def test_removed_directory_has_link_count_zero_on_every_node_that_has_it_open(cluster):
+    paths, unopened_paths = cluster.get_paths("directory"), cluster.get_paths("unopened")
+    paths[0].mkdir()
+    unopened_paths[0].mkdir()
+    with open_descriptor(paths[2], os.O_PATH) as reference:
+        with open_descriptor(paths[0], os.O_RDONLY) as first, \
+                open_descriptor(paths[1], os.O_RDONLY) as second:
+            paths[0].rmdir()
+            # The deletion of a later orphan shows that the first one is past its grace period.
+            with open_descriptor(unopened_paths[0], os.O_PATH) as unopened:
+                unopened_paths[0].rmdir()
+                wait_until(lambda: is_stale(unopened))
+            os.fchmod(second, 0o700)
+            for descriptor in first, second:
+                status = os.fstat(descriptor)
+                assert (status.st_nlink, status.st_mode) == (0, stat.S_IFDIR | 0o700)
+                assert os.listdir(descriptor) == []
+                with expect_error(errno.ENOENT):
+                    os.mkdir("child", dir_fd=descriptor)
+        wait_until(lambda: is_stale(reference))
 
 
 def test_exclusive_creation_works_as_a_lock_file(cluster):

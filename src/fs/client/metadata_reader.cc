@@ -89,6 +89,7 @@ Task<Result<std::vector<DirectoryEntry>>> MetadataReader::read_directory(InodeId
   if (cookie < kParentCookie) {
     CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await get_record(directory, false));
     if (!S_ISDIR(record.mode())) co_return make_error(ENOTDIR);
+    if (record.link_count() == 0) co_return make_error(ENOENT);
     if (cookie < kSelfCookie) entries.push_back({".", directory, S_IFDIR, kSelfCookie});
     entries.push_back({"..", record.parent(), S_IFDIR, kParentCookie});
   }
