@@ -1,7 +1,6 @@
 #include "fs/metanode/cleaner.h"
 
 #include "fs/client/metanode_client.h"
-#include "fs/metanode/block_map.h"
 
 namespace gyrefs {
 namespace {
@@ -11,6 +10,7 @@ constexpr Duration kFreeDelay = 50ms;
 // An unlinked inode lives at least this long, so that an open whose lookup preceded the unlink succeeds.
 constexpr Duration kDeletionDelay = 500ms;
 constexpr size_t kDrainStepEntryCount = 64;
+constexpr size_t kFreeStepMappingCount = 4096;
 
 }  // namespace
 
@@ -93,16 +93,37 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
   LockedInode& inode = locked.at(id);
   if (!inode.is_live()) co_return Status();
   inode.record.set_is_deleted(true);
-  inode.record.set_size(0);
+  // The running job frees the extents, and the id is in the cleanup set already.
   InodeChange change;
-  CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
-  // The running job drains the frees, and the id is in the cleanup set already.
-  change.cleanup_inodes.clear();
+  change.update(inode);
   co_return co_await owner_.commit(std::move(change), inode);
+}
+
+// Only reads the block map, which is removed with the object. After an interruption the next attempt starts
+// again at offset 0, because freeing an extent twice is harmless.
+Task<Status> Cleaner::free_block_map(InodeId id) {
+  for (std::string begin = make_key(KeyPrefix::kMapping);;) {
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
+    if (!inode.object->exists()) co_return Status();
+    CO_ASSIGN_OR_RETURN(
+        const auto entries,
+        co_await inode.object->scan(begin, make_end_key(KeyPrefix::kMapping), kFreeStepMappingCount));
+    inode = {};
+    std::vector<Extent> extents;
+    for (const ObjectEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
+      if (message.has_region()) extents.push_back(Mapping::parse(message).get_extent());
+    }
+    co_await context_.extents.free(std::move(extents));
+    context_.metrics.get_counter("freed_mapping_count") += entries.size();
+    if (entries.size() < kFreeStepMappingCount) co_return Status();
+    begin = entries.back().key + '\0';
+  }
 }
 
 Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
   std::vector<ObjectEntry> entries;
+  bool is_block_map_freed = false;
   while (true) {
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
@@ -120,16 +141,21 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     }
     proto::DrainFreesReply reply;
     reply.set_is_orphan(inode.is_live() && inode.record.link_count() == 0);
-    if (entries.empty() && inode.record.is_deleted()) {
+    const bool needs_block_map_free = inode.record.is_deleted() && !is_block_map_freed;
+    if (entries.empty() && is_block_map_freed && exists) {
       InodeChange change;
       change.transaction.remove(*inode.object);
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
     }
     // An extent is freed only once the removal of its reference is durable.
     co_await InodeOwner::unlock_durably(inode);
-    if (entries.empty()) co_return reply;
+    if (entries.empty() && !needs_block_map_free) co_return reply;
 
     inode = {};
+    if (needs_block_map_free) {
+      CO_RETURN_IF_ERROR(co_await free_block_map(id));
+      is_block_map_freed = true;
+    }
     std::vector<Extent> extents;
     for (const ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto frees, parse_stored<proto::PendingFrees>(entry.value));

@@ -19,7 +19,7 @@ class Cleaner {
   Task<> run_now();
   bool is_idle() const { return jobs_.empty(); }
 
-  // At the metanode: frees the pending extents, and removes the object of a deleted inode.
+  // At the metanode: frees the pending extents. Of a deleted inode, frees all, and removes the object.
   Task<Result<proto::DrainFreesReply>> drain_frees(InodeId id);
 
  private:
@@ -33,6 +33,8 @@ class Cleaner {
   Task<> run_job(InodeId id);
   Task<Result<bool>> clean(InodeId id, bool may_delete);
   Task<Status> delete_inode(InodeId id);
+  // Frees the extents of an inode whose deletion is durable.
+  Task<Status> free_block_map(InodeId id);
 
   NodeContext context_;
   InodeCache& inodes_;

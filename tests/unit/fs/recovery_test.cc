@@ -177,6 +177,20 @@ TEST_F(RecoveryTest, HolePunchingLeavesTheMetadataReserveToRemovals) {
   writer_.get_process().run(blocks.erase(KeySpace::kObject, unused_id, {kWholeRange}));
 }
 
+TEST_F(RecoveryTest, DeletionThatIsInterruptedBetweenTwoFreesLeaksNothing) {
+  // One more mapping than a step of the cleaner covers: an extent at each end, and inline bytes between them.
+  constexpr uint64_t kInlineMappingCount = 4095;
+  writer_.write(inode_, 0, large_data_);
+  for (uint64_t index = 0; index < kInlineMappingCount; ++index) writer_.write(inode_, kMiB + 2 * index, "x");
+  writer_.write(inode_, 2 * kMiB, large_data_);
+  writer_.shut_down();
+  ASSERT_OK(metanode_.run([](FileSystem& fs) { return fs.set_attributes(kRootInode, {.mode = 0777}); }));
+  ASSERT_OK(metanode_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
+  wait_until([&] { return simulator_.get_counter_total("freed_mapping_count") > 0; });
+  ASSERT_EQ(simulator_.get_counter_total("freed_mapping_count"), kInlineMappingCount + 1);
+  metanode_.get_process().crash();
+}
+
 TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
   // Only block servers 0 and 1 have the record, and block server 0 misses the fence.
   const FileHandle file = writer_.get_handle(inode_);
