@@ -9,6 +9,7 @@ namespace {
 
 // In MissingPages, in place of a level: the page has keys outside the range that its parent assigns to it.
 constexpr uint8_t kMisplacedPageLevel = UINT8_MAX;
+constexpr size_t kMaxReadAheadCount = 32;
 
 bool are_keys_within(const TreeNode& node, std::string_view begin, std::optional<std::string_view> end) {
   // The first key of an interior node is empty.
@@ -92,6 +93,27 @@ Task<Result<Tree::Leaf>> Tree::read_leaf(std::string_view key, PinnedPages& pins
   }
 }
 
+MissingPages Tree::find_missing_leaves(std::string_view begin, std::string_view end, size_t max_count,
+                                       const PinnedPages& pins) {
+  MissingPages missing;
+  if (max_count == 0) return missing;
+  const TreeNode* parent = &root_;
+  while (parent->get_level() > 1) {
+    const TreeNode* child = find_page(parent->get_child(parent->find_child_index(begin))).get();
+    if (child == nullptr || child->get_level() + 1 != parent->get_level()) return missing;
+    parent = child;
+  }
+  if (parent->is_leaf()) return missing;
+  for (size_t index = parent->find_child_index(begin);
+       index < parent->get_entry_count() && parent->get_entry(index).key < end &&
+       missing.size() < std::min(max_count, kMaxReadAheadCount);
+       ++index) {
+    const PageId page_id = parent->get_child(index);
+    if (pins.contains(page_id) || find_page(page_id) != nullptr || !missing.emplace(page_id, 0).second) break;
+  }
+  return missing;
+}
+
 Task<Result<std::optional<std::string>>> Tree::get(std::string key) {
   PinnedPages pins;
   CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(key, pins));
@@ -103,9 +125,18 @@ Task<Result<std::optional<std::string>>> Tree::get(std::string key) {
 
 Task<Result<std::vector<ObjectEntry>>> Tree::scan(std::string begin, std::string end, size_t max_count) {
   std::vector<ObjectEntry> entries;
+  PinnedPages pins;
+  // Of the previous leaf. It predicts how many more leaves the scan needs.
+  size_t leaf_entry_count = 0;
   while (begin < end && entries.size() < max_count) {
-    PinnedPages pins;
+    const size_t leaf_count = leaf_entry_count == 0 ? 0 : (max_count - entries.size()) / leaf_entry_count;
+    if (MissingPages missing = find_missing_leaves(begin, end, leaf_count, pins); missing.size() > 1) {
+      pins.clear();
+      // read_leaf reports the error again if the scan reaches that page.
+      (co_await read_pages(std::move(missing), pins)).IgnoreError();
+    }
     CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(begin, pins));
+    leaf_entry_count = leaf.node->get_entry_count();
     const size_t end_index = leaf.node->find_lower_bound(end);
     for (size_t index = leaf.node->find_lower_bound(begin); index < end_index && entries.size() < max_count;
          ++index) {

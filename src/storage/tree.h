@@ -57,6 +57,9 @@ class Tree {
   bool is_mutable(PageId page_id) const { return page_id >= first_mutable_page_id_; }
   std::shared_ptr<const TreeNode> find_page(PageId page_id);
   Leaf find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing);
+  // Returns the consecutive leaves of one parent, from that of `begin` on, that are not in memory.
+  MissingPages find_missing_leaves(std::string_view begin, std::string_view end, size_t max_count,
+                                   const PinnedPages& pins);
   // The result is valid until the caller suspends.
   Task<Result<Leaf>> read_leaf(std::string_view key, PinnedPages& pins);
 

@@ -170,6 +170,20 @@ TEST_F(ObjectStoreTest, CleanupSetSurvivesTrimming) {
   EXPECT_THAT(simulator.run(read_cleanup_set(environment, store, incarnation, 1)), ElementsAre(6));
 }
 
+TEST_F(ObjectStoreTest, ScanReadsTheLeavesThatItNeedsConcurrently) {
+  config.page_size = 4 * kKiB;
+  store_object(4000);
+  Object& object = open_object();
+  const auto scan = [&](size_t max_count) {
+    EXPECT_EQ(simulator.run(object.scan("", "\xff", max_count)).value().size(), max_count);
+  };
+  scan(1);
+  EXPECT_EQ(simulator.get_counter_total("page_read_count"), 1);
+  EXPECT_LE(count_round_trips([&] { scan(1000); }), 2);
+  // A leaf has 38 entries.
+  EXPECT_EQ(simulator.get_counter_total("page_read_count"), 27);
+}
+
 TEST_F(ObjectStoreTest, LargestEntriesFitWithAnyPageSize) {
   config.page_size = 16 * kMiB;
   Object& object = *objects->open_new(kId);
