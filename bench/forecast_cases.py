@@ -4,6 +4,7 @@ import json
 import os
 import random
 import signal
+import statistics
 import time
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,9 @@ TERRAIN_SIZE = 512 * MIB
 # Time for the space of removed files to be freed.
 SETTLE_SECONDS = 1
 BLKIO_ROOT = Path("/sys/fs/cgroup/blkio")
+VARIANT_OPTIONS = {"default": [], "file_per_rank": ["--file-per-rank"], "aligned": ["--alignment=1MiB"],
+                   "no_monitor": ["--no-monitor"]}
+VARIANT_ROUND_COUNT = 3
 
 
 def run_benchmark(cluster: Cluster, *arguments: object, mount_count: int | None = None) -> Any:
@@ -61,6 +65,15 @@ def measure_checkpoint(cluster: Cluster) -> Metrics:
 
 def measure_variant(options: list[str], cluster: Cluster) -> Metrics:
     return get_throughput(run_checkpoint(cluster, *options))
+
+
+def measure_variants(cluster: Cluster) -> Metrics:
+    """The disk's rate drifts by more than the variants differ, so they take turns in random order."""
+    rates: dict[str, list[float]] = {name: [] for name in VARIANT_OPTIONS}
+    for _ in range(VARIANT_ROUND_COUNT):
+        for name in random.sample(list(rates), len(rates)):
+            rates[name].append(run_checkpoint(cluster, *VARIANT_OPTIONS[name])["checkpoint_mb_per_second"])
+    return {f"{name}_mb_per_second": statistics.median(samples) for name, samples in rates.items()}
 
 
 def measure_records(record_size: int, cluster: Cluster) -> Metrics:

@@ -34,9 +34,7 @@ PORTABLE_CASES: dict[str, Case] = {
 }
 CASES: dict[str, Case] = PORTABLE_CASES | {
     "first_checkpoint": partial(forecast_cases.measure_variant, []),
-    "file_per_rank": partial(forecast_cases.measure_variant, ["--file-per-rank"]),
-    "aligned": partial(forecast_cases.measure_variant, ["--alignment=1MiB"]),
-    "no_monitor": partial(forecast_cases.measure_variant, ["--no-monitor"]),
+    "variants": forecast_cases.measure_variants,
     "one_node": forecast_cases.measure_one_node,
     "eight_ranks": forecast_cases.measure_eight_ranks,
     "cycles": forecast_cases.measure_cycles,
