@@ -1,6 +1,10 @@
 #include "base/buffer.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <atomic>
 #include <new>
 
 #include "base/check.h"
@@ -14,13 +18,30 @@ const char* malloc_conf =
 }
 
 namespace gyrefs {
+namespace {
+
+struct AllocationDeleter {
+  std::align_val_t get_alignment() const {
+    return std::align_val_t{size % kSectorSize == 0 ? kSectorSize : alignof(std::max_align_t)};
+  }
+
+  void operator()(uint8_t* data) const {
+    // Detaches the pages from the address range. Sockets keep them, unchanged, for as long as they need.
+    if (is_zero_copy) GYREFS_CHECK(madvise(data, size, MADV_DONTNEED) == 0);
+    ::operator delete(data, get_alignment());
+  }
+
+  size_t size = 0;
+  // Accessed through std::atomic_ref while the buffer is shared.
+  bool is_zero_copy = false;
+};
+
+}  // namespace
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
-  const std::align_val_t alignment{size % kSectorSize == 0 ? kSectorSize : alignof(std::max_align_t)};
-  return {std::shared_ptr<uint8_t>(static_cast<uint8_t*>(::operator new(size, alignment)),
-                                   [alignment](uint8_t* data) { ::operator delete(data, alignment); }),
-          size};
+  const AllocationDeleter deleter{size};
+  return {{static_cast<uint8_t*>(::operator new(size, deleter.get_alignment())), deleter}, size};
 }
 
 Buffer Buffer::allocate_zeroed(size_t size) {
@@ -38,6 +59,20 @@ Buffer Buffer::copy_from(std::string_view bytes) {
 Buffer Buffer::get_slice(size_t offset, size_t length) const {
   GYREFS_CHECK(offset <= size_ && length <= size_ - offset);
   return {std::shared_ptr<uint8_t>(data_, data() + offset), length};
+}
+
+void Buffer::enable_zero_copy() const {
+  auto* const deleter = std::get_deleter<AllocationDeleter>(data_);
+  const size_t page_size = getpagesize();
+  if (deleter != nullptr && deleter->size == size_ && size_ % page_size == 0 &&
+      reinterpret_cast<uintptr_t>(data()) % page_size == 0) {
+    std::atomic_ref(deleter->is_zero_copy) = true;
+  }
+}
+
+bool Buffer::is_zero_copy() const {
+  auto* const deleter = std::get_deleter<AllocationDeleter>(data_);
+  return deleter != nullptr && std::atomic_ref(deleter->is_zero_copy);
 }
 
 size_t get_total_size(const BufferList& buffers) {

@@ -27,6 +27,12 @@ class Buffer {
   std::string_view get_view() const { return {reinterpret_cast<const char*>(data()), size_}; }
   Buffer get_slice(size_t offset, size_t length) const;
 
+  // Lets the kernel refer to the pages of this buffer and its slices beyond their lifetime: the pages are
+  // then never reused, so the next allocation of the memory costs page faults. Has no effect unless the
+  // buffer is an allocation of whole pages.
+  void enable_zero_copy() const;
+  bool is_zero_copy() const;
+
  private:
   std::shared_ptr<uint8_t> data_;
   size_t size_ = 0;

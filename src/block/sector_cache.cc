@@ -14,6 +14,7 @@ Task<Result<BufferList>> SectorCache::read(Range range) {
   for (const std::shared_ptr<Entry>& entry : entries) {
     co_await entry->loaded.wait();
     CO_RETURN_IF_ERROR(entry->contents);
+    if (++entry->read_count == kZeroCopyReadCount) entry->contents->enable_zero_copy();
     const Range overlap = range.intersect(entry->range);
     slices.push_back(entry->contents->get_slice(overlap.begin - entry->range.begin, overlap.get_length()));
   }

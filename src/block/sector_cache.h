@@ -22,11 +22,14 @@ class SectorCache {
 
  private:
   static constexpr uint64_t kMaxReadBytesInFlight = 32 * kMiB;
+  // An entry is sent without a copy from this read on. With fewer, the copies cost less than new pages do.
+  static constexpr uint64_t kZeroCopyReadCount = 4;
 
   struct Entry : ListHook {
     Range range;
     Result<Buffer> contents;
     Event loaded;
+    uint64_t read_count = 0;
   };
   using Entries = std::map<uint64_t, std::shared_ptr<Entry>>;
 

@@ -14,22 +14,34 @@ void FrameEncoder::add_frame(Frame frame) {
   entries_.push_back({sizes, std::move(frame)});
 }
 
-size_t FrameEncoder::fill_vectors(std::span<iovec> vectors) {
-  size_t vector_count = 0;
+SendVectors FrameEncoder::fill_vectors(std::span<iovec> storage) {
+  // A copy of fewer bytes is cheaper than the additional system calls.
+  constexpr size_t kMinZeroCopySize = 96 * kKiB;
+  SendVectors result;
   size_t size_to_skip = sent_size_;
-  const auto add_bytes = [&](void* data, size_t size) {
+  // Returns whether further bytes can be added.
+  const auto add_bytes = [&](void* data, size_t size, bool is_zero_copy) {
     const size_t skipped_size = std::min(size, size_to_skip);
     size_to_skip -= skipped_size;
-    if (skipped_size == size || vector_count == vectors.size()) return;
-    vectors[vector_count++] = {static_cast<char*>(data) + skipped_size, size - skipped_size};
+    if (skipped_size == size) return true;
+    const size_t count = result.vectors.size();
+    result.has_more = count == storage.size() || (is_zero_copy && count > 0);
+    if (result.has_more) return false;
+    storage[count] = {static_cast<char*>(data) + skipped_size, size - skipped_size};
+    result = {.vectors = storage.first(count + 1), .is_zero_copy = is_zero_copy};
+    return !is_zero_copy;
   };
   for (Entry& entry : entries_) {
-    add_bytes(&entry.sizes, sizeof entry.sizes);
-    add_bytes(entry.frame.header.data(), entry.frame.header.size());
-    for (const Buffer& buffer : entry.frame.payload) add_bytes(buffer.data(), buffer.size());
-    if (vector_count == vectors.size()) break;
+    if (!add_bytes(&entry.sizes, sizeof entry.sizes, false) ||
+        !add_bytes(entry.frame.header.data(), entry.frame.header.size(), false)) {
+      return result;
+    }
+    for (const Buffer& buffer : entry.frame.payload) {
+      const bool is_zero_copy = buffer.size() >= kMinZeroCopySize && buffer.is_zero_copy();
+      if (!add_bytes(buffer.data(), buffer.size(), is_zero_copy)) return result;
+    }
   }
-  return vector_count;
+  return result;
 }
 
 void FrameEncoder::consume(size_t byte_count) {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "runtime/linux/socket_send.h"
 #include "runtime/network.h"
 
 // A frame on a byte stream is FrameSizes, the header, and the payload.
@@ -25,8 +26,8 @@ class FrameEncoder {
  public:
   void add_frame(Frame frame);
   bool is_empty() const { return entries_.empty(); }
-  // Fills `vectors` with the next unsent bytes, and returns the number of elements used.
-  size_t fill_vectors(std::span<iovec> vectors);
+  // Fills `storage` with the next unsent bytes, up to the start or the end of a large zero-copy buffer.
+  SendVectors fill_vectors(std::span<iovec> storage);
   void consume(size_t byte_count);
 
  private:

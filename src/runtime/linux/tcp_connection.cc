@@ -123,8 +123,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
         if (call_count == kMaxCallsPerTurn) break;
       }
       std::array<iovec, 256> vectors;
-      const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = encoder_.fill_vectors(vectors)};
-      const ssize_t size = sendmsg(socket_, &message, MSG_NOSIGNAL);
+      const ssize_t size = send_vectors(socket_, encoder_.fill_vectors(vectors));
       if (size < 0 && errno != EAGAIN && errno != EINTR) return shut_down();
       if (size < 0) break;
       unsent_size_ -= size;

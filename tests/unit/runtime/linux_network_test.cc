@@ -41,7 +41,7 @@ TEST(FrameCodecTest, ToleratesAnySplitOfTheStream) {
   std::mt19937_64 generator(1);
   while (!encoder.is_empty()) {
     iovec vector{};
-    ASSERT_EQ(encoder.fill_vectors({&vector, 1}), 1);
+    ASSERT_EQ(encoder.fill_vectors({&vector, 1}).vectors.size(), 1);
     const size_t size = 1 + generator() % vector.iov_len;
     ASSERT_TRUE(decoder.copy_from({static_cast<uint8_t*>(vector.iov_base), size}, frames));
     encoder.consume(size);
@@ -87,6 +87,27 @@ TEST_P(LinuxNetworkTest, DeliversBacklogInOrderInBothDirections) {
     for (uint64_t index = connection == client.get() ? 1 : 0; index < kFrameCount; ++index) {
       ASSERT_TRUE(are_frames_equal(runtime.run(connection->receive()).value(), make_frame(index, kMiB)));
     }
+  }
+}
+
+TEST_P(LinuxNetworkTest, ZeroCopyPayloadsSurviveReuseOfTheirMemory) {
+  // More than the socket buffers hold, so that sends are also partial.
+  constexpr int kFrameCount = 100;
+  const auto make_numbered_frame = [](int index) {
+    const Buffer buffer = Buffer::allocate(256 * kKiB);
+    std::mt19937 generator(index);
+    std::generate_n(buffer.data(), buffer.size(), std::ref(generator));
+    buffer.enable_zero_copy();
+    EXPECT_TRUE(buffer.get_slice(1, 1).is_zero_copy());
+    return Frame{std::to_string(index),
+                 {buffer.get_slice(index, 128 * kKiB), buffer.get_slice(0, 100), buffer}};
+  };
+  for (int index = 0; index < kFrameCount; ++index) {
+    client->send(make_numbered_frame(index));
+    runtime.run(run_with_timeout(runtime, 1ms, client->receive()));
+  }
+  for (int index = 0; index < kFrameCount; ++index) {
+    ASSERT_TRUE(are_frames_equal(runtime.run(server->receive()).value(), make_numbered_frame(index)));
   }
 }
 
