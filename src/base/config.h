@@ -81,6 +81,10 @@ struct Config {
   uint64_t block_server_cache_size = 1 * kGiB;
   // Number of unused inodes for which a node keeps tokens.
   uint64_t inode_cache_count = 16384;
+  // Once this many appends to a file share a commit, their senders use relays.
+  uint64_t append_relay_threshold = 64;
+  // Number of nodes that share a relay.
+  uint64_t append_group_size = 64;
   bool use_direct_io = true;
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
 

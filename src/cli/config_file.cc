@@ -38,6 +38,8 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_size("page_cache_size", config.page_cache_size, {kMiB, kTiB});
   reader.read_size("block_server_cache_size", config.block_server_cache_size, {0, kTiB});
   reader.read_integer("inode_cache_count", config.inode_cache_count, {1, 100'000'000});
+  reader.read_integer("append_relay_threshold", config.append_relay_threshold, {1, 1'000'000});
+  reader.read_integer("append_group_size", config.append_group_size, {2, 10'000});
   reader.read_boolean("use_direct_io", config.use_direct_io);
   reader.read_choice("token_policy", config.token_policy, {"adaptive", "classic"});
   if (config.logged_payload_limit > config.log_size / 2) {

@@ -68,6 +68,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   InodeCache inodes_;
   WriteLog write_log_;
   Flusher flusher_;
+  AppendRouter append_router_;
   FileWriter writer_;
   FileReader reader_;
   MetadataReader metadata_;

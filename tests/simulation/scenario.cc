@@ -66,6 +66,8 @@ class Scenario {
     config.data_cache_size = pick({64 * kKiB, 8 * kMiB});
     config.block_server_cache_size = pick({64 * kKiB, 8 * kMiB});
     config.inode_cache_count = pick({4U, 32U, 1024U});
+    config.append_relay_threshold = pick({1U, 2U, 32U});
+    config.append_group_size = pick({2U, 32U});
     fills_disks_ = simulator_.get_random_bool(0.03);
     return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3),
             fills_disks_ ? 32 * kMiB : 128 * kMiB, 1 + simulator_.get_random_below(3)};

@@ -1,7 +1,6 @@
 #include "fs/client/file_writer.h"
 
 #include "fs/client/file_reader.h"
-#include "fs/client/metanode_client.h"
 
 namespace gyrefs {
 
@@ -51,9 +50,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
     co_await log_.append(record);
   }
   bool has_attempt_in_doubt = false;
-  const auto reply = co_await call_metanode<proto::AppendReply>(
-      context_, *inode, std::move(request),
-      [&](proto::AppendRequest&, bool is_in_doubt) { has_attempt_in_doubt = is_in_doubt; });
+  const auto reply = co_await append_router_.send_append(*inode, std::move(request), has_attempt_in_doubt);
   if (!extents.empty()) {
     // ESTALE and EFBIG hold for every attempt. EIO, for unreadable metadata, holds only for the last one.
     const int error_number = get_error_number(reply.status());

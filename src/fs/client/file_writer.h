@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/append_router.h"
 #include "fs/client/flusher.h"
 
 namespace gyrefs {
@@ -7,8 +8,14 @@ namespace gyrefs {
 // Changes file contents. A change is durable in this node's log, and visible everywhere, when it returns.
 class FileWriter {
  public:
-  FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher)
-      : context_(context), inodes_(inodes), log_(log), flusher_(flusher), tasks_(context.tasks) {}
+  FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher,
+             AppendRouter& append_router)
+      : context_(context),
+        inodes_(inodes),
+        log_(log),
+        flusher_(flusher),
+        append_router_(append_router),
+        tasks_(context.tasks) {}
 
   Task<Status> write(InodeReference inode, uint64_t offset, Buffer data);
   Task<Result<uint64_t>> append(InodeReference inode, Buffer data);
@@ -32,6 +39,7 @@ class FileWriter {
   InodeCache& inodes_;
   WriteLog& log_;
   Flusher& flusher_;
+  AppendRouter& append_router_;
   uint64_t last_append_sequence_ = 0;
   TaskGroup tasks_;
 };

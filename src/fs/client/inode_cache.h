@@ -59,6 +59,8 @@ struct CachedInode : ListHook {
 
   // A node has one append or directory change per inode in flight, so that one SenderState suffices.
   Mutex request_mutex;
+  // Appends pass through a relay until this time.
+  TimePoint congested_until = TimePoint::min();
   // The metanode has advised this node to execute the next directory change itself.
   bool should_take_over = false;
 

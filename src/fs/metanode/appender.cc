@@ -14,10 +14,25 @@ Appender::Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& o
       compactor_(compactor),
       batcher_(context, std::bind_front(&Appender::commit_batch, this)) {}
 
-Task<Result<uint64_t>> Appender::append(Incarnation sender, proto::AppendRequest request) {
-  const auto append = std::make_shared<Append>(Append{sender, std::move(request), 0});
-  CO_RETURN_IF_ERROR(co_await batcher_.submit(append->request.inode(), append));
-  co_return append->offset;
+Task<Result<proto::AppendReply>> Appender::append(Incarnation sender, const proto::AppendRequest& request) {
+  const auto group = std::make_shared<Group>();
+  group->push_back({sender, &request});
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), group));
+  co_return std::move(group->front().reply);
+}
+
+Task<Result<proto::AppendGroupReply>> Appender::append_group(const proto::AppendGroupRequest& request) {
+  const auto group = std::make_shared<Group>();
+  group->reserve(request.entries_size());
+  for (const auto& entry : request.entries())
+    group->push_back({entry.sender(), &entry.append()});
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), group));
+  proto::AppendGroupReply reply;
+  for (Append& append : *group) {
+    proto::AppendOutcome& outcome = *reply.add_outcomes();
+    if (append.reply.ok()) *outcome.mutable_reply() = *std::move(append.reply);
+  }
+  co_return reply;
 }
 
 Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
@@ -52,25 +67,29 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   std::map<Incarnation, proto::SenderState> senders;
   std::vector<Mapping> mappings;
   uint64_t size = inode.record.size();
-  for (const auto& append : batch) {
+  std::vector<Append*> appends;
+  for (const auto& group : batch) {
+    for (Append& append : *group) appends.push_back(&append);
+  }
+  for (Append* append : appends) {
     if (!senders.contains(append->sender)) {
       CO_ASSIGN_OR_RETURN(senders[append->sender],
                           co_await load_sender_state(context_, inode, change, append->sender));
     }
     if (const Status status = check_sender(context_, append->sender); !status.ok()) {
-      append->offset = status;
+      append->reply = status;
       continue;
     }
     proto::SenderState& sender = senders[append->sender];
-    if (append->request.sequence() > sender.request_sequence() ||
+    if (append->request->sequence() > sender.request_sequence() ||
         context_.has_injected_bug("skip_append_sequence")) {
       uint64_t length = 0;
-      for (const proto::FileMapping& message : append->request.mappings()) length += message.length();
-      sender.set_request_sequence(append->request.sequence());
+      for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
+      sender.set_request_sequence(append->request->sequence());
       sender.set_result(size);
       sender.set_error_number(length > kMaxFileSize - size ? EFBIG : 0);
       store_sender_state(inode, change, append->sender, sender);
-      for (const proto::FileMapping& message : append->request.mappings()) {
+      for (const proto::FileMapping& message : append->request->mappings()) {
         if (sender.error_number() != 0) break;
         Mapping& mapping = mappings.emplace_back(Mapping::parse(message));
         mapping.range = {size, size + mapping.range.get_length()};
@@ -79,8 +98,9 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
     } else {
       context_.count_event("probe_duplicate_append");
     }
-    append->offset = sender.result();
-    if (sender.error_number() != 0) append->offset = make_error(sender.error_number());
+    append->reply->set_offset(sender.result());
+    append->reply->set_is_congested(appends.size() >= context_.config.append_relay_threshold);
+    if (sender.error_number() != 0) append->reply = make_error(sender.error_number());
   }
   if (mappings.empty()) co_return Status();
   compactor_.observe_mappings(inode.get_id(), mappings);

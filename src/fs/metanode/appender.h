@@ -3,7 +3,7 @@
 #include "fs/client/flusher.h"
 #include "fs/metanode/compactor.h"
 #include "fs/metanode/inode_owner.h"
-#include "fs/metanode/request_batcher.h"
+#include "fs/request_batcher.h"
 
 namespace gyrefs {
 
@@ -13,16 +13,19 @@ class Appender {
   Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
            Compactor& compactor);
 
-  // Returns the offset of the data, once it is durable.
-  Task<Result<uint64_t>> append(Incarnation sender, proto::AppendRequest request);
+  // Both return once the data is durable. `request` must stay valid until then, or until this is destroyed.
+  Task<Result<proto::AppendReply>> append(Incarnation sender, const proto::AppendRequest& request);
+  Task<Result<proto::AppendGroupReply>> append_group(const proto::AppendGroupRequest& request);
 
  private:
   struct Append {
     Incarnation sender = kNoIncarnation;
-    proto::AppendRequest request;
-    Result<uint64_t> offset;
+    const proto::AppendRequest* request = nullptr;
+    Result<proto::AppendReply> reply = proto::AppendReply();
   };
-  using Batch = RequestBatcher<Append>::Batch;
+  // The appends of one message.
+  using Group = std::vector<Append>;
+  using Batch = RequestBatcher<Group>::Batch;
 
   Task<Status> commit_batch(InodeId id, const Batch& batch);
   Task<Status> add_appends(LockedInode& inode, InodeChange& change, const Batch& batch);
@@ -32,7 +35,7 @@ class Appender {
   InodeOwner& owner_;
   Flusher& flusher_;
   Compactor& compactor_;
-  RequestBatcher<Append> batcher_;
+  RequestBatcher<Group> batcher_;
 };
 
 }  // namespace gyrefs

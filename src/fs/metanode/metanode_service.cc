@@ -30,6 +30,8 @@ MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, 
   service_.add_method(
       this, &Self::serve<proto::WriteBatchRequest, proto::MetanodeAcknowledgement, &Self::apply_batch>);
   service_.add_method(this, &Self::serve<proto::AppendRequest, proto::AppendReply, &Self::append>);
+  service_.add_method(this,
+                      &Self::serve<proto::AppendGroupRequest, proto::AppendGroupReply, &Self::append_group>);
   service_.add_method(this, &Self::serve<proto::GetMapRequest, proto::GetMapReply, &Self::get_map>);
   service_.add_method(this, &Self::serve<proto::GetInodeRequest, proto::GetInodeReply, &Self::get_inode>);
   service_.add_method(this,
@@ -62,10 +64,12 @@ Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::apply_batch(
 
 Task<Result<proto::AppendReply>> MetanodeService::append(const proto::AppendRequest& request,
                                                          Incarnation caller) {
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await appender_.append(caller, request));
-  proto::AppendReply reply;
-  reply.set_offset(offset);
-  co_return reply;
+  return appender_.append(caller, request);
+}
+
+Task<Result<proto::AppendGroupReply>> MetanodeService::append_group(const proto::AppendGroupRequest& request,
+                                                                    Incarnation) {
+  return appender_.append_group(request);
 }
 
 Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapRequest& request, Incarnation) {

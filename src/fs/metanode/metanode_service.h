@@ -25,6 +25,8 @@ class MetanodeService {
   Task<Result<proto::MetanodeAcknowledgement>> apply_batch(const proto::WriteBatchRequest& request,
                                                            Incarnation caller);
   Task<Result<proto::AppendReply>> append(const proto::AppendRequest& request, Incarnation caller);
+  Task<Result<proto::AppendGroupReply>> append_group(const proto::AppendGroupRequest& request,
+                                                     Incarnation caller);
   Task<Result<proto::GetMapReply>> get_map(const proto::GetMapRequest& request, Incarnation caller);
   Task<Result<proto::GetInodeReply>> get_inode(const proto::GetInodeRequest& request, Incarnation caller);
   Task<Result<proto::ReadEntriesReply>> read_entries(const proto::ReadEntriesRequest& request,

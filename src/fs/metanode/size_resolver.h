@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/metanode/inode_owner.h"
-#include "fs/metanode/request_batcher.h"
+#include "fs/request_batcher.h"
 
 namespace gyrefs {
 

@@ -2,7 +2,7 @@
 
 #include "fs/metanode/compactor.h"
 #include "fs/metanode/inode_owner.h"
-#include "fs/metanode/request_batcher.h"
+#include "fs/request_batcher.h"
 
 namespace gyrefs {
 

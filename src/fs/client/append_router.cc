@@ -1,0 +1,105 @@
+#include "fs/client/append_router.h"
+
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+namespace {
+
+// A node uses its relay for this long after a report of congestion.
+constexpr Duration kCongestionDuration = 2s;
+// The delay that a paused or unreachable relay adds to one append.
+constexpr Duration kRelayTimeout = 1s;
+// Bounds the size of a forwarded message. The cost of a larger request is mostly in its bytes.
+constexpr size_t kMaxRelayedRequestSize = 4 * kKiB;
+
+}  // namespace
+
+AppendRouter::AppendRouter(const NodeContext& context, RpcServer& server)
+    : context_(context),
+      batcher_(context, std::bind_front(&AppendRouter::forward_batch, this)),
+      service_(context, server) {
+  service_.add_method(this, &AppendRouter::relay_append);
+}
+
+Task<Result<proto::AppendReply>> AppendRouter::send_append(CachedInode& inode, proto::AppendRequest request,
+                                                           bool& has_attempt_in_doubt) {
+  request.set_inode(inode.id);
+  std::optional<proto::AppendReply> reply;
+  if (should_use_relay(inode, request)) {
+    proto::RelayAppendRequest relay_request;
+    relay_request.set_metanode(inode.metanode);
+    *relay_request.mutable_append() = request;
+    const auto outcome = co_await call_with_timeout<proto::AppendOutcome>(find_relay(), relay_request);
+    if (outcome.ok() && outcome->has_reply()) {
+      context_.count_event("relayed_append_count");
+      reply = outcome->reply();
+    } else {
+      context_.count_event("probe_append_relay_failed");
+      has_attempt_in_doubt = true;
+      relay_disabled_until_ = context_.runtime.get_time() + context_.config.lease_duration;
+    }
+  }
+  if (!reply) {
+    const auto record_doubt = [&](proto::AppendRequest&, bool is_in_doubt) {
+      has_attempt_in_doubt |= is_in_doubt;
+    };
+    CO_ASSIGN_OR_RETURN(
+        reply, co_await call_metanode<proto::AppendReply>(context_, inode, std::move(request), record_doubt));
+  }
+  if (reply->is_congested()) inode.congested_until = context_.runtime.get_time() + kCongestionDuration;
+  co_return *std::move(reply);
+}
+
+bool AppendRouter::should_use_relay(const CachedInode& inode, const proto::AppendRequest& request) const {
+  const TimePoint now = context_.runtime.get_time();
+  return now < inode.congested_until && now >= relay_disabled_until_ && inode.metanode != kNoIncarnation &&
+         request.ByteSizeLong() <= kMaxRelayedRequestSize;
+}
+
+Incarnation AppendRouter::find_relay() {
+  const ClusterView& view = context_.membership.get_view();
+  if (std::exchange(relay_epoch_, view.epoch) == view.epoch) return relay_;
+  uint64_t node_count = 0;
+  for (const auto& [incarnation, member] : view.members) {
+    if (incarnation > context_.membership.get_incarnation()) break;
+    if (member.role != MemberRole::kNode || member.state != MemberState::kActive) continue;
+    if (node_count++ % context_.config.append_group_size == 0) relay_ = incarnation;
+  }
+  return relay_;
+}
+
+template <typename Reply, typename Request>
+Task<Result<Reply>> AppendRouter::call_with_timeout(Incarnation target, const Request& request) {
+  const Member* member = context_.membership.get_view().find_active_member(target);
+  // A call without an address fails at once.
+  return context_.membership.get_rpc_client().call<Reply>(
+      {member != nullptr ? member->address : Address(), target}, request, {.timeout = kRelayTimeout});
+}
+
+Task<Result<proto::AppendOutcome>> AppendRouter::relay_append(const proto::RelayAppendRequest& request,
+                                                              CallContext& call) {
+  // A handler is cancelled only together with batcher_, so `request` outlives the batch.
+  const auto append = std::make_shared<RelayedAppend>(call.caller, &request, proto::AppendOutcome());
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.append().inode(), append));
+  co_return std::move(append->outcome);
+}
+
+Task<Status> AppendRouter::forward_batch(InodeId id, const Batch& batch) {
+  proto::AppendGroupRequest request;
+  request.set_inode(id);
+  for (const auto& append : batch) {
+    proto::AppendGroupRequest::Entry& entry = *request.add_entries();
+    entry.set_sender(append->sender);
+    *entry.mutable_append() = append->request->append();
+  }
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call_with_timeout<proto::AppendGroupReply>(
+                                      batch.back()->request->metanode(), request));
+  if (reply.outcomes_size() != request.entries_size()) {
+    co_return make_error(EBADMSG, "the outcome count of an append group differs from its entry count");
+  }
+  for (int index = 0; index < reply.outcomes_size(); ++index)
+    batch[index]->outcome = std::move(*reply.mutable_outcomes(index));
+  co_return Status();
+}
+
+}  // namespace gyrefs

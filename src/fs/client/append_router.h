@@ -1,0 +1,51 @@
+#pragma once
+
+#include "fs/client/inode_cache.h"
+#include "fs/request_batcher.h"
+#include "rpc/rpc_server.h"
+
+namespace gyrefs {
+
+// Delivers appends to their metanodes. While a metanode reports congestion, the appends of each group of
+// Config::append_group_size nodes pass through the group's first node, the relay, which forwards them in one
+// message (journal/many-nodes.md).
+//
+// A relay keeps no state and never retries. After any failure the sender calls the metanode itself, which
+// recognizes a duplicate by its sequence number (I8).
+class AppendRouter {
+ public:
+  AppendRouter(const NodeContext& context, RpcServer& server);
+
+  // The caller holds inode.request_mutex. Fails only with the error of a metanode. Sets
+  // `has_attempt_in_doubt` if an attempt before the last one may have been applied, or may still be.
+  Task<Result<proto::AppendReply>> send_append(CachedInode& inode, proto::AppendRequest request,
+                                               bool& has_attempt_in_doubt);
+
+ private:
+  struct RelayedAppend {
+    Incarnation sender = kNoIncarnation;
+    const proto::RelayAppendRequest* request = nullptr;
+    proto::AppendOutcome outcome;
+  };
+  using Batch = RequestBatcher<RelayedAppend>::Batch;
+
+  bool should_use_relay(const CachedInode& inode, const proto::AppendRequest& request) const;
+  Incarnation find_relay();
+  // Unlike Membership::call_member, reports no unreachable peer, because the call is optional.
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> call_with_timeout(Incarnation target, const Request& request);
+
+  Task<Result<proto::AppendOutcome>> relay_append(const proto::RelayAppendRequest& request,
+                                                  CallContext& call);
+  Task<Status> forward_batch(InodeId id, const Batch& batch);
+
+  NodeContext context_;
+  // The relay of this node in the view of relay_epoch_.
+  Incarnation relay_ = kNoIncarnation;
+  Epoch relay_epoch_ = 0;
+  TimePoint relay_disabled_until_ = TimePoint::min();
+  RequestBatcher<RelayedAppend> batcher_;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

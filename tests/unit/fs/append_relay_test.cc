@@ -1,0 +1,74 @@
+#include "file_system_fixture.h"
+
+namespace gyrefs {
+namespace {
+
+// `relay_` and `sender_` form a group, and `sender_` has been told that the file is congested.
+class AppendRelayTest : public FileSystemFixture {
+ protected:
+  AppendRelayTest() {
+    simulator_.get_config().append_group_size = 2;
+    simulator_.get_config().append_relay_threshold = 1;
+    // A change of the mode moves the metanode role.
+    EXPECT_OK(metanode_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.mode = 0600}); }));
+    const auto offset = start_append(sender_, contents_);
+    wait_until([&] { return offset->has_value(); });
+  }
+
+  void TearDown() override { EXPECT_THAT(run_fsck(), testing::IsEmpty()); }
+
+  std::shared_ptr<std::optional<Result<uint64_t>>> start_append(TestNode& node,
+                                                                const std::string& data) const {
+    const FileHandle file = node.get_handle(inode_);
+    return node.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from(data)); });
+  }
+
+  TestNode& relay_ = nodes_[0];
+  TestNode& sender_ = nodes_[1];
+  TestNode& metanode_ = nodes_[2];
+  const InodeId inode_ = metanode_.create_file("log");
+  const std::string contents_ = "direct ";
+};
+
+TEST_F(AppendRelayTest, RelayedAppendReturnsItsOffset) {
+  const auto offset = start_append(sender_, "record");
+  wait_until([&] { return offset->has_value(); });
+  EXPECT_EQ((*offset)->value(), contents_.size());
+  EXPECT_EQ(simulator_.get_counter_total("relayed_append_count"), 1);
+  EXPECT_EQ(relay_.read_file(inode_), contents_ + "record");
+}
+
+TEST_F(AppendRelayTest, PausedRelayDelaysOneAppendAndItsLateDuplicateHasNoEffect) {
+  relay_.get_process().pause();
+  const auto first = start_append(sender_, "first ");
+  const auto second = start_append(sender_, "second");
+  simulator_.run_for(1500ms);
+  relay_.get_process().resume();
+  ASSERT_TRUE(first->has_value() && second->has_value());
+  EXPECT_EQ(simulator_.get_counter_total("probe_append_relay_failed"), 1);
+  wait_until([&] { return simulator_.get_counter_total("probe_duplicate_append") == 1; });
+  EXPECT_EQ(relay_.read_file(inode_), contents_ + "first second");
+}
+
+TEST_F(AppendRelayTest, RelayedAppendOfAnExpelledSenderIsRefused) {
+  const Incarnation sender = sender_.get_incarnation();
+  sender_.get_process().crash();
+  wait_until([&] { return get_view().get_state(sender) == MemberState::kRecovered; });
+  proto::AppendGroupRequest request;
+  request.set_inode(inode_);
+  proto::AppendGroupRequest::Entry& entry = *request.add_entries();
+  entry.set_sender(sender);
+  entry.mutable_append()->set_sequence(1000);
+  Mapping::make_inline(0, Buffer::copy_from("late")).serialize(*entry.mutable_append()->add_mappings());
+  const auto reply = relay_.get_process().run(
+      relay_.get_instance().get_context().membership.call_member<proto::AppendGroupReply>(
+          metanode_.get_incarnation(), request),
+      TestNode::kTimeLimit);
+  ASSERT_OK(reply);
+  ASSERT_EQ(reply->outcomes_size(), 1);
+  EXPECT_FALSE(reply->outcomes(0).has_reply());
+  EXPECT_EQ(relay_.read_file(inode_), contents_);
+}
+
+}  // namespace
+}  // namespace gyrefs
