@@ -6,7 +6,7 @@
 
 namespace gyrefs {
 
-Result<proto::FileMapping> parse_block_map_entry(const std::string& key, const std::string& value) {
+Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {
   ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));
   const Range range{mapping.offset(), mapping.offset() + mapping.length()};
   if (range.is_empty() || key != make_key(KeyPrefix::kMapping, range.end) ||

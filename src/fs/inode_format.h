@@ -27,7 +27,9 @@ inline std::string make_key(KeyPrefix prefix, const std::string& suffix = {}) {
   return static_cast<char>(prefix) + suffix;
 }
 inline std::string make_key(KeyPrefix prefix, uint64_t number) {
-  return make_key(prefix, encode_key_number(number));
+  std::string key(1 + sizeof number, static_cast<char>(prefix));
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[1]), number);
+  return key;
 }
 // Returns the first key after all keys with `prefix`.
 inline std::string make_end_key(KeyPrefix prefix) {
@@ -35,14 +37,15 @@ inline std::string make_end_key(KeyPrefix prefix) {
 }
 
 template <typename Message>
-Result<Message> parse_stored(const std::string& bytes) {
+Result<Message> parse_stored(std::string_view bytes) {
   Message message;
-  if (!message.ParseFromString(bytes)) return make_error(EIO, "malformed stored " + message.GetTypeName());
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    return make_error(EIO, "malformed stored " + message.GetTypeName());
   return message;
 }
 
 // Fails with EIO unless `value` is a non-empty extent or inline range that ends at the offset in `key`.
-Result<proto::FileMapping> parse_block_map_entry(const std::string& key, const std::string& value);
+Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value);
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
 // Advances the change time to `time`.

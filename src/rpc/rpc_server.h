@@ -99,7 +99,9 @@ class RpcService {
                                                   Task<Result<Reply>> (Object::*handler)(const Request&,
                                                                                          CallContext&),
                                                   std::string header, CallContext& context) {
-    Request request;
+    // Spares a request with many submessages an allocation for each.
+    google::protobuf::Arena arena;
+    Request& request = *google::protobuf::Arena::CreateMessage<Request>(&arena);
     if (!parse_message(std::exchange(header, {}), request)) {
       co_return make_error(EBADMSG, "malformed " + request.GetTypeName());
     }

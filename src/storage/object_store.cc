@@ -42,6 +42,10 @@ Task<Result<std::vector<ObjectEntry>>> Object::scan(std::string begin, std::stri
   return state_->get_tree().scan(std::move(begin), std::move(end), max_count);
 }
 
+Task<Status> Object::visit_lower_bounds(std::span<const std::string> keys, LowerBoundVisitor visit) {
+  return state_->get_tree().visit_lower_bounds(keys, std::move(visit));
+}
+
 Task<> Object::wait_until_durable() { co_await log_.wait_until_durable(last_position_); }
 
 ObjectStore::ObjectStore(const Environment& environment, VersionedStore& store, Incarnation owner)

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -49,6 +51,10 @@ class Object {
   Task<Result<std::optional<std::string>>> get(std::string key);
   // Returns the first `max_count` entries with begin <= key < end, in ascending order.
   Task<Result<std::vector<ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
+  // Calls `visit` with each index of the ascending `keys` and the first entry whose key is not less than that
+  // key, if there is one. Faster than a scan for each. The views are valid during the call of `visit`.
+  using LowerBoundVisitor = std::function<void(size_t index, std::string_view key, std::string_view value)>;
+  Task<Status> visit_lower_bounds(std::span<const std::string> keys, LowerBoundVisitor visit);
 
   // Waits for the transactions that were applied to this object before the Task started.
   Task<> wait_until_durable();
@@ -71,7 +77,7 @@ class Transaction {
  public:
   // Creates the object if it does not exist.
   void set_header(Object& object, std::string header);
-  void put(Object& object, std::string key, std::string value);
+  void put(Object& object, std::string_view key, std::string_view value);
   void erase(Object& object, std::string key);
   // Permanently deletes the object, with any remaining entries.
   void remove(Object& object);

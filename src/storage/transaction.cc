@@ -16,7 +16,7 @@ void Transaction::set_header(Object& object, std::string header) {
   add_operation(object, OperationType::kSetHeader, "", header);
 }
 
-void Transaction::put(Object& object, std::string key, std::string value) {
+void Transaction::put(Object& object, std::string_view key, std::string_view value) {
   add_operation(object, OperationType::kPut, key, value);
 }
 

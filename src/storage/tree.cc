@@ -11,6 +11,9 @@ namespace {
 constexpr uint8_t kMisplacedPageLevel = UINT8_MAX;
 constexpr size_t kMaxReadAheadCount = 32;
 
+// With this many searches in one leaf, loading all of it is faster than a cache miss for each step.
+constexpr size_t kMinPrefetchSearchCount = 8;
+
 bool are_keys_within(const TreeNode& node, std::string_view begin, std::optional<std::string_view> end) {
   // The first key of an interior node is empty.
   const size_t first_index = node.is_leaf() ? 0 : 1;
@@ -19,7 +22,18 @@ bool are_keys_within(const TreeNode& node, std::string_view begin, std::optional
          (!end || node.get_entry(node.get_entry_count() - 1).key < *end);
 }
 
+void update_leaf(TreeNode& leaf, const Operation& operation) {
+  const size_t index = leaf.find_lower_bound(operation.entry.key);
+  if (leaf.has_key_at(index, operation.entry.key)) leaf.erase(index);
+  if (operation.type == OperationType::kPut) leaf.insert(index, operation.entry);
+}
+
 }  // namespace
+
+void Tree::KeyRange::restrict_to_child(const TreeNode& parent, size_t index) {
+  if (index > 0) begin = parent.get_entry(index).key;
+  if (index + 1 < parent.get_entry_count()) end = parent.get_entry(index + 1).key;
+}
 
 Tree::Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id)
     : context_(context),
@@ -34,13 +48,11 @@ std::shared_ptr<const TreeNode> Tree::find_page(PageId page_id) {
 }
 
 Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing) {
-  Leaf leaf{&root_, std::nullopt};
-  std::string_view begin_key;
+  Leaf leaf{&root_, {}};
   while (!leaf.node->is_leaf()) {
     const TreeNode& parent = *leaf.node;
     const size_t index = parent.find_child_index(key);
-    if (index > 0) begin_key = parent.get_entry(index).key;
-    if (index + 1 < parent.get_entry_count()) leaf.end_key = parent.get_entry(index + 1).key;
+    leaf.keys.restrict_to_child(parent, index);
     const PageId page_id = parent.get_child(index);
     if (is_mutable(page_id)) {
       leaf.node = unstored_pages_.at(page_id).get();
@@ -53,7 +65,7 @@ Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages
       missing[page_id] = parent.get_level() - 1;
       return {};
     }
-    if (!are_keys_within(*pin, begin_key, leaf.end_key)) {
+    if (!are_keys_within(*pin, leaf.keys.begin, leaf.keys.end)) {
       missing[page_id] = kMisplacedPageLevel;
       return {};
     }
@@ -143,16 +155,38 @@ Task<Result<std::vector<ObjectEntry>>> Tree::scan(std::string begin, std::string
       const EntryView entry = leaf.node->get_entry(index);
       entries.push_back({std::string(entry.key), std::string(entry.value)});
     }
-    if (!leaf.end_key) break;
-    begin = *leaf.end_key;
+    if (!leaf.keys.end) break;
+    begin = *leaf.keys.end;
   }
   co_return entries;
 }
 
+Task<Status> Tree::visit_lower_bounds(std::span<const std::string> keys, Object::LowerBoundVisitor visit) {
+  // The start of the leaf after the last one that was exhausted.
+  std::string minimum_key;
+  for (size_t index = 0; index < keys.size();) {
+    PinnedPages pins;
+    CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(std::max(keys[index], minimum_key), pins));
+    const size_t dense_index = index + kMinPrefetchSearchCount;
+    if (dense_index < keys.size() && leaf.keys.contains(keys[dense_index])) leaf.node->prefetch_entries();
+    for (; index < keys.size(); ++index) {
+      const size_t entry_index = leaf.node->find_lower_bound(keys[index]);
+      if (entry_index == leaf.node->get_entry_count()) break;
+      const EntryView entry = leaf.node->get_entry(entry_index);
+      visit(index, entry.key, entry.value);
+    }
+    if (!leaf.keys.end) break;
+    minimum_key = *leaf.keys.end;
+  }
+  co_return Status();
+}
+
 MissingPages Tree::pin_paths(std::span<const Operation> operations, PinnedPages& pins) {
   MissingPages missing;
+  Leaf leaf;
   for (const Operation& operation : operations) {
-    if (operation.is_tree_operation()) find_leaf(operation.entry.key, pins, missing);
+    if (operation.is_tree_operation() && (leaf.node == nullptr || !leaf.keys.contains(operation.entry.key)))
+      leaf = find_leaf(operation.entry.key, pins, missing);
   }
   return missing;
 }
@@ -160,10 +194,13 @@ MissingPages Tree::pin_paths(std::span<const Operation> operations, PinnedPages&
 void Tree::apply(std::span<const Operation> operations, const PinnedPages& pins) {
   // Empty leaves are removed last, because a removal would send later keys to a page that is not pinned.
   std::vector<std::string_view> empty_leaf_keys;
+  UpdateCursor cursor;
   for (const Operation& operation : operations) {
-    if (!operation.is_tree_operation()) continue;
-    if (update_subtree(root_, operation, pins)) empty_leaf_keys.push_back(operation.entry.key);
+    if (!operation.is_tree_operation() || try_put_at_cursor(cursor, operation)) continue;
+    cursor = {};
+    if (update_subtree(root_, operation, pins, cursor)) empty_leaf_keys.push_back(operation.entry.key);
     if (!is_oversized(root_)) continue;
+    cursor = {};
     const PageId child = add_page(std::exchange(root_, TreeNode(root_.get_level() + 1)));
     root_.insert_child(0, "", child);
     split_child(root_, 0);
@@ -175,16 +212,26 @@ void Tree::apply(std::span<const Operation> operations, const PinnedPages& pins)
   shrink_root();
 }
 
-bool Tree::update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins) {
-  const std::string_view key = operation.entry.key;
+bool Tree::try_put_at_cursor(const UpdateCursor& cursor, const Operation& operation) {
+  if (cursor.leaf == nullptr || operation.type != OperationType::kPut ||
+      !cursor.keys.contains(operation.entry.key) ||
+      cursor.leaf->get_serialized_size() + operation.entry.get_encoded_size() > context_.get_page_size()) {
+    return false;
+  }
+  const size_t previous_size = cursor.leaf->get_memory_size();
+  update_leaf(*cursor.leaf, operation);
+  adjust_dirty_bytes(cursor.leaf->get_memory_size() - previous_size);
+  return true;
+}
+
+bool Tree::update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins,
+                          UpdateCursor& cursor) {
   if (node.is_leaf()) {
-    const size_t index = node.find_lower_bound(key);
-    if (node.has_key_at(index, key)) node.erase(index);
-    if (operation.type == OperationType::kPut) node.insert(index, operation.entry);
+    update_leaf(node, operation);
     return node.get_entry_count() == 0;
   }
 
-  const size_t index = node.find_child_index(key);
+  const size_t index = node.find_child_index(operation.entry.key);
   PageId page_id = node.get_child(index);
   if (!is_mutable(page_id)) {
     drop_page(page_id);
@@ -193,9 +240,14 @@ bool Tree::update_subtree(TreeNode& node, const Operation& operation, const Pinn
   }
   TreeNode& child = *unstored_pages_.at(page_id);
   const size_t previous_size = child.get_memory_size();
-  const bool is_leaf_empty = update_subtree(child, operation, pins);
+  cursor.keys.restrict_to_child(node, index);
+  if (child.is_leaf()) cursor.leaf = &child;
+  const bool is_leaf_empty = update_subtree(child, operation, pins, cursor);
   adjust_dirty_bytes(child.get_memory_size() - previous_size);
-  if (is_oversized(child)) split_child(node, index);
+  if (is_oversized(child)) {
+    split_child(node, index);
+    cursor = {};
+  }
   return is_leaf_empty;
 }
 

@@ -29,6 +29,7 @@ class Tree {
 
   Task<Result<std::optional<std::string>>> get(std::string key);
   Task<Result<std::vector<ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
+  Task<Status> visit_lower_bounds(std::span<const std::string> keys, Object::LowerBoundVisitor visit);
 
   // Pins the pages that `operations` need and that are in memory, and returns the next ones that are not.
   MissingPages pin_paths(std::span<const Operation> operations, PinnedPages& pins);
@@ -47,11 +48,25 @@ class Tree {
   PageId get_next_page_id() const { return next_page_id_; }
 
  private:
+  // The keys that belong to a page. The views refer to its ancestors.
+  struct KeyRange {
+    bool contains(std::string_view key) const { return key >= begin && (!end || key < *end); }
+    void restrict_to_child(const TreeNode& parent, size_t index);
+
+    std::string_view begin;
+    // The lower bound of the next page.
+    std::optional<std::string_view> end;
+  };
   struct Leaf {
     // nullptr if a page on the path is not in memory.
     const TreeNode* node = nullptr;
-    // The lower bound of the next leaf.
-    std::optional<std::string_view> end_key;
+    KeyRange keys;
+  };
+  // The leaf that the previous operation changed.
+  struct UpdateCursor {
+    // nullptr if that is the root, or after a split.
+    TreeNode* leaf = nullptr;
+    KeyRange keys;
   };
 
   bool is_mutable(PageId page_id) const { return page_id >= first_mutable_page_id_; }
@@ -63,8 +78,12 @@ class Tree {
   // The result is valid until the caller suspends.
   Task<Result<Leaf>> read_leaf(std::string_view key, PinnedPages& pins);
 
-  // Returns true if the leaf is empty afterwards.
-  bool update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins);
+  // Applies `operation` without a search from the root. Returns false unless it is a put that belongs to the
+  // leaf of `cursor` and cannot split it.
+  bool try_put_at_cursor(const UpdateCursor& cursor, const Operation& operation);
+  // Returns true if the leaf is empty afterwards. `cursor` starts with the key range of `node`.
+  bool update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins,
+                      UpdateCursor& cursor);
   bool is_oversized(const TreeNode& node) const;
   // Moves half of the mutable child at `index` to a new page after it.
   void split_child(TreeNode& parent, size_t index);

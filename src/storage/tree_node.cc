@@ -5,6 +5,20 @@
 #include "base/key_encoding.h"
 
 namespace gyrefs {
+namespace {
+
+// An ascending search tries this many entries after the previous result before the rest of the node.
+constexpr size_t kNearSearchCount = 16;
+
+// Equals left < right. Most keys differ within their first 8 bytes, which spares the call of memcmp.
+bool is_key_less(std::string_view left, std::string_view right) {
+  if (std::min(left.size(), right.size()) < sizeof(uint64_t)) return left < right;
+  const uint64_t left_prefix = decode_key_number(left, 0);
+  const uint64_t right_prefix = decode_key_number(right, 0);
+  return left_prefix != right_prefix ? left_prefix < right_prefix : left < right;
+}
+
+}  // namespace
 
 std::optional<TreeNode> TreeNode::parse(std::string bytes, PageId end_page_id) {
   if (bytes.empty()) return std::nullopt;
@@ -58,14 +72,25 @@ TreeNode TreeNode::copy_entries(size_t begin, size_t end, size_t capacity) const
   return copy;
 }
 
+void TreeNode::prefetch_entries() const {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < heap_.size(); offset += kCacheLineSize) __builtin_prefetch(&heap_[offset]);
+}
+
 size_t TreeNode::find_lower_bound(std::string_view key) const {
-  const auto is_less = [&](uint32_t offset) { return decode_entry(heap_.data() + offset).key < key; };
+  const auto is_less = [&](uint32_t offset) {
+    return is_key_less(decode_entry(heap_.data() + offset).key, key);
+  };
   // A search usually repeats the previous one, or continues after the key that it inserted.
   size_t index = std::min<size_t>(previous_search_result_, offsets_.size());
   if (index < offsets_.size() && is_less(offsets_[index])) {
     ++index;
     if (index < offsets_.size() && is_less(offsets_[index])) {
-      index = std::partition_point(offsets_.begin() + index + 1, offsets_.end(), is_less) - offsets_.begin();
+      const auto near_end = offsets_.begin() + std::min(index + kNearSearchCount, offsets_.size());
+      const auto found = is_less(*(near_end - 1))
+                             ? std::partition_point(near_end, offsets_.end(), is_less)
+                             : std::partition_point(offsets_.begin() + index + 1, near_end - 1, is_less);
+      index = found - offsets_.begin();
     }
   } else if (index > 0 && !is_less(offsets_[index - 1])) {
     index = std::partition_point(offsets_.begin(), offsets_.begin() + index - 1, is_less) - offsets_.begin();

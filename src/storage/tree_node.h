@@ -31,6 +31,8 @@ class TreeNode {
 
   // The view is valid until the node changes.
   EntryView get_entry(size_t index) const { return decode_entry(heap_.data() + offsets_[index]); }
+  // Starts to load all entries into the CPU cache, before many searches.
+  void prefetch_entries() const;
   // Returns the index of the first entry whose key is not less than `key`.
   size_t find_lower_bound(std::string_view key) const;
   bool has_key_at(size_t index, std::string_view key) const {

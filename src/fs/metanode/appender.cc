@@ -24,8 +24,7 @@ Task<Result<proto::AppendReply>> Appender::append(Incarnation sender, const prot
 Task<Result<proto::AppendGroupReply>> Appender::append_group(const proto::AppendGroupRequest& request) {
   const auto group = std::make_shared<Group>();
   group->reserve(request.entries_size());
-  for (const auto& entry : request.entries())
-    group->push_back({entry.sender(), &entry.append()});
+  for (const auto& entry : request.entries()) group->push_back({entry.sender(), &entry.append()});
   CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), group));
   proto::AppendGroupReply reply;
   for (Append& append : *group) {

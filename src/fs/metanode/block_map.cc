@@ -9,36 +9,65 @@ constexpr int kMaxFreesPerEntry = 256;
 
 std::string make_mapping_key(uint64_t end) { return make_key(KeyPrefix::kMapping, end); }
 
-// Replaces the stored mappings `old_mappings` by what remains of them under `mappings`.
-void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
-                      std::vector<Mapping> mappings) {
+// Stores `mappings`, which are ascending and disjoint, and overlap no stored mapping.
+void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings) {
   uint64_t allocated_bytes = inode.record.allocated_bytes();
-  for (const Mapping& old : old_mappings.get_mappings()) {
-    change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
-    allocated_bytes -= old.range.get_length();
-  }
-  std::vector<Mapping> displaced;
-  for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);
-
-  const std::vector<Mapping> remaining = old_mappings.get_mappings();
   proto::FileMapping message;
+  std::string value;
   const auto store = [&](const Mapping& mapping) {
     message.Clear();
     mapping.serialize(message);
-    change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), message.SerializeAsString());
+    message.SerializeToString(&value);
+    change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), value);
     allocated_bytes += mapping.range.get_length();
   };
-  for (const Mapping& mapping : remaining) {
+  for (const Mapping& mapping : mappings) {
     if (mapping.kind == Mapping::Kind::kExtent) store(mapping);
   }
-  for (const Mapping& run : join_inline_runs(remaining)) {
+  for (const Mapping& run : join_inline_runs(mappings)) {
     for (uint64_t begin = run.range.begin; begin < run.range.end; begin += kMaxInlineEntrySize) {
       store(run.get_slice(run.range.intersect({begin, begin + kMaxInlineEntrySize})));
     }
   }
   inode.record.set_allocated_bytes(allocated_bytes);
-  add_pending_frees(inode, change, displaced);
   change.update(inode);
+}
+
+// Replaces the stored mappings `old_mappings` by what remains of them under `mappings`.
+void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
+                      std::vector<Mapping> mappings) {
+  for (const Mapping& old : old_mappings.get_mappings()) {
+    change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
+    inode.record.set_allocated_bytes(inode.record.allocated_bytes() - old.range.get_length());
+  }
+  std::vector<Mapping> displaced;
+  for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);
+  store_mappings(inode, change, old_mappings.get_mappings());
+  add_pending_frees(inode, change, displaced);
+}
+
+// Returns those of the ascending `ranges` that overlap a stored mapping, or precede a malformed one.
+Task<Result<std::vector<Range>>> select_mapped_ranges(const LockedInode& inode,
+                                                      const std::vector<Range>& ranges) {
+  std::vector<std::string> keys;
+  keys.reserve(ranges.size());
+  for (const Range& range : ranges) {
+    if (range.begin < inode.record.size()) keys.push_back(make_mapping_key(range.begin + 1));
+  }
+  std::vector<Range> mapped_ranges;
+  std::string next_key;
+  uint64_t next_offset = 0;
+  CO_RETURN_IF_ERROR(co_await inode.object->visit_lower_bounds(
+      keys, [&](size_t index, std::string_view key, std::string_view value) {
+        if (!key.starts_with(static_cast<char>(KeyPrefix::kMapping))) return;
+        if (key != next_key) {
+          next_key = key;
+          const auto message = parse_block_map_entry(key, value);
+          next_offset = message.ok() ? message->offset() : 0;
+        }
+        if (next_offset < ranges[index].end) mapped_ranges.push_back(ranges[index]);
+      }));
+  co_return mapped_ranges;
 }
 
 }  // namespace
@@ -66,6 +95,7 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
 }
 
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings) {
+  std::erase_if(mappings, [](const Mapping& mapping) { return mapping.range.is_empty(); });
   std::vector<std::pair<Range, size_t>> order;
   order.reserve(mappings.size());
   for (const Mapping& mapping : mappings) order.emplace_back(mapping.range, order.size());
@@ -88,10 +118,14 @@ Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::v
     mappings = std::move(sorted);
   }
 
+  CO_ASSIGN_OR_RETURN(const auto mapped_runs, co_await select_mapped_ranges(inode, runs));
+  if (!has_overlap && mapped_runs.empty()) {
+    store_mappings(inode, change, mappings);
+    co_return Status();
+  }
   MappingSet old_mappings;
-  for (const Range& run : runs) {
+  for (const Range& run : mapped_runs) {
     const Range range = run.intersect({0, inode.record.size()});
-    if (range.is_empty()) continue;
     CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, range, SIZE_MAX));
     for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));
   }

@@ -8,6 +8,8 @@ namespace {
 
 // A transaction takes no more requests once they amount to log_size divided by this.
 constexpr uint64_t kTransactionsPerLog = 8;
+// The logged size of a mapping without its inline data, or of a sender state.
+constexpr uint64_t kEstimatedEntrySize = 40;
 
 }  // namespace
 
@@ -32,8 +34,7 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
     InodeChange change;
     MergedUpdates merged;
-    for (uint64_t byte_count = 0; update != batch.end() && byte_count <= max_byte_count; ++update) {
-      byte_count += (*update)->request->ByteSizeLong();
+    for (; update != batch.end() && merged.byte_count <= max_byte_count; ++update) {
       CO_RETURN_IF_ERROR(co_await add_update(inode, change, **update, merged));
     }
     compactor_.observe_mappings(id, merged.mappings);
@@ -75,9 +76,12 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     }
     merged.time = std::max(merged.time, record.time());
     merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
-    for (const auto& message : record.mappings())
+    for (const auto& message : record.mappings()) {
       (is_append ? merged.abandoned : merged.mappings).push_back(Mapping::parse(message));
+      merged.byte_count += kEstimatedEntrySize + message.data().size();
+    }
   }
+  merged.byte_count += kEstimatedEntrySize;
   store_sender_state(inode, change, writer, sender);
   co_return Status();
 }

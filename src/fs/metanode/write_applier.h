@@ -30,6 +30,8 @@ class WriteApplier {
     std::vector<Mapping> abandoned;
     WallTime time = 0;
     uint64_t minimum_size = 0;
+    // An estimate of the logged size.
+    uint64_t byte_count = 0;
   };
 
   Task<Status> commit_batch(InodeId id, const Batch& batch);

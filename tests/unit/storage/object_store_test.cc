@@ -106,6 +106,31 @@ TEST_F(ObjectStoreTest, TreeShrinksToItsRootAndGarbageIsDeleted) {
   EXPECT_THAT(simulator.run(store.list_keys(KeySpace::kObject)), ElementsAre(kRootKey));
 }
 
+TEST_F(ObjectStoreTest, LowerBoundsCrossLeavesAndEndAtTheLastEntry) {
+  constexpr uint64_t kEntryStride = 10;
+  constexpr uint64_t kLastKey = 2990;
+  Object* object = objects->open_new(kId);
+  put_entries(*object, {0, kLastKey + 1}, kEntryStride);
+  close_object(*object);
+  config.page_cache_size = 1 * kKiB;
+  restart_store();
+  object = &open_object();
+  for (const uint64_t key_stride : {1, 7, 333}) {
+    std::vector<std::string> keys;
+    std::map<size_t, uint64_t> expected;
+    for (uint64_t key = 0; key < kLastKey + 500; key += key_stride) {
+      if (key <= kLastKey) expected[keys.size()] = divide_rounding_up(key, kEntryStride) * kEntryStride;
+      keys.push_back(encode_key_number(key));
+    }
+    std::map<size_t, uint64_t> found;
+    EXPECT_OK(simulator.run(
+        object->visit_lower_bounds(keys, [&](size_t index, std::string_view key, std::string_view) {
+          found[index] = decode_key_number(key, 0);
+        })));
+    EXPECT_EQ(found, expected);
+  }
+}
+
 TEST_F(ObjectStoreTest, NextOwnerDeletesALongGarbageList) {
   store_object(3000);
   Object& object = open_object();
