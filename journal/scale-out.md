@@ -29,8 +29,8 @@ but the checkpoint ran at about 4 GB/s. The run was stopped at 56%.
 - **The append path.** Two packets for each record at one process limit the whole job. A tree of relays, or appends that
   travel with the write batches, would remove that. Neither was tried.
 - **The monitor.** Each poll of the log revokes the metanode's token at the end of the file.
-- **Deletion.** Freeing the 3 TB file took three to four minutes, across the death of its metanode. One file is freed by one
-  request at a time.
+- **Deletion.** Freeing the 3 TB file took three to four minutes, across the death of its metanode. It has been
+  [made faster](file-deletion.md) since, but not measured again at this scale.
 - **Clocks.** The history check was run with a guessed skew of 100 ms, and reported two violations just beyond it. Solving the
   difference constraints for one offset per machine converged with a spread of 106 ms. A stale size would more likely have
   made them unsolvable. Measure the offsets in the run next time.
