@@ -28,6 +28,10 @@ bool DiskHealth::record_write_latency(DiskId disk, bool is_outlier) {
   }
   if (++score < kSlowDiskScore) return false;
   score = 0;
+  return mark_slow(disk);
+}
+
+bool DiskHealth::mark_slow(DiskId disk) {
   const TimePoint now = environment_.runtime.get_time();
   if (now < disks_[disk].slow_until) return false;
   disks_[disk].slow_until = now + kSlowDiskDuration;

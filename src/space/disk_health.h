@@ -18,6 +18,8 @@ class DiskHealth {
   // Records whether `disk` took much longer than the other disks of one write.
   // Returns true if that makes it a slow disk.
   bool record_write_latency(DiskId disk, bool is_outlier);
+  // Returns false if `disk` is slow already.
+  bool mark_slow(DiskId disk);
   std::vector<DiskId> get_failed_disks() const;
   std::vector<DiskId> get_slow_disks() const;
 

@@ -2,14 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "space/row_codec.h"
-
 namespace gyrefs {
 namespace {
 
 // A shard write is an outlier if it takes this multiple of the median of its piece, plus the margin.
 constexpr int kOutlierFactor = 4;
 constexpr Duration kOutlierMargin = 2ms;
+// The last shard write has stalled if it takes kOutlierFactor times as long as all others, plus this margin.
+constexpr Duration kStallMargin = 100ms;
 
 // The allocations of one write, by offset in its data.
 using Pieces = std::map<uint64_t, Allocation>;
@@ -38,7 +38,8 @@ Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, bool wait_for
   Pieces pieces;
   RangeSet unwritten;
   unwritten.insert({0, data.size()});
-  while (!unwritten.is_empty()) {
+  // Only the first attempt cancels stalled shards, so that a write completes even if no disk is faster.
+  for (bool is_first_attempt = true; !unwritten.is_empty(); is_first_attempt = false) {
     std::vector<uint64_t> offsets;
     std::vector<Task<bool>> writes;
     while (const std::optional<Range> range = unwritten.find_next_range(0)) {
@@ -48,7 +49,7 @@ Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, bool wait_for
       const uint64_t length = piece.get_bytes().get_length();
       unwritten.erase({range->begin, range->begin + length});
       offsets.push_back(range->begin);
-      writes.push_back(write_piece(piece, data.get_slice(range->begin, length)));
+      writes.push_back(write_piece(piece, data.get_slice(range->begin, length), is_first_attempt));
     }
     reserver_.reserve_ahead();
     const std::vector<bool> results = co_await collect_all(environment_.runtime, std::move(writes));
@@ -62,7 +63,7 @@ Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, bool wait_for
   co_return detach_extents(pieces);
 }
 
-Task<bool> ExtentWriter::write_piece(const Allocation& allocation, Buffer data) {
+Task<bool> ExtentWriter::write_piece(const Allocation& allocation, Buffer data, bool may_cancel) {
   const Semaphore::Permit permit = co_await bytes_in_flight_.acquire(data.size());
   OpenRegion& region = allocation.get_region();
   const RegionLayout& layout = region.layout;
@@ -74,19 +75,27 @@ Task<bool> ExtentWriter::write_piece(const Allocation& allocation, Buffer data) 
   RowBatch batch = co_await run_codec(environment_.runtime, data.size(), [layout, first_row, data] {
     return encode_rows(layout, first_row, data);
   });
-  std::vector<Task<std::optional<Duration>>> writes;
-  writes.reserve(layout.shards.size());
-  for (size_t index = 0; index < layout.shards.size(); ++index) {
-    writes.push_back(write_shard(region, index, batch.rows, std::move(batch.shards[index])));
+  PieceProgress progress;
+  Task<bool> writes = write_shards(region, std::move(batch), progress);
+  if (!may_cancel || layout.shards.size() == 1) co_return co_await writes;
+  co_return co_await run_until_first(environment_.runtime, std::move(writes),
+                                     wait_for_stalled_shard(region, progress));
+}
+
+Task<bool> ExtentWriter::write_shards(OpenRegion& region, RowBatch batch, PieceProgress& progress) {
+  std::vector<Task<>> writes;
+  writes.reserve(batch.shards.size());
+  for (size_t index = 0; index < batch.shards.size(); ++index) {
+    writes.push_back(write_shard(region, index, batch.rows, std::move(batch.shards[index]), progress));
   }
-  const auto latencies = co_await collect_all(environment_.runtime, std::move(writes));
-  if (!std::ranges::all_of(latencies, &std::optional<Duration>::has_value)) co_return false;
-  detect_slow_disks(layout, latencies);
+  co_await run_all(environment_.runtime, std::move(writes));
+  if (progress.latencies.size() < region.layout.shards.size()) co_return false;
+  detect_slow_disks(region.layout, progress);
   co_return true;
 }
 
-Task<std::optional<Duration>> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range rows,
-                                                        Buffer sectors) {
+Task<> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range rows, Buffer sectors,
+                                 PieceProgress& progress) {
   const Shard& shard = region.layout.shards[shard_index];
   const TimePoint start_time = environment_.runtime.get_time();
   absl::Cleanup record_doubt = [&] { region.rows_in_doubt[shard_index].insert(rows); };
@@ -95,20 +104,40 @@ Task<std::optional<Duration>> ExtentWriter::write_shard(OpenRegion& region, size
   if (!status.ok()) {
     health_.record_write_failure(shard.disk);
     pool_.retire_regions_on(shard.disk);
-    co_return std::nullopt;
+    co_return;
   }
   std::move(record_doubt).Cancel();
-  co_return environment_.runtime.get_time() - start_time;
+  progress.latencies[shard_index] = environment_.runtime.get_time() - start_time;
+  if (progress.latencies.size() + 1 == region.layout.shards.size()) progress.one_shard_remains.set();
 }
 
-void ExtentWriter::detect_slow_disks(const RegionLayout& layout,
-                                     const std::vector<std::optional<Duration>>& latencies) {
-  std::vector<std::optional<Duration>> sorted = latencies;
+Task<bool> ExtentWriter::wait_for_stalled_shard(const OpenRegion& region, PieceProgress& progress) {
+  Runtime& runtime = environment_.runtime;
+  const TimePoint start_time = runtime.get_time();
+  co_await progress.one_shard_remains.wait();
+  co_await runtime.sleep_for((kOutlierFactor - 1) * (runtime.get_time() - start_time) + kStallMargin);
+  for (size_t index = 0; index < region.layout.shards.size(); ++index) {
+    if (progress.latencies.contains(index)) continue;
+    const DiskId disk = region.layout.shards[index].disk;
+    if (health_.mark_slow(disk)) pool_.retire_regions_on(disk);
+    // A region that is still writable was granted although the disk is slow, so a retry would use it again.
+    if (!region.is_retired) break;
+    environment_.count_event("probe_space_stalled_shard_cancelled");
+    co_return false;
+  }
+  co_await Event().wait();
+  co_return false;
+}
+
+void ExtentWriter::detect_slow_disks(const RegionLayout& layout, const PieceProgress& progress) {
+  std::vector<Duration> sorted;
+  sorted.reserve(progress.latencies.size());
+  for (const auto& [index, latency] : progress.latencies) sorted.push_back(latency);
   std::ranges::sort(sorted);
-  const Duration limit = kOutlierFactor * *sorted[(sorted.size() - 1) / 2] + kOutlierMargin;
-  for (size_t index = 0; index < latencies.size(); ++index) {
+  const Duration limit = kOutlierFactor * sorted[(sorted.size() - 1) / 2] + kOutlierMargin;
+  for (const auto& [index, latency] : progress.latencies) {
     const DiskId disk = layout.shards[index].disk;
-    if (health_.record_write_latency(disk, *latencies[index] > limit)) pool_.retire_regions_on(disk);
+    if (health_.record_write_latency(disk, latency > limit)) pool_.retire_regions_on(disk);
   }
 }
 

@@ -89,6 +89,10 @@ Task<> RegionReserver::run_reservation(std::shared_ptr<Reservation> reservation)
   }
   environment_.count_event("space_reservation_count");
   last_grant_size_ = accept_regions(*reply);
+  // The regions may use a disk that became slow during the request.
+  for (const DiskId disk : health_.get_slow_disks()) {
+    if (std::ranges::count(request.slow_disks(), disk) == 0) pool_.retire_regions_on(disk);
+  }
   last_grant_time_ = environment_.runtime.get_time();
   if (last_grant_size_ > 0) deferral_end_.reset();
   reservation->is_refused = last_grant_size_ == 0 && request.required_bytes() > 0;

@@ -105,7 +105,7 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
   if (!list_granted_regions().empty()) environment_.count_event("probe_space_reserve_repeated");
   DiskMask preferred_disks = placement_.get_usable_disks(excluded_disks);
   if (placement_.get_stripe_width(preferred_disks) < placement_.get_stripe_width(usable_disks) &&
-      placement_.count_available_bytes(usable_disks) <
+      compute_usage().free_bytes() <
           placement_.count_total_bytes() - placement_.count_total_bytes() / kNarrowStripeUsageDivisor) {
     preferred_disks = usable_disks;
   }

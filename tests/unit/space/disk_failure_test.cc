@@ -155,6 +155,18 @@ TEST(RepairTest, MovesTheShardsOfDisksThatStayDown) {
   for (const DiskId disk : {1, 6}) EXPECT_EQ(cluster.get_status().disks(disk).used_bytes(), 0);
 }
 
+TEST(RepairTest, RewritesAPieceWithAStalledShard) {
+  SpaceCluster cluster;
+  std::vector<StoredData> writes = cluster.write_many(0, 4, 100 * kKiB);
+  cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 400ms, .maximum_latency = 400ms};
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  append(writes, cluster.write_many(0, 4, 100 * kKiB));
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 400ms);
+  EXPECT_EQ(cluster.get_count("probe_space_stalled_shard_cancelled"), 1);
+  cluster.get_fixture().get_disk(3).get_options() = {};
+  cluster.expect_consistent(writes);
+}
+
 TEST(RepairTest, StopsWritingToASlowDisk) {
   SpaceCluster cluster;
   cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 20ms, .maximum_latency = 30ms};
