@@ -21,18 +21,18 @@ Range get_live_row_span(const Region& region) {
 }  // namespace
 
 RepairService::RepairService(const Environment& environment, Membership& membership, RpcServer& server,
-                             RegionTable& table, const Placement& placement)
+                             RegionTable& table, const Placement& placement, DiskWatcher& disk_watcher)
     : environment_(environment),
       membership_(membership),
       table_(table),
       placement_(placement),
+      disk_watcher_(disk_watcher),
       repairer_(environment, membership, table),
       scrubber_(environment, membership, server, table, repairer_),
       service_(environment, server),
       tasks_(environment.tasks) {
   service_.add_method(this, &RepairService::handle_corruption);
   service_.add_method(this, &RepairService::handle_inspect_disk);
-  tasks_.spawn(watch_disks());
   if (!environment.has_injected_bug("space_skip_repair")) tasks_.spawn(run_passes());
   tasks_.spawn(repair_reported_rows());
 }
@@ -93,36 +93,16 @@ Task<Result<proto::SpaceInspectDiskReply>> RepairService::handle_inspect_disk(
   co_return reply;
 }
 
-Task<> RepairService::watch_disks() {
-  const ClusterView& view = membership_.get_view();
-  std::vector<DiskState> known_states;
-  for (Epoch known_table_epoch = 0;;) {
-    bool is_changed = std::exchange(known_table_epoch, view.disk_table.epoch) != view.disk_table.epoch;
-    known_states.resize(view.disks.size(), {.is_up = true});
-    for (DiskId disk = 0; disk < known_states.size(); ++disk) {
-      if (std::exchange(known_states[disk], view.disks[disk]) == view.disks[disk]) continue;
-      is_changed = true;
-      down_times_.erase(disk);
-      if (!view.disks[disk].is_up) down_times_[disk] = environment_.runtime.get_time();
-    }
-    if (is_changed) {
-      ++disk_change_count_;
-      disks_changed_.notify_all();
-    }
-    co_await membership_.get_view_condition().wait();
-  }
-}
-
 Task<> RepairService::run_passes() {
   for (Duration interval = kMinPassInterval;;) {
-    const uint64_t change_count = disk_change_count_;
+    const uint64_t change_count = disk_watcher_.get_change_count();
     const bool is_healthy = co_await run_pass();
-    if (change_count == disk_change_count_) {
-      co_await disks_changed_.wait_until(is_healthy ? TimePoint::max()
-                                                    : environment_.runtime.get_time() + interval);
+    if (change_count == disk_watcher_.get_change_count()) {
+      co_await disk_watcher_.get_change_condition().wait_until(
+          is_healthy ? TimePoint::max() : environment_.runtime.get_time() + interval);
     }
-    interval =
-        change_count == disk_change_count_ ? std::min(2 * interval, kMaxPassInterval) : kMinPassInterval;
+    interval = change_count == disk_watcher_.get_change_count() ? std::min(2 * interval, kMaxPassInterval)
+                                                                : kMinPassInterval;
   }
 }
 
@@ -231,9 +211,7 @@ bool RepairService::uses_draining_disk(const RegionLayout& layout) const {
 }
 
 bool RepairService::should_move_shards_of(DiskId disk) const {
-  const auto down_time = down_times_.find(disk);
-  return is_draining(disk) || (down_time != down_times_.end() &&
-                               down_time->second <= environment_.runtime.get_time() - kMoveDelay);
+  return is_draining(disk) || disk_watcher_.is_down_for(disk, kMoveDelay);
 }
 
 ShardSet RepairService::get_restarted_shards(const RegionLayout& layout) const {

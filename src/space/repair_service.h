@@ -1,5 +1,6 @@
 #pragma once
 
+#include "space/disk_watcher.h"
 #include "space/placement.h"
 #include "space/scrubber.h"
 
@@ -10,7 +11,7 @@ namespace gyrefs {
 class RepairService {
  public:
   RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
-                const Placement& placement);
+                const Placement& placement, DiskWatcher& disk_watcher);
 
   // Sets the fields about redundancy.
   void fill_status(proto::SpaceStatusReply& status);
@@ -21,7 +22,6 @@ class RepairService {
   Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(
       const proto::SpaceInspectDiskRequest& request, CallContext& context);
 
-  Task<> watch_disks();
   Task<> run_passes();
   // Visits each region that is degraded or uses a draining disk once. Returns true if there was none.
   Task<bool> run_pass();
@@ -39,12 +39,9 @@ class RepairService {
   Membership& membership_;
   RegionTable& table_;
   const Placement& placement_;
+  DiskWatcher& disk_watcher_;
   RowRepairer repairer_;
   Scrubber scrubber_;
-  // For each disk that is down, when this leader first saw that.
-  std::map<DiskId, TimePoint> down_times_;
-  uint64_t disk_change_count_ = 0;
-  Condition disks_changed_;
   std::set<Extent> reported_extents_;
   Condition extent_reported_;
   RpcService service_;

@@ -31,15 +31,15 @@ std::map<RegionId, RangeSet> group_by_region(
 }  // namespace
 
 ReservationService::ReservationService(const Environment& environment, Membership& membership,
-                                       RpcServer& server, RegionTable& table, const Placement& placement)
+                                       RpcServer& server, RegionTable& table, const Placement& placement,
+                                       const DiskWatcher& disk_watcher)
     : environment_(environment),
       membership_(membership),
       table_(table),
       placement_(placement),
+      disk_watcher_(disk_watcher),
       reclamation_([this] { return reclaim_from_members(); }),
-      service_(environment, server),
-      tasks_(environment.tasks) {
-  tasks_.spawn(track_down_disks());
+      service_(environment, server) {
   service_.add_method(this, &ReservationService::handle_reserve);
   service_.add_method(this, &ReservationService::handle_release);
   service_.add_method(this, &ReservationService::handle_free);
@@ -48,20 +48,6 @@ ReservationService::ReservationService(const Environment& environment, Membershi
   service_.add_method(this, &ReservationService::handle_reclaim);
   service_.add_method(this, &ReservationService::handle_progress);
   service_.add_method(this, &ReservationService::handle_usage);
-}
-
-Task<> ReservationService::track_down_disks() {
-  while (true) {
-    const std::vector<DiskState>& disks = membership_.get_view().disks;
-    for (DiskId disk = 0; disk < disks.size(); ++disk) {
-      if (disks[disk].is_up) {
-        down_times_.erase(disk);
-      } else {
-        down_times_.try_emplace(disk, environment_.runtime.get_time());
-      }
-    }
-    co_await membership_.get_view_condition().wait();
-  }
 }
 
 proto::SpaceUsageReply ReservationService::compute_usage() const {
@@ -78,9 +64,8 @@ proto::SpaceUsageReply ReservationService::compute_usage() const {
   }
   // The space of a disk that stays down cannot be used, so it must not keep a writer from ENOSPC.
   if (placement_.has_enough_groups(placement_.get_usable_disks({}))) {
-    for (const auto& [disk, down_time] : down_times_) {
-      if (environment_.runtime.get_time() > down_time + 2 * environment_.config.lease_duration)
-        sector_counts[disk] = 0;
+    for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
+      if (disk_watcher_.is_down_for(disk, 2 * environment_.config.lease_duration)) sector_counts[disk] = 0;
     }
   }
   proto::SpaceUsageReply usage;

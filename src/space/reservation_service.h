@@ -1,6 +1,7 @@
 #pragma once
 
 #include "space/coalesced_task.h"
+#include "space/disk_watcher.h"
 #include "space/placement.h"
 
 namespace gyrefs {
@@ -9,7 +10,7 @@ namespace gyrefs {
 class ReservationService {
  public:
   ReservationService(const Environment& environment, Membership& membership, RpcServer& server,
-                     RegionTable& table, const Placement& placement);
+                     RegionTable& table, const Placement& placement, const DiskWatcher& disk_watcher);
 
   proto::SpaceUsageReply compute_usage() const;
 
@@ -33,7 +34,6 @@ class ReservationService {
   void close_region(RegionId id);
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
   Task<EmptyResult> commit_table();
-  Task<> track_down_disks();
   Task<> reclaim_from_members();
   // Returns false if `member` is an unreachable node.
   Task<bool> reclaim_from_member(Incarnation member, MemberRole role);
@@ -43,6 +43,7 @@ class ReservationService {
   Membership& membership_;
   RegionTable& table_;
   const Placement& placement_;
+  const DiskWatcher& disk_watcher_;
   // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.
   std::map<Incarnation, uint64_t> last_attempts_;
   // The rows of each open region that its owner last reported as allocated. Only for compute_usage.
@@ -51,10 +52,7 @@ class ReservationService {
   uint64_t free_count_ = 0;
   bool has_unreachable_node_ = false;
   CoalescedTask reclamation_;
-  // When each disk that is down was first seen down.
-  std::map<DiskId, TimePoint> down_times_;
   RpcService service_;
-  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs

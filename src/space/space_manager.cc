@@ -13,8 +13,9 @@ struct SpaceManager::Components {
         membership(leader),
         table(std::move(region_table)),
         placement(environment.config, membership.get_view(), *table),
-        reservations(environment, membership, server, *table, placement),
-        repairs(environment, membership, server, *table, placement),
+        disk_watcher(environment, membership),
+        reservations(environment, membership, server, *table, placement, disk_watcher),
+        repairs(environment, membership, server, *table, placement, disk_watcher),
         service(environment, server) {
     service.add_method(this, &Components::handle_lookup);
     service.add_method(this, &Components::handle_status);
@@ -90,6 +91,7 @@ struct SpaceManager::Components {
   Membership& membership;
   std::unique_ptr<RegionTable> table;
   Placement placement;
+  DiskWatcher disk_watcher;
   ReservationService reservations;
   RepairService repairs;
   GaugeRegistration gauge_registration =
