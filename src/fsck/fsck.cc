@@ -31,13 +31,24 @@ class Checker {
     inodes_.check_namespace();
     co_await check_space();
     co_await check_logs();
-    if (view_.next_incarnation != next_incarnation) co_return make_error(EAGAIN);
+    const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
+    if (view_.next_incarnation != next_incarnation || get_widening_progress(status) != widening_progress_) {
+      context_.count_event("probe_fsck_repeated");
+      co_return make_error(EAGAIN);
+    }
     report_.inode_count = inodes_.get_inode_count();
     report_.data_bytes = inodes_.get_data_bytes();
     co_return std::move(report_);
   }
 
  private:
+  // The leader, and the number of regions that it has widened.
+  using WideningProgress = std::pair<Incarnation, uint64_t>;
+
+  WideningProgress get_widening_progress(const proto::SpaceStatusReply& status) const {
+    return {view_.leader, status.widened_region_count()};
+  }
+
   // A node that has died is a member until its lease ends, and its recovery follows.
   Task<Status> wait_until_quiet() {
     const TimePoint deadline = context_.runtime.get_time() + context_.config.lease_duration * 3;
@@ -55,6 +66,7 @@ class Checker {
       }
       // Repair is awaited only if it can finish.
       const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
+      widening_progress_ = get_widening_progress(status);
       const bool are_disks_up = find_failed_groups(view_).empty();
       if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
                        : context_.runtime.get_time() < deadline) {
@@ -146,6 +158,7 @@ class Checker {
   FsckReport report_;
   InodeChecker inodes_{report_.problems};
   RegionTableContents table_;
+  WideningProgress widening_progress_;
 };
 
 }  // namespace
@@ -154,7 +167,7 @@ Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& s
   Result<FsckReport> report;
   Event finished;
   Node node(environment, server, "fsck", MemberRole::kNode, [&](NodeInstance& instance) -> Task<> {
-    // A member that joined during a check may have changed what it read.
+    // A member that joined during a check, or the widening of a region, may have changed what it read.
     do {
       report = co_await Checker(instance.get_context()).run();
     } while (get_error_number(report.status()) == EAGAIN);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "space/filler_payload.h"
 #include "space/hedged_read.h"
 
 namespace gyrefs {
@@ -37,7 +38,7 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
     const DecodedBytes result =
         co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
     permit.reset();
-    if (!result.data.is_empty()) {
+    if (!result.data.is_empty() && !contains_filler(result.data)) {
       if (result.has_invalid_sector) report_corruption(extent);
       co_return result.data;
     }
@@ -45,6 +46,8 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
     auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
     if (!fetched) continue;
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
+    // The extent is live in this layout, so the bytes that look like filler are file data.
+    if (!result.data.is_empty() && current_layout == layout) co_return result.data;
     loss_count = result.is_lost && current_layout == layout ? loss_count + 1 : 0;
     if (loss_count == kLossConfirmationCount) {
       report_corruption(extent);

@@ -45,6 +45,16 @@ size_t Placement::get_stripe_width(const DiskMask& disks) const {
   return std::min<size_t>(std::ranges::count_if(get_groups(), has_disk), get_max_width());
 }
 
+size_t Placement::get_full_stripe_width() const {
+  DiskMask disks(view_.disks.size());
+  for (DiskId disk = 0; disk < disks.size(); ++disk) disks[disk] = is_active(disk);
+  return get_stripe_width(disks);
+}
+
+bool Placement::has_space_for_widest_stripe(const DiskMask& disks) const {
+  return rank_disks(disks).size() >= get_stripe_width(disks);
+}
+
 uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {
   std::vector<uint64_t> group_sectors;
   for (const std::vector<DiskId>& group : get_groups()) {
@@ -106,6 +116,19 @@ std::optional<RegionLayout> Placement::place_region(const DiskMask& disks, uint6
     layout.shards.push_back({disk, static_cast<int64_t>(run.begin), view_.disks[disk].boot_id});
   }
   return layout;
+}
+
+std::optional<RegionTarget> Placement::place_wider_layout(const Region& region, const DiskMask& disks) const {
+  const size_t width = get_stripe_width(disks);
+  if (width <= region.layout.shards.size() || !has_space_for_widest_stripe(disks)) return std::nullopt;
+  RegionLayout layout{.data_shard_count = static_cast<uint32_t>(width - config_.fault_tolerance)};
+  const Range rows = layout.get_rows(region.get_live_span());
+  layout = place_region(disks, layout.get_bytes(rows).get_length()).value();
+  if (layout.row_count < rows.get_length()) return std::nullopt;
+  layout.id = region.layout.id;
+  layout.row_count = divide_rounding_up(region.layout.get_size(), layout.get_row_size());
+  for (Shard& shard : layout.shards) shard.base_sector -= static_cast<int64_t>(rows.begin);
+  return RegionTarget{std::move(layout), rows};
 }
 
 std::optional<Shard> Placement::place_shard(const RegionLayout& layout, size_t shard_index,

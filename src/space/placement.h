@@ -12,6 +12,12 @@ using DiskMask = std::vector<bool>;
 // Returns the number of regions on different disks among which a node alternates its writes.
 size_t get_rotation_length(const Config& config, const DiskTable& disks);
 
+// Another layout for the bytes of a region. Only `rows` of it have sectors.
+struct RegionTarget {
+  RegionLayout layout;
+  Range rows;
+};
+
 // Chooses disks and sectors. It changes nothing.
 class Placement {
  public:
@@ -23,6 +29,10 @@ class Placement {
   bool has_enough_groups(const DiskMask& disks) const;
   // Returns the shard count of the widest stripe on `disks`, whether or not they have space.
   size_t get_stripe_width(const DiskMask& disks) const;
+  // The same for all active disks, whether or not they are up.
+  size_t get_full_stripe_width() const;
+  // Returns true if the available sectors of `disks` allow their widest stripe.
+  bool has_space_for_widest_stripe(const DiskMask& disks) const;
   // Returns the file data that fits into the given number of sectors of each active disk.
   uint64_t count_usable_bytes(const std::vector<uint64_t>& sector_counts) const;
   // Returns the file data that fits into the active disks when they are empty.
@@ -32,6 +42,9 @@ class Placement {
 
   // Returns the widest stripe on `disks`, with `size` bytes or as many as its contiguous sectors hold.
   std::optional<RegionLayout> place_region(const DiskMask& disks, uint64_t size) const;
+  // Returns the widest stripe on `disks` for the live bytes of `region`, if it is wider than the present one
+  // and fits. `region` has live bytes. The caller sets the checksum seed.
+  std::optional<RegionTarget> place_wider_layout(const Region& region, const DiskMask& disks) const;
   // Returns a new position for `rows` of a shard, in a failure group without another shard of `layout`.
   std::optional<Shard> place_shard(const RegionLayout& layout, size_t shard_index, Range rows) const;
 

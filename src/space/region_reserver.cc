@@ -11,7 +11,7 @@ constexpr uint64_t kMaxRequiredBytes = 64 * kMiB;
 // it is left, and that half should outlast a leader failover.
 constexpr Duration kTargetReservationDuration = 30s;
 constexpr Duration kPromptReplyTimeout = 1s;
-constexpr Duration kDiskShortageRetryDelay = 250ms;
+constexpr Duration kRefusalRetryDelay = 250ms;
 
 }  // namespace
 
@@ -40,8 +40,8 @@ Task<Status> RegionReserver::ensure_space(uint64_t minimum_bytes, uint64_t expec
       co_return make_error(ENOSPC, "the space manager does not answer");
     }
     if (!reservation->is_refused) continue;
-    if (wait_for_space && reservation->lacks_disks) {
-      co_await environment_.runtime.sleep_for(kDiskShortageRetryDelay);
+    if (wait_for_space && reservation->should_retry) {
+      co_await environment_.runtime.sleep_for(kRefusalRetryDelay);
       deferral_end_.reset();
       continue;
     }
@@ -96,7 +96,7 @@ Task<> RegionReserver::run_reservation(std::shared_ptr<Reservation> reservation)
   last_grant_time_ = environment_.runtime.get_time();
   if (last_grant_size_ > 0) deferral_end_.reset();
   reservation->is_refused = last_grant_size_ == 0 && request.required_bytes() > 0;
-  reservation->lacks_disks = reply->lacks_disks();
+  reservation->should_retry = reply->lacks_disks() || reply->awaits_widening();
   reservation->finished.set();
   reservation_.reset();
 }

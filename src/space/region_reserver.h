@@ -27,7 +27,8 @@ class RegionReserver {
     uint64_t required_bytes = 0;
     // The manager had nothing for a request with required bytes.
     bool is_refused = false;
-    bool lacks_disks = false;
+    // The refusal does not mean that the file system is full.
+    bool should_retry = false;
     Event finished;
   };
 

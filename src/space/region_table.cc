@@ -38,6 +38,11 @@ const Region* RegionTable::find_region(RegionId id) const {
   return found == regions_.end() ? nullptr : &found->second;
 }
 
+bool RegionTable::has_rows_of(const RegionLayout& layout) const {
+  const Region* region = find_region(layout.id);
+  return region != nullptr && region->layout.data_shard_count == layout.data_shard_count;
+}
+
 std::vector<RegionId> RegionTable::get_regions_of(Incarnation owner, RegionId last_region) const {
   std::vector<RegionId> ids;
   for (auto entry = open_regions_.upper_bound({owner, last_region});
@@ -47,11 +52,11 @@ std::vector<RegionId> RegionTable::get_regions_of(Incarnation owner, RegionId la
   return ids;
 }
 
-const Region& RegionTable::create_region(RegionLayout layout, Incarnation owner) {
+const Region& RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
   const RegionId id = next_region_++;
   layout.id = id;
   layout.checksum_seed = environment_.runtime.get_random_number();
-  Region region{std::move(layout), owner, {}};
+  Region region{std::move(layout), owner, {}, is_narrowed};
   region.live_bytes.insert({0, region.layout.get_size()});
   store_region(region);
   put_entry(make_live_range_key(id, region.layout.get_size()), encode_key_number(0));
@@ -74,10 +79,7 @@ void RegionTable::free_bytes(RegionId id, Range bytes) {
     }
     region.live_bytes.erase(freed);
     const Range rows = region.layout.get_rows(freed);
-    for (const Range& dead_rows : region.get_live_rows(rows).get_gaps(rows)) {
-      for (const Shard& shard : region.layout.shards)
-        get_disk_space(shard.disk).vacate(shard.get_sectors(dead_rows));
-    }
+    vacate_rows(region.layout, region.get_live_rows(rows).get_gaps(rows));
   }
   delete_region_if_dead(region);
 }
@@ -103,6 +105,15 @@ void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& sh
     GYREFS_CHECK(get_disk_space(shard.disk).occupy(shard.get_sectors(rows)));
   }
   stored = shard;
+  store_region(region);
+}
+
+void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
+  Region& region = regions_.at(layout.id);
+  vacate_rows(region.layout, region.get_live_rows().get_ranges());
+  region.layout = layout;
+  region.is_narrowed = is_narrowed;
+  GYREFS_CHECK(occupy_live_rows(region).ok());
   store_region(region);
 }
 
@@ -143,19 +154,31 @@ Task<Status> RegionTable::commit() {
   co_return failure_;
 }
 
-Status RegionTable::insert_region(Region region) {
-  const RegionId id = region.layout.id;
-  const std::vector<Range> live_rows = region.get_live_rows().get_ranges();
-  for (const Shard& shard : region.layout.shards) {
-    for (const Range& rows : live_rows) {
+Status RegionTable::occupy_live_rows(const Region& region) {
+  for (const Range& rows : region.get_live_rows().get_ranges()) {
+    for (const Shard& shard : region.layout.shards) {
       if (!get_disk_space(shard.disk).occupy(shard.get_sectors(rows))) {
-        return make_error(
-            EIO, absl::StrCat("region ", id, " claims occupied or nonexistent sectors of disk ", shard.disk));
+        return make_error(EIO, absl::StrCat("region ", region.layout.id,
+                                            " claims occupied or nonexistent sectors of disk ", shard.disk));
       }
     }
-    if (region.is_open()) ++open_shard_counts_[shard.disk];
   }
-  if (region.is_open()) open_regions_.emplace(region.owner, id);
+  return {};
+}
+
+void RegionTable::vacate_rows(const RegionLayout& layout, const std::vector<Range>& row_ranges) {
+  for (const Range& rows : row_ranges) {
+    for (const Shard& shard : layout.shards) get_disk_space(shard.disk).vacate(shard.get_sectors(rows));
+  }
+}
+
+Status RegionTable::insert_region(Region region) {
+  const RegionId id = region.layout.id;
+  RETURN_IF_ERROR(occupy_live_rows(region));
+  if (region.is_open()) {
+    for (const Shard& shard : region.layout.shards) ++open_shard_counts_[shard.disk];
+    open_regions_.emplace(region.owner, id);
+  }
   regions_.emplace(id, std::move(region));
   return {};
 }

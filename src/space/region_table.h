@@ -23,6 +23,8 @@ class RegionTable {
   const std::map<RegionId, Region>& get_regions() const { return regions_; }
   // The result is valid until the next change.
   const Region* find_region(RegionId id) const;
+  // Returns true if the region of `layout` exists and has not been widened since. Its shards may have moved.
+  bool has_rows_of(const RegionLayout& layout) const;
   // Returns the ids of the open regions, in ascending order of owner and id.
   const std::set<std::pair<Incarnation, RegionId>>& get_open_regions() const { return open_regions_; }
   // Returns the open regions of `owner` whose id is above `last_region`.
@@ -34,7 +36,7 @@ class RegionTable {
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
 
   // Assigns the id and the checksum seed. The sectors of `layout` are available.
-  const Region& create_region(RegionLayout layout, Incarnation owner);
+  const Region& create_region(RegionLayout layout, Incarnation owner, bool is_narrowed);
   // Ignores dead bytes and unknown regions. Deletes a closed region without live bytes.
   void free_bytes(RegionId id, Range bytes);
   // Frees all bytes of the open region `id` except `kept_bytes`.
@@ -42,6 +44,8 @@ class RegionTable {
   void close_region(RegionId id);
   // Replaces a shard of a closed region. If the position differs, its live rows are unoccupied.
   void replace_shard(RegionId id, size_t shard_index, const Shard& shard);
+  // Replaces the layout of a closed region. The sectors of its live rows in `layout` are unoccupied.
+  void replace_layout(const RegionLayout& layout, bool is_narrowed);
   void add_quarantine(const Quarantine& quarantine);
   // Removes the quarantines q with first <= q < last.
   void remove_quarantines(const Quarantine& first, const Quarantine& last);
@@ -50,6 +54,8 @@ class RegionTable {
   Task<Status> commit();
 
  private:
+  Status occupy_live_rows(const Region& region);
+  void vacate_rows(const RegionLayout& layout, const std::vector<Range>& row_ranges);
   Status insert_region(Region region);
   void store_region(const Region& region);
   void delete_region_if_dead(const Region& region);

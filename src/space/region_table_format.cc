@@ -33,7 +33,7 @@ bool parse_region(const DiskTable& disks, const ObjectEntry& entry, RegionTableC
   Result<RegionLayout> layout = decode_layout(record.layout(), disks.entries.size());
   const RegionId id = get_key_number(entry.key, 0);
   if (!layout.ok() || layout->id != id || id >= table.next_region) return false;
-  table.regions[id] = {*std::move(layout), record.owner(), {}};
+  table.regions[id] = {*std::move(layout), record.owner(), {}, record.is_narrowed()};
   return true;
 }
 
@@ -96,6 +96,7 @@ std::string encode_region_record(const Region& region) {
   proto::SpaceRegionRecord record;
   *record.mutable_layout() = encode_layout(region.layout);
   record.set_owner(region.owner);
+  record.set_is_narrowed(region.is_narrowed);
   return record.SerializeAsString();
 }
 

@@ -17,11 +17,15 @@ struct Region {
   // The bytes that are neither freed nor dropped by a release. Those of an open region may be unwritten.
   // A row occupies its sectors if and only if it has a live byte.
   RangeSet live_bytes;
+  // The stripe is narrower than the active disks allow, because one was down, failed or slow.
+  bool is_narrowed = false;
 
   bool is_open() const { return owner != kNoIncarnation; }
   // Returns the parts of `rows` that have live bytes.
   RangeSet get_live_rows(Range rows) const;
   RangeSet get_live_rows() const { return get_live_rows({0, layout.row_count}); }
+  // Returns the range from the first live byte to the last. The region has live bytes.
+  Range get_live_span() const { return {live_bytes.find_next_range(0)->begin, live_bytes.get_end()}; }
 };
 
 // Sectors that a failed write of `writer` to `region` may still reach (I3).

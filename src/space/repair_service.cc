@@ -13,11 +13,6 @@ constexpr Duration kCommitInterval = 1s;
 constexpr uint64_t kRegionsPerYield = 4096;
 constexpr size_t kMaxReportCount = 4096;
 
-// Returns the rows from the first live one to the last. `region` has live bytes.
-Range get_live_row_span(const Region& region) {
-  return region.layout.get_rows({region.live_bytes.find_next_range(0)->begin, region.live_bytes.get_end()});
-}
-
 }  // namespace
 
 RepairService::RepairService(const Environment& environment, Membership& membership, RpcServer& server,
@@ -84,8 +79,8 @@ Task<Result<proto::SpaceInspectDiskReply>> RepairService::handle_inspect_disk(
     if (shard->verified_boot_id != view.disks[disk].boot_id)
       reply.set_unverified_bytes(reply.unverified_bytes() + size);
     if (repairer_.has_lost_rows(id)) reply.set_unrecoverable_bytes(reply.unrecoverable_bytes() + size);
-    if (!region.is_open() &&
-        !placement_.place_shard(region.layout, shard - shards.begin(), get_live_row_span(region))) {
+    if (!region.is_open() && !placement_.place_shard(region.layout, shard - shards.begin(),
+                                                     region.layout.get_rows(region.get_live_span()))) {
       reply.set_unmovable_bytes(reply.unmovable_bytes() + size);
     }
   }
@@ -128,7 +123,8 @@ Task<bool> RepairService::run_pass() {
       const RegionLayout layout = entry->second.layout;
       co_await verify_restarted_shards(layout);
       for (size_t index = 0; index < layout.shards.size(); ++index) {
-        if (should_move_shards_of(layout.shards[index].disk)) co_await move_shard(id, index);
+        if (should_move_shards_of(layout.shards[index].disk) && table_.has_rows_of(layout))
+          co_await move_shard(id, index);
       }
     }
     if (++visit_count % kRegionsPerYield == 0) co_await runtime.yield();
@@ -148,7 +144,7 @@ Task<> RepairService::verify_restarted_shards(RegionLayout layout) {
   for (Shard& shard : layout.shards)
     shard.verified_boot_id = membership_.get_view().disks[shard.disk].boot_id;
   const RepairResult result = co_await repairer_.repair_rows(layout.id, {0, layout.row_count}, suspects);
-  if (table_.find_region(layout.id) == nullptr) co_return;
+  if (!table_.has_rows_of(layout)) co_return;
   for (size_t index = 0; index < layout.shards.size(); ++index) {
     if (!suspects[index] || result.unfinished_shards[index]) continue;
     table_.replace_shard(layout.id, index, layout.shards[index]);
@@ -159,8 +155,8 @@ Task<> RepairService::verify_restarted_shards(RegionLayout layout) {
 Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
   const Region* region = table_.find_region(id);
   if (region == nullptr || region->live_bytes.is_empty()) co_return;
-  const RegionLayout& layout = region->layout;
-  const Range rows = get_live_row_span(*region);
+  const RegionLayout layout = region->layout;
+  const Range rows = layout.get_rows(region->get_live_span());
   const std::optional<Shard> target = placement_.place_shard(layout, shard_index, rows);
   if (!target) co_return;
   DiskSpace& target_space = table_.get_disk_space(target->disk);
@@ -172,7 +168,7 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
     // A target that has begun to drain may already have been reported as unused.
     const bool is_target_active =
         membership_.get_view().disk_table.entries[target->disk].phase == DiskPhase::kActive;
-    if (result.unfinished_shards.none() && is_target_active && table_.find_region(id) != nullptr) {
+    if (result.unfinished_shards.none() && is_target_active && table_.has_rows_of(layout)) {
       table_.replace_shard(id, shard_index, *target);
       environment_.count_event("probe_space_shard_moved");
     }

@@ -15,8 +15,6 @@ constexpr size_t kMaxRegionsPerReply = 32;
 constexpr uint64_t kLowSpaceDivisor = 64;
 // With less than this fraction of the capacity free, ENOSPC does not wait for it to become available.
 constexpr uint64_t kNegligibleSpaceDivisor = 256;
-// A narrower stripe costs capacity, so one avoids a slow disk only while at most this fraction is in use.
-constexpr uint64_t kNarrowStripeUsageDivisor = 4;
 constexpr Duration kReclaimRetryDelay = 500ms;
 
 std::map<RegionId, RangeSet> group_by_region(
@@ -32,12 +30,13 @@ std::map<RegionId, RangeSet> group_by_region(
 
 ReservationService::ReservationService(const Environment& environment, Membership& membership,
                                        RpcServer& server, RegionTable& table, const Placement& placement,
-                                       const DiskWatcher& disk_watcher)
+                                       const DiskWatcher& disk_watcher, RegionWidener& widener)
     : environment_(environment),
       membership_(membership),
       table_(table),
       placement_(placement),
       disk_watcher_(disk_watcher),
+      widener_(widener),
       reclamation_([this] { return reclaim_from_members(); }),
       service_(environment, server) {
   service_.add_method(this, &ReservationService::handle_reserve);
@@ -88,19 +87,17 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
   const DiskMask usable_disks = placement_.get_usable_disks(excluded_disks);
   excluded_disks.insert(excluded_disks.end(), request.slow_disks().begin(), request.slow_disks().end());
   if (!list_granted_regions().empty()) environment_.count_event("probe_space_reserve_repeated");
-  DiskMask preferred_disks = placement_.get_usable_disks(excluded_disks);
-  if (placement_.get_stripe_width(preferred_disks) < placement_.get_stripe_width(usable_disks) &&
-      compute_usage().free_bytes() <
-          placement_.count_total_bytes() - placement_.count_total_bytes() / kNarrowStripeUsageDivisor) {
-    preferred_disks = usable_disks;
-  }
-  for (const DiskMask& disks : {preferred_disks, usable_disks}) {
-    if (list_granted_regions().empty()) create_regions(request, owner, disks);
+  for (const DiskMask& disks : {placement_.get_usable_disks(excluded_disks), usable_disks}) {
+    if (list_granted_regions().empty()) create_regions(request, owner, disks, usable_disks);
   }
 
   proto::SpaceReserveReply reply;
   for (const RegionId id : list_granted_regions()) {
     *reply.add_layouts() = encode_layout(table_.find_region(id)->layout);
+  }
+  if (reply.layouts().empty() && request.required_bytes() > 0) {
+    widener_.expedite();
+    reply.set_awaits_widening(widener_.has_targets());
   }
   reply.set_lacks_disks(!placement_.has_enough_groups(usable_disks));
   CO_RETURN_IF_ERROR(co_await table_.commit());
@@ -108,7 +105,7 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
 }
 
 void ReservationService::create_regions(const proto::SpaceReserveRequest& request, Incarnation owner,
-                                        const DiskMask& disks) {
+                                        const DiskMask& disks, const DiskMask& usable_disks) {
   const uint64_t available_bytes = placement_.count_available_bytes(disks);
   if (request.required_bytes() == 0 && available_bytes < placement_.count_total_bytes() / kLowSpaceDivisor)
     return;
@@ -119,12 +116,32 @@ void ReservationService::create_regions(const proto::SpaceReserveRequest& reques
                          get_rotation_length(environment_.config, membership_.get_view().disk_table)),
       kMinRotatedRegionSize, kMaxRegionSize);
   for (size_t count = 0; count < kMaxRegionsPerReply && remaining_bytes > 0; ++count) {
-    std::optional<RegionLayout> layout =
+    const std::optional<RegionLayout> layout =
         placement_.place_region(disks, std::min(region_size, remaining_bytes));
-    if (!layout) return;
+    if (!layout || !create_region(*layout, owner, disks, usable_disks)) return;
     remaining_bytes -= std::min(remaining_bytes, layout->get_size());
-    table_.create_region(*std::move(layout), owner);
   }
+}
+
+bool ReservationService::create_region(const RegionLayout& layout, Incarnation owner, const DiskMask& disks,
+                                       const DiskMask& usable_disks) {
+  const size_t usable_width = placement_.get_stripe_width(usable_disks);
+  bool avoids_slow_disk = false;
+  if (layout.shards.size() < usable_width) {
+    if (placement_.has_space_for_widest_stripe(usable_disks)) {
+      if (widener_.is_short_of_space()) return false;
+      avoids_slow_disk = true;
+    } else if (disks != usable_disks || widener_.has_targets()) {
+      // A full disk narrows the stripe. Narrowed regions may be what fills it, so their widening comes first.
+      return false;
+    }
+  }
+  const bool is_narrowed = avoids_slow_disk || usable_width < placement_.get_full_stripe_width();
+  const RegionId id = table_.create_region(layout, owner, is_narrowed).layout.id;
+  if (!is_narrowed || widener_.add_region(id) || !avoids_slow_disk) return true;
+  table_.keep_bytes(id, {});
+  close_region(id);
+  return false;
 }
 
 auto ReservationService::handle_release(const proto::SpaceReleaseRequest& request, CallContext& context)

@@ -2,7 +2,7 @@
 
 #include "space/coalesced_task.h"
 #include "space/disk_watcher.h"
-#include "space/placement.h"
+#include "space/region_widener.h"
 
 namespace gyrefs {
 
@@ -10,7 +10,8 @@ namespace gyrefs {
 class ReservationService {
  public:
   ReservationService(const Environment& environment, Membership& membership, RpcServer& server,
-                     RegionTable& table, const Placement& placement, const DiskWatcher& disk_watcher);
+                     RegionTable& table, const Placement& placement, const DiskWatcher& disk_watcher,
+                     RegionWidener& widener);
 
   proto::SpaceUsageReply compute_usage() const;
 
@@ -30,7 +31,12 @@ class ReservationService {
   Task<Result<proto::SpaceUsageReply>> handle_usage(const proto::SpaceUsageRequest& request,
                                                     CallContext& context);
 
-  void create_regions(const proto::SpaceReserveRequest& request, Incarnation owner, const DiskMask& disks);
+  // Uses `disks`, a subset of `usable_disks`.
+  void create_regions(const proto::SpaceReserveRequest& request, Incarnation owner, const DiskMask& disks,
+                      const DiskMask& usable_disks);
+  // Returns false if `layout` is narrower than `usable_disks` allow, and could cost capacity for ever.
+  bool create_region(const RegionLayout& layout, Incarnation owner, const DiskMask& disks,
+                     const DiskMask& usable_disks);
   void close_region(RegionId id);
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
   Task<EmptyResult> commit_table();
@@ -44,6 +50,7 @@ class ReservationService {
   RegionTable& table_;
   const Placement& placement_;
   const DiskWatcher& disk_watcher_;
+  RegionWidener& widener_;
   // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.
   std::map<Incarnation, uint64_t> last_attempts_;
   // The rows of each open region that its owner last reported as allocated. Only for compute_usage.

@@ -62,14 +62,12 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
 }
 
 uint64_t RowRepairer::count_lost_bytes() {
-  std::erase_if(lost_rows_, [&](const auto& entry) { return table_.find_region(entry.first) == nullptr; });
+  std::erase_if(lost_ranges_, [&](const auto& entry) { return table_.find_region(entry.first) == nullptr; });
   uint64_t lost_bytes = 0;
-  for (const auto& [id, lost_rows] : lost_rows_) {
+  for (const auto& [id, ranges] : lost_ranges_) {
     const Region& region = *table_.find_region(id);
-    for (const Range& rows : lost_rows.get_ranges()) {
-      for (const Range& bytes : region.live_bytes.get_ranges(region.layout.get_bytes(rows))) {
-        lost_bytes += bytes.get_length();
-      }
+    for (const Range& range : ranges.get_ranges()) {
+      for (const Range& bytes : region.live_bytes.get_ranges(range)) lost_bytes += bytes.get_length();
     }
   }
   return lost_bytes;
@@ -101,15 +99,15 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   const auto invalid_rows = co_await run_codec(runtime, size, [batch] { return find_invalid_rows(batch); });
 
   ShardSet failed_shards;
-  if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || lost_rows_.contains(layout.id)) {
+  if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || lost_ranges_.contains(layout.id)) {
     co_await read_shards(runtime, blocks_, batch, ~suspects & up_shards);
     const RebuiltRows rebuilt = co_await run_codec(runtime, size, [batch] { return rebuild_rows(batch); });
     failed_shards = co_await write_rebuilt_rows(batch, rebuilt, result);
     result.unfinished_shards |= suspects & (rebuilt.unrecovered_rows.is_empty() ? failed_shards : suspects);
-    RangeSet& lost_rows = lost_rows_[layout.id];
-    lost_rows.erase(batch.rows);
-    for (const Range& rows : rebuilt.lost_rows.get_ranges()) lost_rows.insert(rows);
-    if (lost_rows.is_empty()) lost_rows_.erase(layout.id);
+    RangeSet& lost_ranges = lost_ranges_[layout.id];
+    lost_ranges.erase(layout.get_bytes(batch.rows));
+    for (const Range& rows : rebuilt.lost_rows.get_ranges()) lost_ranges.insert(layout.get_bytes(rows));
+    if (lost_ranges.is_empty()) lost_ranges_.erase(layout.id);
   }
   for (size_t index = 0; const Shard& shard : layout.shards) {
     if (failed_shards[index++]) {

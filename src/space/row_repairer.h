@@ -32,7 +32,7 @@ class RowRepairer {
   // copied to it if its disk is up.
   Task<RepairResult> repair_rows(RegionId id, Range rows, ShardSet suspects,
                                  std::optional<std::pair<size_t, Shard>> move_target = std::nullopt);
-  bool has_lost_rows(RegionId id) const { return lost_rows_.contains(id); }
+  bool has_lost_rows(RegionId id) const { return lost_ranges_.contains(id); }
   // Returns the live bytes in rows that were unrecoverable at the last attempt.
   uint64_t count_lost_bytes();
 
@@ -48,7 +48,8 @@ class RowRepairer {
   Membership& membership_;
   RegionTable& table_;
   BlockClient blocks_;
-  std::map<RegionId, RangeSet> lost_rows_;
+  // The bytes of the lost rows, because widening renumbers rows.
+  std::map<RegionId, RangeSet> lost_ranges_;
   uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
   TaskGroup tasks_;
 };

@@ -14,7 +14,8 @@ struct SpaceManager::Components {
         table(std::move(region_table)),
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
-        reservations(environment, membership, server, *table, placement, disk_watcher),
+        widener(environment, membership, *table, placement),
+        reservations(environment, membership, server, *table, placement, disk_watcher, widener),
         repairs(environment, membership, server, *table, placement, disk_watcher),
         service(environment, server) {
     service.add_method(this, &Components::handle_lookup);
@@ -64,6 +65,7 @@ struct SpaceManager::Components {
       status.set_quarantined_bytes(status.quarantined_bytes() +
                                    quarantine.sectors.get_length() * kSectorSize);
     }
+    status.set_widened_region_count(widener.get_widened_count());
     repairs.fill_status(status);
     return status;
   }
@@ -92,6 +94,7 @@ struct SpaceManager::Components {
   std::unique_ptr<RegionTable> table;
   Placement placement;
   DiskWatcher disk_watcher;
+  RegionWidener widener;
   ReservationService reservations;
   RepairService repairs;
   GaugeRegistration gauge_registration =

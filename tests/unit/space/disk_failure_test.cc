@@ -8,10 +8,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more) {
-  writes.insert(writes.end(), more.begin(), more.end());
-}
-
 // The parameter selects the seed and an order of the six disks.
 class DiskFailureTest : public testing::TestWithParam<uint64_t> {
  protected:

@@ -3,12 +3,6 @@
 namespace gyrefs {
 namespace {
 
-uint64_t sum_sizes(const std::vector<StoredData>& writes) {
-  uint64_t size = 0;
-  for (const StoredData& stored : writes) size += stored.data.size();
-  return size;
-}
-
 // Returns disks of the given sizes in MiB, of which each `disks_per_group` share a failure group.
 SpaceClusterOptions make_unequal_disks(const std::vector<uint64_t>& sizes, size_t disks_per_group = 1) {
   return {.disk_count = sizes.size(),
@@ -49,12 +43,12 @@ TEST(FullSpaceTest, FailsPromptlyAndEnsuresNoSpace) {
   EXPECT_ERROR(ENOSPC, cluster.get_process(1).run(cluster.store_data(1, kMiB), 100ms));
 }
 
-TEST(FullSpaceTest, LosesLittleCapacityToASlowDisk) {
+TEST(FullSpaceTest, LosesNoCapacityToASlowDisk) {
   SpaceCluster cluster({.disk_size = 16 * kMiB});
   const uint64_t total_bytes = cluster.get_usage().total_bytes;
   cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 20ms, .maximum_latency = 30ms};
   const uint64_t small_bytes = sum_sizes(cluster.write_many(0, 12, 100 * kKiB));
-  EXPECT_GT(small_bytes + sum_sizes(cluster.fill(0)), total_bytes * 85 / 100);
+  EXPECT_GT(small_bytes + sum_sizes(cluster.fill(0)), total_bytes * 97 / 100);
   EXPECT_GT(cluster.get_count("probe_space_slow_disk_avoided"), 0);
 }
 

@@ -52,6 +52,16 @@ Task<Result<RegionTableContents>> read_table(MemberContext context) {
 
 }  // namespace
 
+uint64_t sum_sizes(const std::vector<StoredData>& writes) {
+  uint64_t size = 0;
+  for (const StoredData& stored : writes) size += stored.data.size();
+  return size;
+}
+
+void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more) {
+  writes.insert(writes.end(), more.begin(), more.end());
+}
+
 SpaceCluster::SpaceCluster(const SpaceClusterOptions& options)
     : options_(options),
       simulator_(options.seed, {.max_data_shards = options.max_data_shards,
@@ -169,7 +179,14 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   wait_for_status(
       [](const auto& status) { return status.open_region_count() == 0 && status.quarantined_bytes() == 0; });
   wait_for_repair();
-  const RegionTableContents table = load_table();
+  RegionTableContents table;
+  std::vector<std::string> data_problems;
+  // A widening vacates sectors that the loaded table names, so it invalidates a concurrent check.
+  for (std::optional<uint64_t> widened_count; widened_count != get_count("probe_space_region_widened");) {
+    widened_count = get_count("probe_space_region_widened");
+    table = load_table();
+    data_problems = check_data(table);
+  }
   std::map<RegionId, RangeSet> expected_bytes;
   for (const StoredData& stored : writes) {
     for (const Extent& extent : stored.extents) expected_bytes[extent.region].insert(get_byte_range(extent));
@@ -180,7 +197,7 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   EXPECT_THAT(table.quarantines, testing::IsEmpty());
   EXPECT_THAT(check_region_table(fixture_.get_node(0).get_membership().get_view().disk_table, table),
               testing::IsEmpty());
-  EXPECT_THAT(check_data(table), testing::IsEmpty());
+  EXPECT_THAT(data_problems, testing::IsEmpty());
   expect_readable(options_.node_count - 1, writes);
 }
 

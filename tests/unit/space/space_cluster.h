@@ -28,6 +28,9 @@ struct StoredData {
   Buffer data;
 };
 
+uint64_t sum_sizes(const std::vector<StoredData>& writes);
+void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more);
+
 // A simulated cluster whose leader runs the SpaceManager and recovers fenced members, and whose nodes run
 // an ExtentStore. The write rings of the nodes are modelled in memory.
 class SpaceCluster {

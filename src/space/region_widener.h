@@ -1,0 +1,63 @@
+#pragma once
+
+#include "space/placement.h"
+#include "space/region_copier.h"
+
+namespace gyrefs {
+
+// Restores the capacity that narrowed regions cost, by copying each to a wider stripe, its target.
+//
+// A target is pinned from the creation of its region if it fits, so writers cannot take the space that
+// the copy needs. A failed copy, or a region that stays open, gives its target up and tries again later.
+class RegionWidener {
+ public:
+  RegionWidener(const Environment& environment, Membership& membership, RegionTable& table,
+                const Placement& placement);
+
+  // Schedules the narrowed region `id`. Returns true if it has a target.
+  bool add_region(RegionId id);
+  // While this holds, regions are widened without a delay, and none should be narrowed by choice.
+  bool is_short_of_space() const;
+  // Ends the delay of all regions, except after a failure.
+  void expedite();
+  // Returns true if a target is pinned, so that space will become available within a bounded time.
+  bool has_targets() const { return target_count_ > 0; }
+  uint64_t get_widened_count() const { return widened_count_; }
+
+ private:
+  struct Candidate {
+    TimePoint due_time;
+    bool has_failed = false;
+    std::optional<RegionTarget> target{};
+  };
+
+  Task<> run_passes();
+  Task<> close_due_regions();
+  // Returns true if the region needs no further attempt.
+  Task<bool> process_candidate(RegionId id, Candidate& candidate);
+  // Returns true if the region has the layout of `target` now, or is deleted.
+  Task<bool> widen_region(RegionTarget target);
+  bool is_target_intact(const RegionLayout& layout) const;
+  bool pin_target(const Region& region, Candidate& candidate);
+  // Returns the target, whose sectors the caller unpins.
+  RegionTarget take_target(Candidate& candidate);
+  void unpin_target(Candidate& candidate);
+  Task<> unpin_when_drained(Shard shard, Range rows);
+  DiskMask get_target_disks() const;
+
+  Environment environment_;
+  Membership& membership_;
+  RegionTable& table_;
+  const Placement& placement_;
+  BlockClient blocks_;
+  DiskHealth health_;
+  RegionCopier copier_;
+  // Only run_passes erases entries.
+  std::map<RegionId, Candidate> candidates_;
+  size_t target_count_ = 0;
+  uint64_t widened_count_ = 0;
+  Condition changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,121 @@
+#include "simulator/seeds.h"
+#include "space/filler_payload.h"
+#include "space_cluster.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr uint64_t kNarrowRowSize = 3 * kSectorPayloadSize;
+
+size_t count_narrow_regions(SpaceCluster& cluster) {
+  return std::ranges::count_if(cluster.load_table().regions,
+                               [](const auto& entry) { return entry.second.layout.shards.size() < 6; });
+}
+
+void set_disk_latency(SpaceCluster& cluster, DiskId disk, Duration latency) {
+  cluster.get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency,
+                                                        .maximum_latency = latency};
+}
+
+// Starts with one of six disks down.
+class WideningTest : public testing::Test {
+ protected:
+  WideningTest() {
+    cluster_.get_fixture().get_block_server(2).crash();
+    cluster_.get_simulator().run_for(15s);
+  }
+
+  void restart_disk_and_widen() {
+    cluster_.release_all_regions();
+    EXPECT_GT(count_narrow_regions(cluster_), 0);
+    cluster_.get_fixture().get_block_server(2).restart();
+    cluster_.get_simulator().run_for(40s);
+    EXPECT_EQ(count_narrow_regions(cluster_), 0);
+  }
+
+  SpaceCluster cluster_{{.disk_size = 16 * kMiB}};
+};
+
+TEST_F(WideningTest, RestoresTheCapacityUnderANewLeader) {
+  std::vector<StoredData> writes = cluster_.write_many(0, 10, 2 * kMiB);
+  cluster_.expect_readable(1, writes);
+  cluster_.get_fixture().find_leader()->get_process().crash();
+  cluster_.get_simulator().run_for(30s);
+  restart_disk_and_widen();
+  // The fill overwrites the sectors of the layouts that node 1 has cached.
+  append(writes, cluster_.fill(0));
+  EXPECT_GT(sum_sizes(writes), cluster_.get_usage().total_bytes * 97 / 100);
+  for (const DiskId disk : {0, 1}) cluster_.get_fixture().get_block_server(disk).crash();
+  cluster_.expect_readable(1, writes);
+}
+
+TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
+  const StoredData kept = cluster_.write(0, 9 * kNarrowRowSize);
+  const StoredData freed = cluster_.write(0, kNarrowRowSize);
+  cluster_.free(0, {freed});
+  restart_disk_and_widen();
+  cluster_.expect_readable(1, {kept});
+  const Extent shared_payload{freed.extents[0].region, freed.extents[0].offset, kSectorPayloadSize};
+  EXPECT_ERROR(ESTALE, cluster_.get_process(1).run(cluster_.get_store(1).read(shared_payload)));
+}
+
+TEST_F(WideningTest, ReturnsFileDataThatLooksLikeFiller) {
+  StoredData stored{{}, make_filler(9 * kNarrowRowSize)};
+  stored.extents = cluster_.get_process(0).run(cluster_.get_store(0).write(stored.data)).value();
+  cluster_.get_store(0).commit(stored.extents);
+  cluster_.expect_readable(0, {stored});
+  restart_disk_and_widen();
+  cluster_.expect_consistent({stored});
+}
+
+TEST(SlowDiskTest, ReleasesTheTargetOfARegionThatStaysOpen) {
+  SpaceCluster cluster({.disk_size = 16 * kMiB});
+  set_disk_latency(cluster, 3, 400ms);
+  EXPECT_OK(cluster.get_process(1).run(cluster.get_store(1).write(make_random_data(1, kMiB))));
+  cluster.get_fixture().get_disk(3).get_options() = {};
+  EXPECT_GT(count_narrow_regions(cluster), 0);
+  EXPECT_GT(sum_sizes(cluster.fill(0)) + 2 * kMiB, cluster.get_usage().total_bytes);
+}
+
+// Copies on three disks fill those first, and their widening frees space on those only.
+TEST(SlowDiskTest, KeepsAllDisksEquallyFull) {
+  SpaceCluster cluster;
+  std::vector<StoredData> writes;
+  for (const DiskId disk : {0, 1, 2}) {
+    set_disk_latency(cluster, disk, 400ms);
+    writes.push_back(cluster.write(0, 100 * kKiB));
+    set_disk_latency(cluster, disk, 20ms);
+  }
+  append(writes, cluster.fill(0));
+  EXPECT_GT(sum_sizes(writes), cluster.get_usage().total_bytes * 99 / 100);
+  EXPECT_EQ(count_narrow_regions(cluster), 0);
+}
+
+class StallingDiskTest : public testing::TestWithParam<uint64_t> {};
+
+// On an overloaded machine, healthy disks stall in turn.
+TEST_P(StallingDiskTest, CostsNoCapacity) {
+  SpaceCluster cluster({.seed = GetParam(), .disk_size = 12 * kMiB, .node_count = 3});
+  Simulator& simulator = cluster.get_simulator();
+  const uint64_t total_bytes = cluster.get_usage().total_bytes;
+  std::vector<StoredData> writes;
+  bool should_crash_leader = GetParam() % 2 == 1;
+  while (sum_sizes(writes) < total_bytes * 9 / 10) {
+    const DiskId disk = simulator.get_random_below(6);
+    set_disk_latency(cluster, disk, simulator.get_random_duration(0ms, 400ms));
+    writes.push_back(cluster.write(simulator.get_random_below(3), kMiB));
+    cluster.get_fixture().get_disk(disk).get_options() = {};
+    if (sum_sizes(writes) > total_bytes / 2 && std::exchange(should_crash_leader, false)) {
+      cluster.get_fixture().find_leader()->get_process().crash();
+    }
+  }
+  append(writes, cluster.fill(0));
+  EXPECT_GT(sum_sizes(writes), total_bytes * 97 / 100);
+  EXPECT_GT(cluster.get_count("probe_space_region_widened"), 0);
+  cluster.expect_consistent(writes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StallingDiskTest, testing::ValuesIn(list_seeds(0, 4)));
+
+}  // namespace
+}  // namespace gyrefs
