@@ -207,17 +207,19 @@ Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
   const DiskMask disks =
       placement_.get_usable_disks({request.failed_disks().begin(), request.failed_disks().end()});
   const uint64_t earlier_free_count = free_count_;
+  bool is_incomplete = false;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
     co_await reclamation_.run();
     if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
+    is_incomplete |= is_reclamation_incomplete_;
   }
-  // Recovery may free space. It runs on the leader, whose own writes therefore do not wait for it.
-  const bool awaits_recovery =
-      context.caller != membership_.get_incarnation() && (has_unreachable_node_ || has_unrecovered_member());
+  // A late member or a recovery may free space. Recovery runs on the leader, whose own writes do not wait.
+  const bool awaits_members =
+      context.caller != membership_.get_incarnation() && (is_incomplete || has_unrecovered_member());
   // Other writers have taken the freed space, but if they overwrite, a further round frees as much again.
   const bool has_recent_frees = free_count_ != earlier_free_count;
-  reply.set_is_full(!awaits_recovery && !has_recent_frees &&
+  reply.set_is_full(!awaits_members && !has_recent_frees &&
                     compute_usage().free_bytes() <
                         required_bytes + placement_.count_total_bytes() / kNegligibleSpaceDivisor);
   if (!reply.is_full()) {
@@ -262,16 +264,19 @@ auto ReservationService::commit_table() -> Task<EmptyResult> {
 
 Task<> ReservationService::reclaim_from_members() {
   environment_.count_event("probe_space_reclamation");
+  // A recovery that ends during the round leaves cleanup work that the round has not requested.
+  const bool had_unrecovered_member = has_unrecovered_member();
   std::vector<Task<bool>> calls;
   for (const auto& [incarnation, member] : membership_.get_view().members) {
     if (member.state == MemberState::kActive) calls.push_back(reclaim_from_member(incarnation, member.role));
   }
   const std::vector<bool> results = co_await collect_all(environment_.runtime, std::move(calls));
-  has_unreachable_node_ = std::ranges::count(results, false) > 0;
+  is_reclamation_incomplete_ = had_unrecovered_member || std::ranges::count(results, false) > 0;
 }
 
 Task<bool> ReservationService::reclaim_from_member(Incarnation member, MemberRole role) {
   const Status status = co_await request_region_return(membership_, member, true);
+  if (get_error_number(status) == ETIMEDOUT) co_return false;
   // A manager has an ExtentStore only while it needs one.
   if (get_error_number(status) != ECONNRESET || role != MemberRole::kNode) co_return true;
   membership_.report_unreachable(member);

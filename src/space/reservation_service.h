@@ -41,7 +41,7 @@ class ReservationService {
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
   Task<EmptyResult> commit_table();
   Task<> reclaim_from_members();
-  // Returns false if `member` is an unreachable node.
+  // Returns false if `member` is an unreachable node, or does not finish in time.
   Task<bool> reclaim_from_member(Incarnation member, MemberRole role);
   bool has_unrecovered_member() const;
 
@@ -57,7 +57,8 @@ class ReservationService {
   std::map<RegionId, uint64_t> used_row_counts_;
   // The number of SpaceFreeRequests served.
   uint64_t free_count_ = 0;
-  bool has_unreachable_node_ = false;
+  // In the last round of reclamation, a member did not finish or awaited recovery.
+  bool is_reclamation_incomplete_ = false;
   CoalescedTask reclamation_;
   RpcService service_;
 };

@@ -72,6 +72,21 @@ TEST(FullSpaceTest, AsksOtherNodesToReclaimSpace) {
   EXPECT_OK(cluster.get_process(0).run(cluster.store_data(0, writes.front().data.size())));
 }
 
+Task<> free_after_delay(SpaceCluster& cluster, std::vector<Extent> extents, Duration delay) {
+  co_await cluster.get_process(1).sleep_for(delay);
+  co_await cluster.get_store(1).free(std::move(extents));
+}
+
+TEST(FullSpaceTest, WaitsForANodeThatReclaimsSlowly) {
+  SpaceCluster cluster({.disk_size = 8 * kMiB});
+  const std::vector<StoredData> writes = cluster.fill(0);
+  cluster.reclaim_space = [&](ExtentStore& store) {
+    return &store == &cluster.get_store(1) ? free_after_delay(cluster, writes.front().extents, 7s)
+                                           : store.free({});
+  };
+  EXPECT_OK(cluster.get_process(0).run(cluster.store_data(0, writes.front().data.size()), 30s));
+}
+
 Task<> free_and_rewrite(SpaceCluster& cluster, StoredData& stored, bool should_rewrite) {
   co_await cluster.get_store(1).free(stored.extents);
   if (should_rewrite) stored = *co_await cluster.store_data(1, stored.data.size());
