@@ -41,3 +41,7 @@ No change. At the roofline rates of the quiet machine, the target allows 4.7 ms 
 kernel takes 1.6 ms and the disk 3.3 ms, and they cannot overlap, because FUSE delivers a write in one piece.
 That exceeds the target before the log record and the header write. Reaching it requires a write to return before
 it is durable ([write-acknowledgement.md](write-acknowledgement.md)), or the kernel to split it, which ends its atomicity.
+
+`splice` from `/dev/fuse` would let four threads share the copy from the kernel, for at most 1.2 of 8.7 ms. The prototype
+could not be measured: a request must fit into the pipe, and a pipe above `fs.pipe-max-size` (1 MiB) needs
+`CAP_SYS_RESOURCE`, which the test machine lacks, as many containers do.
