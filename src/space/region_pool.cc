@@ -7,7 +7,7 @@ namespace gyrefs {
 namespace {
 
 // The unit in which a write is encoded and sent. A remainder of up to half of it joins the last piece.
-constexpr uint64_t kPieceSize = 4 * kMiB;
+constexpr uint64_t kPieceSize = 1 * kMiB;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRegionIdleTimeout = 10s;
 
