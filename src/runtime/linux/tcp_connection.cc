@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kMaxReceiveQueueSize = 8 * kMiB;
 // The connection breaks if this much waits for the peer.
 constexpr size_t kMaxSendQueueSize = 1 * kGiB;
-// The event loop sends this much on the bulk lane itself, which is cheaper than waking a worker.
+// The event loop sends this much itself, which is cheaper than waking a worker.
 constexpr size_t kMaxInlineSendSize = 64 * kKiB;
 // A turn that sends on more connections, as after a group commit, spreads the system calls over the workers.
 constexpr size_t kMaxInlineSendCount = 16;
@@ -74,8 +74,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
       send_queue_.splice(send_queue_.end(), unflushed_);
       if (std::exchange(has_writer_, true)) return;
     }
-    if (!uses_worker && (lane_ == Lane::kControl || unsent_size_ <= kMaxInlineSendSize))
-      return write_frames();
+    if (!uses_worker && unsent_size_ <= kMaxInlineSendSize) return write_frames();
     asio::post(loop_.get_worker_context(), [self = shared_from_this()] { self->write_frames(); });
   }
 
