@@ -17,6 +17,11 @@ constexpr Duration kMaxIdleYieldTime = 20us;
 // Spinning then stops for this multiple of the time lost, which bounds the loss on a busy machine.
 constexpr int kSpinBackoffFactor = 100;
 constexpr Duration kMaxSpinBackoff = 1s;
+// After a longer wait, the process is lightly loaded. Its events then come in short bursts, such as the
+// replies of one quorum, and the spin after each burst is wasted. Spinning stops for the length of that wait,
+// up to a limit.
+constexpr Duration kMaxBusyWaitTime = 1ms;
+constexpr Duration kMaxIdleSpinBackoff = 10ms;
 
 TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
 
@@ -56,7 +61,10 @@ void EventLoop::wait_for_handler() {
   const TimePoint start = get_steady_time();
   if (was_wait_short_ && start >= spin_disabled_until_ && spin_for_handler(start)) return;
   context_.run_one();
-  was_wait_short_ = get_steady_time() - start < spin_duration_;
+  const TimePoint end = get_steady_time();
+  was_wait_short_ = end - start < spin_duration_;
+  if (end - start > kMaxBusyWaitTime)
+    spin_disabled_until_ = std::max(spin_disabled_until_, end + std::min(end - start, kMaxIdleSpinBackoff));
 }
 
 bool EventLoop::spin_for_handler(TimePoint start) {

@@ -53,7 +53,7 @@ class EventLoop {
   Duration spin_duration_;
   // The last wait ended within spin_duration_, so the next one probably does too.
   bool was_wait_short_ = false;
-  // Set when another thread needed the CPU.
+  // Set when another thread needed the CPU, and after a long wait.
   TimePoint spin_disabled_until_;
 };
 
