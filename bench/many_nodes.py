@@ -89,7 +89,9 @@ def measure_appends(cluster: LocalCluster) -> None:
 def measure_extending_writes(cluster: LocalCluster) -> None:
     report = cluster.run_benchmark("forecast", "--terrain-size=0", "--no-log", "--min-region-size=200",
                                    "--max-region-size=300", f"--size={len(cluster.mounts) * 250 * 150}")
-    print(f"extending writes: {report['latencies']['write']['count'] / report['checkpoint_seconds']:.0f}/s")
+    writes = report["latencies"]["write"]
+    print(f"extending writes: {writes['count'] / report['checkpoint_seconds']:.0f}/s, "
+          f"p50 {writes['p50_ms']} ms, p99 {writes['p99_ms']} ms")
 
 
 def write_throttled(paths: list[Path], ranks: range, start_time: float) -> None:
@@ -152,7 +154,7 @@ def measure_metanode(cluster: LocalCluster) -> None:
     def send_updates(extent_count: int, *arguments: object) -> str:
         return run_command(options.build_directory / "metanode_benchmark",
                            cluster.directory / "cluster.toml", inode, f"--extents={extent_count}",
-                           f"--writers={options.writers}", *arguments)
+                           f"--writers={options.writers}", f"--batch-size={options.batch_size}", *arguments)
 
     paths[0].touch()
     inode = paths[0].stat().st_ino
@@ -184,10 +186,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=700)
     parser.add_argument("--block-servers", type=int, default=6)
     parser.add_argument("--disk-size", default="4GiB")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a tuning key")
     parser.add_argument("--checkpoint-size", default="6GiB")
     parser.add_argument("--mount-counts", type=int, nargs="+", default=[700, 16, 64, 700])
     parser.add_argument("--writers", type=int, default=700, help="metanode case: protocol-level writers")
     parser.add_argument("--extents", type=int, default=3_000_000, help="metanode case: extents of 1 MB")
+    parser.add_argument("--batch-size", type=int, default=200, help="metanode case: extents in one batch")
     parser.add_argument("--tokens", action="store_true", help="metanode case: one write token per extent")
     return parser.parse_args()
 
@@ -198,7 +202,8 @@ def run_cases(options: argparse.Namespace) -> None:
         with measure_time(f"start of {options.nodes} mounts"):
             run_command(cluster.binary, "cluster", "up", cluster.directory, f"--nodes={options.nodes}",
                         f"--block-servers={options.block_servers}", f"--disk-size={options.disk_size}",
-                        f"--fault-tolerance={min(2, (options.block_servers - 1) // 2)}")
+                        f"--fault-tolerance={min(2, (options.block_servers - 1) // 2)}",
+                        *[f"--set={setting}" for setting in options.set])
         incarnations = cluster.get_incarnations()
         for case in options.cases:
             CASES[case](cluster)
