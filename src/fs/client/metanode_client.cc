@@ -1,7 +1,5 @@
 #include "fs/client/metanode_client.h"
 
-#include "fs/write_batch.h"
-
 namespace gyrefs {
 
 Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation holder, InodeId inode,
@@ -30,9 +28,9 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
   proto::WriteBatchRequest request;
   request.set_writer(writer);
   std::vector<Extent> extents;
-  for (const proto::WriteRecord& record : records) {
+  for (proto::WriteRecord& record : records) {
     collect_extents(record.mappings(), extents);
-    pack_write_record(record, request);
+    *request.add_records() = std::move(record);
   }
   while (true) {
     const auto reply = co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, request);

@@ -2,7 +2,6 @@
 
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
-#include "fs/write_batch.h"
 
 namespace gyrefs {
 namespace {
@@ -61,11 +60,9 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
   if (!update.status.ok() || context_.is_recovered(writer)) co_return Status();
 
   proto::SenderState& sender = merged.senders[writer];
-  UnpackedWriteRecord record;
-  for (WriteBatchReader reader(*update.request); !reader.is_at_end();) {
-    CO_RETURN_IF_ERROR(reader.read_record(record));
-    const bool is_append = record.is_append;
-    if (record.sequence <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
+  for (const proto::WriteRecord& record : update.request->records()) {
+    const bool is_append = record.kind() == proto::WriteRecord::APPEND;
+    if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
         !context_.has_injected_bug("skip_write_sequence")) {
       context_.count_event("probe_duplicate_write_record");
       continue;
@@ -73,15 +70,15 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     if (is_append) {
       // The append never returned, and placing it would need a token that a dead node may hold (I12).
       context_.count_event("probe_abandoned_append");
-      sender.set_request_sequence(record.sequence);
+      sender.set_request_sequence(record.sequence());
     } else {
-      sender.set_write_sequence(record.sequence);
+      sender.set_write_sequence(record.sequence());
     }
-    merged.time = std::max(merged.time, record.time);
-    merged.minimum_size = std::max(merged.minimum_size, record.minimum_size);
-    for (Mapping& mapping : record.mappings) {
-      merged.byte_count += kEstimatedEntrySize + mapping.data.size();
-      (is_append ? merged.abandoned : merged.mappings).push_back(std::move(mapping));
+    merged.time = std::max(merged.time, record.time());
+    merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
+    for (const auto& message : record.mappings()) {
+      (is_append ? merged.abandoned : merged.mappings).push_back(Mapping::parse(message));
+      merged.byte_count += kEstimatedEntrySize + message.data().size();
     }
   }
   merged.byte_count += kEstimatedEntrySize;
