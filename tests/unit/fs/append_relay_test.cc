@@ -50,6 +50,23 @@ TEST_F(AppendRelayTest, PausedRelayDelaysOneAppendAndItsLateDuplicateHasNoEffect
   EXPECT_EQ(relay_.read_file(inode_), contents_ + "first second");
 }
 
+TEST_F(AppendRelayTest, AppendKeepsItsExtentsIfItFailsAfterTheRelayHasDeliveredIt) {
+  const std::string large_data(100'000, 'a');
+  simulator_.get_network().partition_one_way(relay_.get_host(), sender_.get_host());
+  const auto offset = start_append(sender_, large_data);
+  simulator_.run_for(200ms);
+  sender_.get_process().pause();
+  metanode_.shut_down();
+  const std::string root_block = relay_.exchange_root_block(inode_, "malformed");
+  sender_.get_process().resume();
+  wait_until([&] { return offset->has_value(); });
+  EXPECT_ERROR(EIO, **offset);
+  EXPECT_EQ(simulator_.get_counter_total("probe_append_failed_in_doubt"), 1);
+  simulator_.get_network().heal_all();
+  relay_.exchange_root_block(inode_, root_block);
+  EXPECT_TRUE(relay_.read_file(inode_) == contents_ + large_data);
+}
+
 TEST_F(AppendRelayTest, RelayedAppendOfAnExpelledSenderIsRefused) {
   const Incarnation sender = sender_.get_incarnation();
   sender_.get_process().crash();

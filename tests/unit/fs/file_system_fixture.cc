@@ -48,6 +48,14 @@ FileHandle TestNode::get_handle(InodeId inode) {
   return handles_[inode];
 }
 
+std::string TestNode::exchange_root_block(InodeId inode, const std::string& value) {
+  VersionedStore& blocks = instance_->get_context().blocks;
+  const BlockKey key{KeySpace::kObject, inode, 0};
+  const VersionedValue previous = process_.run(blocks.read(key));
+  process_.run(blocks.write(key, {previous.version.epoch, previous.version.counter + 1}, value));
+  return previous.value.value_or("");
+}
+
 void TestNode::shut_down() {
   if (process_.is_crashed()) return;
   process_.run(node_->shut_down(), kTimeLimit);

@@ -45,6 +45,8 @@ class TestNode {
   std::string read_file(InodeId inode);
   // The file stays open.
   FileHandle get_handle(InodeId inode);
+  // Replaces the root block of `inode`, which no node may have open, and returns the previous value.
+  std::string exchange_root_block(InodeId inode, const std::string& value);
   // Leaves the cluster, and ends the process.
   void shut_down();
 

@@ -17,16 +17,6 @@ class RecoveryTest : public FileSystemFixture {
     wait_until([&] { return get_view().get_state(incarnation) >= state; });
   }
 
-  // Replaces the root block of the file, which no node may have open, and returns the previous value.
-  std::string exchange_root_block(const std::string& value) {
-    VersionedStore& blocks = observer_.get_instance().get_context().blocks;
-    const BlockKey key{KeySpace::kObject, inode_, 0};
-    const VersionedValue previous = observer_.get_process().run(blocks.read(key));
-    observer_.get_process().run(
-        blocks.write(key, {previous.version.epoch, previous.version.counter + 1}, value));
-    return previous.value.value_or("");
-  }
-
   SimulatedNetwork& network_ = simulator_.get_network();
   TestNode& metanode_ = nodes_[0];
   TestNode& writer_ = nodes_[1];
@@ -247,10 +237,10 @@ TEST_F(RecoveryTest, AppendToAnUnreadableInodeFreesItsExtents) {
   const FileHandle file = writer_.get_handle(inode_);
   metanode_.shut_down();
   simulator_.run_for(5s);
-  const std::string root_block = exchange_root_block("malformed");
+  const std::string root_block = observer_.exchange_root_block(inode_, "malformed");
   EXPECT_ERROR(EIO,
                writer_.run([&](FileSystem& fs) { return fs.append(file, Buffer::copy_from(large_data_)); }));
-  exchange_root_block(root_block);
+  observer_.exchange_root_block(inode_, root_block);
   // The log is trimmed, so that the recovery at the unmount does not free the extents.
   simulator_.run_for(5s);
   EXPECT_EQ(observer_.read_file(inode_), "");
@@ -265,12 +255,12 @@ TEST_F(RecoveryTest, AppendKeepsItsExtentsIfItFailsAfterAnAttemptThatWasApplied)
   simulator_.run_for(100ms);
   writer_.get_process().pause();
   metanode_.shut_down();
-  const std::string root_block = exchange_root_block("malformed");
+  const std::string root_block = observer_.exchange_root_block(inode_, "malformed");
   writer_.get_process().resume();
   wait_until([&] { return offset->has_value(); });
   EXPECT_ERROR(EIO, **offset);
   EXPECT_EQ(simulator_.get_counter_total("probe_append_failed_in_doubt"), 1);
-  exchange_root_block(root_block);
+  observer_.exchange_root_block(inode_, root_block);
   EXPECT_TRUE(observer_.read_file(inode_) == "first " + large_data_);
 }
 
