@@ -19,8 +19,8 @@ TERRAIN_SIZE = 512 * MIB
 # Time for the space of removed files to be freed.
 SETTLE_SECONDS = 1
 BLKIO_ROOT = Path("/sys/fs/cgroup/blkio")
-VARIANT_OPTIONS = {"default": [], "file_per_rank": ["--file-per-rank"], "aligned": ["--alignment=1MiB"],
-                   "no_monitor": ["--no-monitor"]}
+VARIANT_OPTIONS: dict[str, list[str]] = {"default": [], "file_per_rank": ["--file-per-rank"],
+                                         "aligned": ["--alignment=1MiB"], "no_monitor": ["--no-monitor"]}
 VARIANT_ROUND_COUNT = 3
 
 
