@@ -75,6 +75,10 @@ any are pinned. The copy waits 30 s unless space is short, so that it does not c
   not recur in 48 runs of either version, so its cause is inferred: reclamation treated a member that exceeded its 2 s,
   or whose recovery ended during a round, as having nothing to free. A simulated node that reclaims for 7 s got the same
   false ENOSPC. Both cases now defer it.
+- One of 20,000 simulation seeds stalled a write for 60 s on a full file system, behind a broken link to one disk. The write
+  waited for widening, while its earlier pieces kept the regions open. Each round ended after 20 s, and the next pinned new
+  targets. Such regions now give their targets up after 1 s. Dropping the pieces instead would repeat for ever if the write
+  fits only without targets.
 
 ## Result
 

@@ -9,6 +9,8 @@ namespace {
 // deleted soon. The same delay follows a failure.
 constexpr Duration kWideningDelay = 30s;
 constexpr Duration kWideningPassInterval = 1s;
+// A write that waits for space keeps the regions of its earlier pieces open. Others finish within this time.
+constexpr Duration kWaitingOwnerClosureTimeout = 1s;
 // Space is short while less than this fraction of the capacity is available.
 constexpr uint64_t kShortageDivisor = 4;
 // Each change of a DiskSpace takes time in proportion to its pins.
@@ -48,6 +50,16 @@ bool RegionWidener::add_region(RegionId id) {
 bool RegionWidener::is_short_of_space() const {
   return placement_.count_available_bytes(placement_.get_usable_disks({})) <
          placement_.count_total_bytes() / kShortageDivisor;
+}
+
+void RegionWidener::serve_waiting_writer(Incarnation owner) {
+  const TimePoint deadline = environment_.runtime.get_time() + kWaitingOwnerClosureTimeout;
+  for (const RegionId id : table_.get_regions_of(owner)) {
+    const auto entry = candidates_.find(id);
+    if (entry != candidates_.end())
+      entry->second.closure_deadline = std::min(entry->second.closure_deadline, deadline);
+  }
+  expedite();
 }
 
 void RegionWidener::expedite() {
@@ -95,9 +107,10 @@ Task<bool> RegionWidener::process_candidate(RegionId id, Candidate& candidate) {
   const Region* region = table_.find_region(id);
   if (region == nullptr) co_return true;
   if (region->is_open()) {
-    // The write that keeps the region open may itself be waiting for space.
-    if (runtime.get_time() > candidate.due_time + 2 * environment_.config.lease_duration)
+    if (runtime.get_time() >
+        std::min(candidate.closure_deadline, candidate.due_time + 2 * environment_.config.lease_duration)) {
       unpin_target(candidate);
+    }
     co_return false;
   }
   if (candidate.target || pin_target(*region, candidate)) {

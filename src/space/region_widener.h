@@ -18,8 +18,8 @@ class RegionWidener {
   bool add_region(RegionId id);
   // While this holds, regions are widened without a delay, and none should be narrowed by choice.
   bool is_short_of_space() const;
-  // Ends the delay of all regions, except after a failure.
-  void expedite();
+  // Makes space for a write of `owner` that waits: ends the delays, and gives up the targets that it blocks.
+  void serve_waiting_writer(Incarnation owner);
   // Returns true if a target is pinned, so that space will become available within a bounded time.
   bool has_targets() const { return target_count_ > 0; }
   uint64_t get_widened_count() const { return widened_count_; }
@@ -28,9 +28,13 @@ class RegionWidener {
   struct Candidate {
     TimePoint due_time;
     bool has_failed = false;
+    // If the region is still open then, it gives its target up.
+    TimePoint closure_deadline = TimePoint::max();
     std::optional<RegionTarget> target{};
   };
 
+  // Ends the delay of all regions, except after a failure.
+  void expedite();
   Task<> run_passes();
   Task<> close_due_regions();
   // Returns true if the region needs no further attempt.

@@ -96,7 +96,7 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
     *reply.add_layouts() = encode_layout(table_.find_region(id)->layout);
   }
   if (reply.layouts().empty() && request.required_bytes() > 0) {
-    widener_.expedite();
+    widener_.serve_waiting_writer(owner);
     reply.set_awaits_widening(widener_.has_targets());
   }
   reply.set_lacks_disks(!placement_.has_enough_groups(usable_disks));

@@ -77,6 +77,21 @@ TEST(SlowDiskTest, ReleasesTheTargetOfARegionThatStaysOpen) {
   EXPECT_GT(sum_sizes(cluster.fill(0)) + 2 * kMiB, cluster.get_usage().total_bytes);
 }
 
+// The pieces of the waiting write keep their regions open, whose targets hold the remaining space.
+TEST(SlowDiskTest, WriteDoesNotWaitForTheWideningOfItsOwnRegions) {
+  SpaceCluster cluster({.disk_size = 16 * kMiB});
+  Simulator& simulator = cluster.get_simulator();
+  simulator.get_network().partition_one_way(cluster.get_fixture().get_block_server(2).get_host(),
+                                            cluster.get_process(0).get_host());
+  std::vector<StoredData> writes = cluster.write_many(0, 1, 100 * kKiB);
+  simulator.run_for(5s);
+  const uint64_t size = cluster.get_usage().total_bytes * 6 / 10;
+  const TimePoint start_time = simulator.get_time();
+  writes.push_back(cluster.write(0, size));
+  EXPECT_LT(simulator.get_time() - start_time, 15s);
+  cluster.expect_readable(1, writes);
+}
+
 // Copies on three disks fill those first, and their widening frees space on those only.
 TEST(SlowDiskTest, KeepsAllDisksEquallyFull) {
   SpaceCluster cluster;
