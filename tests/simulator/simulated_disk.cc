@@ -51,12 +51,21 @@ Task<Result<Buffer>> SimulatedDisk::read(uint64_t offset, size_t size) {
 }
 
 Task<Status> SimulatedDisk::write(uint64_t offset, Buffer data) {
-  CO_RETURN_IF_ERROR(check_range(offset, data.size()));
-  if (reinterpret_cast<uintptr_t>(data.data()) % kSectorSize != 0) {
+  return execute_write({offset, std::move(data)}, options_.write_error_probability);
+}
+
+Task<Status> SimulatedDisk::write_durably(uint64_t offset, Buffer data) {
+  return execute_write({offset, std::move(data), true},
+                       std::max(options_.write_error_probability, options_.sync_error_probability));
+}
+
+Task<Status> SimulatedDisk::execute_write(Write write, double error_probability) {
+  CO_RETURN_IF_ERROR(check_range(write.offset, write.data.size()));
+  if (reinterpret_cast<uintptr_t>(write.data.data()) % kSectorSize != 0) {
     co_return make_error(EINVAL, "the buffer address is not a multiple of kSectorSize");
   }
-  co_return co_await execute(Write{offset, Buffer::copy_from(data.get_view())},
-                             options_.write_error_probability);
+  write.data = Buffer::copy_from(write.data.get_view());
+  co_return co_await execute(std::move(write), error_probability);
 }
 
 Task<Status> SimulatedDisk::sync() {
@@ -84,7 +93,10 @@ void SimulatedDisk::complete(uint64_t operation_id) {
   const auto entry = operations_.extract(operation_id);
   if (entry.empty()) return;
   Operation& operation = *entry.mapped();
-  if (operation.write) {
+  if (operation.write && operation.write->is_durable && !operation.has_failed) {
+    write_now(operation.write->offset, operation.write->data.get_view());
+    ++durable_write_count_;
+  } else if (operation.write) {
     unsynced_writes_.push_back(*std::move(operation.write));
     ++write_count_;
   }
@@ -92,6 +104,10 @@ void SimulatedDisk::complete(uint64_t operation_id) {
 }
 
 void SimulatedDisk::complete_all() {
+  // An interrupted durable write has not reached its sync.
+  for (const auto& [operation_id, operation] : operations_) {
+    if (operation->write) operation->write->is_durable = false;
+  }
   while (!operations_.empty()) complete(operations_.begin()->first);
 }
 
@@ -158,6 +174,8 @@ void SimulatedDisk::write_now(uint64_t offset, std::string_view bytes) {
   copy_overlap(offset, bytes, begin, sectors);
   store_sectors(durable_sectors_, begin, sectors);
   for (Write& write : unsynced_writes_) {
+    if (!Range{write.offset, write.offset + write.data.size()}.overlaps({offset, offset + bytes.size()}))
+      continue;
     write.data = Buffer::copy_from(write.data.get_view());
     copy_overlap(offset, bytes, write.offset, write.data);
   }

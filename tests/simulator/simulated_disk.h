@@ -32,10 +32,12 @@ class SimulatedDisk final : public Disk {
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Status> write(uint64_t offset, Buffer data) override;
   Task<Status> sync() override;
+  // Like RWF_DSYNC on a device with FUA, it syncs no other write.
+  Task<Status> write_durably(uint64_t offset, Buffer data) override;
 
   // May be changed at any time.
   DiskOptions& get_options() { return options_; }
-  uint64_t get_write_count() const { return write_count_; }
+  uint64_t get_write_count() const { return write_count_ + durable_write_count_; }
   uint64_t get_sync_count() const { return sync_count_; }
 
   // Keeps, drops or tears each sector of the writes that are unsynced or in flight. Operations in flight
@@ -56,6 +58,7 @@ class SimulatedDisk final : public Disk {
   struct Write {
     uint64_t offset = 0;
     Buffer data;
+    bool is_durable = false;
   };
   struct Operation {
     std::optional<Write> write;
@@ -63,6 +66,7 @@ class SimulatedDisk final : public Disk {
     bool has_failed = false;
   };
 
+  Task<Status> execute_write(Write write, double error_probability);
   Task<Status> execute(std::optional<Write> write, double error_probability);
   void complete(uint64_t operation_id);
   void complete_all();
@@ -77,7 +81,9 @@ class SimulatedDisk final : public Disk {
   std::deque<Write> unsynced_writes_;
   std::map<uint64_t, std::shared_ptr<Operation>> operations_;
   uint64_t next_operation_id_ = 0;
+  // The writes that have entered unsynced_writes_, and those that were durable on completion.
   uint64_t write_count_ = 0;
+  uint64_t durable_write_count_ = 0;
   uint64_t sync_count_ = 0;
 };
 
