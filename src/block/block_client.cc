@@ -37,9 +37,12 @@ Task<Status> BlockClient::write_sectors(DiskId disk, uint64_t first_sector, Buff
   proto::WriteSectorsRequest request;
   request.set_first_sector(first_sector);
   environment_.metrics.get_counter("disk_write_bytes") += data.size();
-  co_return co_await run_until_first(
-      environment_.runtime, call_server(disk, request, {.lane = Lane::kBulk, .payload = {std::move(data)}}),
-      wait_until_hung(disk));
+  // As for a small read, the control lane saves the hops between threads.
+  constexpr uint64_t kMaxControlWriteSize = 32 * kKiB;
+  const Lane lane = data.size() <= kMaxControlWriteSize ? Lane::kControl : Lane::kBulk;
+  co_return co_await run_until_first(environment_.runtime,
+                                     call_server(disk, request, {.lane = lane, .payload = {std::move(data)}}),
+                                     wait_until_hung(disk));
 }
 
 Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_sector, uint64_t sector_count,
@@ -65,10 +68,12 @@ Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_secto
 
 Task<> BlockClient::drain_writes(DiskId disk) {
   BlockRetryBackoff backoff;
-  while (!(co_await rpc_.drain(get_disk_peer(environment_, disk).address, Lane::kBulk)).ok()) {
-    const std::vector<DiskEntry>& entries = environment_.disk_directory.get_table().entries;
-    if (disk < entries.size() && entries[disk].phase == DiskPhase::kRemoved) break;
-    co_await environment_.runtime.sleep_for(backoff.take_delay());
+  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+    while (!(co_await rpc_.drain(get_disk_peer(environment_, disk).address, lane)).ok()) {
+      const std::vector<DiskEntry>& entries = environment_.disk_directory.get_table().entries;
+      if (disk < entries.size() && entries[disk].phase == DiskPhase::kRemoved) co_return;
+      co_await environment_.runtime.sleep_for(backoff.take_delay());
+    }
   }
 }
 

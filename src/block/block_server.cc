@@ -85,7 +85,7 @@ Task<Status> BlockServer::Components::store_boot_records() {
 void BlockServer::Components::start_services(RpcServer& server, const DiskLayout& layout) {
   for (auto& [replica_set, replica] : replicas)
     synchronizers.emplace_back(environment, rpc, disk, store, replica);
-  data_service.emplace(environment, server, disk, layout, access);
+  data_service.emplace(environment, server, disk, layout, store, access);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
   admin_service.emplace(environment, server, disk, store, replicas, boot_id,

@@ -5,12 +5,13 @@
 namespace gyrefs {
 
 DataService::DataService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
-                         const DiskLayout& layout, AccessControl& access)
+                         const DiskLayout& layout, MetadataStore& store, AccessControl& access)
     : environment_(environment),
       disk_(disk),
       layout_(layout),
+      store_(store),
       access_(access),
-      cache_(environment, disk),
+      cache_(environment, store.get_sector_log()),
       tasks_(environment.tasks),
       service_(environment, server) {
   service_.add_method(this, &DataService::write_sectors);
@@ -38,16 +39,27 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   }
   CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), size / kSectorSize));
   co_await access_.wait_for_lease(context.caller);
-  Semaphore::Permit permit = co_await write_budget_.acquire(size);
+  SectorLog& sector_log = store_.get_sector_log();
+  const bool is_logged = store_.can_log_sectors(size);
+  Semaphore::Permit permit;
+  if (!is_logged) {
+    permit = co_await write_budget_.acquire(size);
+    co_await sector_log.write_back_range(range);
+  }
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   // If the process pauses here, the write lands after the lease. No other client can reuse these sectors
   // before the next lease, and the fence table that precedes that lease waits for this write.
   const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
-  const Status status = co_await disk_.write(range.begin, std::move(context.payload));
-  permit.reset();
-  cache_.invalidate(range);
-  if (!status.ok()) co_return status;
-  CO_RETURN_IF_ERROR(co_await wait_for_sync());
+  if (is_logged) {
+    co_await sector_log.write(range.begin, std::move(context.payload));
+    cache_.invalidate(range);
+  } else {
+    const Status status = co_await disk_.write(range.begin, std::move(context.payload));
+    permit.reset();
+    cache_.invalidate(range);
+    if (!status.ok()) co_return status;
+    CO_RETURN_IF_ERROR(co_await wait_for_sync());
+  }
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   served_write_bytes_ += size;
   write_latency_.record(environment_.runtime.get_time() - start_time);

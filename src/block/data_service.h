@@ -11,7 +11,7 @@ namespace gyrefs {
 class DataService {
  public:
   DataService(const Environment& environment, RpcServer& server, MonitoredDisk& disk,
-              const DiskLayout& layout, AccessControl& access);
+              const DiskLayout& layout, MetadataStore& store, AccessControl& access);
 
  private:
   // Bounds the device queue in front of a commit of the metadata log.
@@ -31,6 +31,7 @@ class DataService {
   Environment environment_;
   MonitoredDisk& disk_;
   DiskLayout layout_;
+  MetadataStore& store_;
   AccessControl& access_;
   SectorCache cache_;
   Semaphore write_budget_{kMaxWriteBytesInFlight};

@@ -29,6 +29,13 @@ struct DiskLayout {
         log_size(data_offset - kLogOffset),
         data_sector_count(Range{data_offset, disk_size}.get_length() / kSectorSize) {}
 
+  // True if the bytes are one or more whole sectors of the data area.
+  bool is_in_data_area(uint64_t offset, uint64_t size) const {
+    const uint64_t end = data_offset + data_sector_count * kSectorSize;
+    return (offset | size) % kSectorSize == 0 && size > 0 && offset >= data_offset && offset <= end &&
+           size <= end - offset;
+  }
+
   uint64_t data_offset;
   uint64_t log_size;
   uint64_t data_sector_count;

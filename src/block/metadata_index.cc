@@ -24,6 +24,8 @@ void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) 
       return purge_tombstones(key.replica_set, record.version.epoch);
     case MetadataRecord::Type::kDiscard:
       return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
+    case MetadataRecord::Type::kSectors:
+      return;
     case MetadataRecord::Type::kPut:
       break;
   }

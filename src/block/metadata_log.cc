@@ -40,7 +40,7 @@ Status visit_records(std::string_view contents, uint64_t position, const Metadat
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
     const auto type = static_cast<MetadataRecord::Type>(header.type);
     const uint32_t value_offset = offset + sizeof header;
-    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kDiscard) break;
+    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kSectors) break;
     if (header.value_size > contents.size() - value_offset) break;
     visit({type,
            StoreKey::make(header.replica_set, header.space, header.owner, header.index),
@@ -65,7 +65,7 @@ Task<Status> MetadataLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first
 }
 
 Task<Status> MetadataLog::format(Runtime& runtime, Disk& disk, Integrity initial_integrity) {
-  return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity}, 0);
+  return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity, 0}, 0);
 }
 
 MetadataLog::MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
@@ -98,15 +98,22 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
   CO_ASSIGN_OR_RETURN(const bool has_anchor, co_await load_anchor());
   if (!has_anchor) {
     environment_.count_event("probe_log_anchors_lost");
-    anchor_ = {environment_.runtime.get_random_number() | 1, 0, 0, proto::ReplicaState::DAMAGED};
+    anchor_ = {environment_.runtime.get_random_number() | 1, 0, 0, proto::ReplicaState::DAMAGED, 0};
   }
+
+  const RecordVisitor visit_current = [&](const MetadataRecord& record, ValueLocation location) {
+    const bool is_written_back = record.type == MetadataRecord::Type::kSectors &&
+                                 location.get_position() < anchor_.sector_replay_position;
+    if (!is_written_back || environment_.has_injected_bug("replay_written_back_sectors"))
+      visit(record, location);
+  };
 
   // Only the last batch can be torn, so a valid batch after an invalid one proves corruption.
   ScanWindow window;
   end_ = anchor_.tail;
   uint64_t position = end_;
   while (position < std::max<uint64_t>(end_, anchor_.durable_end) + 2 * get_max_batch_size()) {
-    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await replay_batch(window, position, visit));
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await replay_batch(window, position, visit_current));
     if (size == 0) {
       position += kSectorSize;
       continue;
@@ -190,12 +197,20 @@ Task<Result<Buffer>> MetadataLog::read(Range positions) {
 }
 
 Task<Status> MetadataLog::write_anchors(uint64_t tail) {
-  anchor_.tail = tail;
+  const Mutex::Permit lock = co_await anchor_mutex_.acquire();
+  anchor_.tail = std::max<uint64_t>(anchor_.tail, tail);
   anchor_.durable_end = durable_end_;
   CO_RETURN_IF_ERROR(co_await store_anchor(disk_, anchor_, spare_anchor_slot_));
-  tail_ = tail;
+  tail_ = anchor_.tail;
   progress_.notify_all();
   co_return Status();
+}
+
+Task<Status> MetadataLog::advance_sector_replay_position(uint64_t position) {
+  // After a crash, new records take the positions beyond the durable end.
+  co_await wait_until_durable(position);
+  anchor_.sector_replay_position = position;
+  co_return co_await write_anchors(tail_);
 }
 
 Task<Status> MetadataLog::commit_batch(Batch batch) {

@@ -19,6 +19,8 @@ struct MetadataRecord {
     kPurge = 2,
     // Removes every entry of key.replica_set.
     kDiscard = 3,
+    // Sectors of the data area, for the disk offset key.index.
+    kSectors = 4,
   };
   static constexpr uint64_t kHeaderSize = 42;
 
@@ -49,7 +51,8 @@ class MetadataLog {
 
   MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout);
 
-  // Visits the records from the tail to the head, in order. Called once, first.
+  // Visits the records from the tail to the head, in order, except for the kSectors records before the
+  // sector replay position. Called once, first.
   Task<Status> recover(RecordVisitor visit);
   // The argument of format, or DAMAGED if both anchors were lost.
   Integrity get_initial_integrity() const;
@@ -61,8 +64,10 @@ class MetadataLog {
   Task<> wait_until_durable(uint64_t end);
   // Reads durable bytes, without verification.
   Task<Result<Buffer>> read(Range positions);
-  // Durably discards the batches before `tail`, and records the durable end. One call at a time.
+  // Durably discards the batches before `tail`, and records the durable end.
   Task<Status> write_anchors(uint64_t tail);
+  // Durably excludes the kSectors records before `position` from recovery. Needs no space in the log.
+  Task<Status> advance_sector_replay_position(uint64_t position);
 
   uint64_t get_capacity() const { return capacity_; }
   uint64_t get_max_batch_size() const { return std::min(4 * kMiB, round_up_to_sector(capacity_ / 7)); }
@@ -80,6 +85,7 @@ class MetadataLog {
     DiskUint64 tail;
     DiskUint64 durable_end;
     DiskUint32 initial_integrity;
+    DiskUint64 sector_replay_position;
   };
   struct Batch {
     uint64_t position = 0;
@@ -105,6 +111,7 @@ class MetadataLog {
   Anchor anchor_{};
   // The slot that can be overwritten without the loss of the only valid anchor.
   uint64_t spare_anchor_slot_ = 0;
+  Mutex anchor_mutex_;
   uint64_t tail_ = 0;
   uint64_t end_ = 0;
   uint64_t durable_end_ = 0;

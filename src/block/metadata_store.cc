@@ -16,10 +16,15 @@ MetadataStore::MetadataStore(const Environment& environment, Disk& disk, const D
     : environment_(environment),
       on_entry_lost_(std::move(on_entry_lost)),
       log_(environment, disk, layout),
+      sector_log_(environment, disk, layout, log_),
       tasks_(environment.tasks) {}
 
 Task<Status> MetadataStore::recover() {
-  CO_RETURN_IF_ERROR(co_await log_.recover(std::bind_front(&MetadataIndex::apply, &index_)));
+  CO_RETURN_IF_ERROR(co_await log_.recover([this](const MetadataRecord& record, ValueLocation location) {
+    if (record.type == MetadataRecord::Type::kSectors) sector_log_.restore_record(record, location);
+    index_.apply(record, location);
+  }));
+  sector_log_.start_write_back();
   damage_end_ = log_.get_damage_end();
   co_return Status();
 }
@@ -37,6 +42,13 @@ Task<> MetadataStore::wait_for_space() {
          log_.get_end() - log_.get_durable_end() > 4 * log_.get_max_batch_size()) {
     co_await log_.get_progress_condition().wait();
   }
+}
+
+// Sectors must not delay versioned blocks, take their space, or make the cleaner copy much.
+bool MetadataStore::can_log_sectors(uint64_t size) const {
+  return sector_log_.can_buffer(size) && index_.get_live_bytes() <= get_live_limit() / 8 &&
+         log_.get_end() - log_.get_tail() + size <= get_used_limit() / 8 * 7 &&
+         log_.get_end() - log_.get_durable_end() + size <= log_.get_max_batch_size() / 4;
 }
 
 bool MetadataStore::is_newer(const StoreKey& key, Version version) const {
@@ -225,6 +237,7 @@ Task<> MetadataStore::run_cleaner() {
     if (needs_anchors()) {
       const uint64_t tail = get_first_live_position();
       co_await flush();
+      co_await sector_log_.write_back_before(tail);
       if (!(co_await log_.write_anchors(tail)).ok()) co_return;
     } else if (needs_cleaning()) {
       co_await relocate_oldest_batches();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block/metadata_index.h"
+#include "block/sector_log.h"
 
 namespace gyrefs {
 
@@ -20,6 +21,9 @@ class MetadataStore {
   void start_cleaner() { tasks_.spawn(run_cleaner()); }
   const MetadataLog& get_log() const { return log_; }
   MetadataIndex& get_index() { return index_; }
+  SectorLog& get_sector_log() { return sector_log_; }
+  // True if the caller may pass `size` bytes to SectorLog::write before its next suspension.
+  bool can_log_sectors(uint64_t size) const;
 
   // Afterwards, until its next suspension, the caller may make one change of any size.
   Task<> wait_for_space();
@@ -65,6 +69,7 @@ class MetadataStore {
   std::function<void(const StoreKey&)> on_entry_lost_;
   MetadataLog log_;
   MetadataIndex index_;
+  SectorLog sector_log_;
   // The tail must pass this position, so that the next recovery does not find the same damage again.
   uint64_t damage_end_ = 0;
   TaskGroup tasks_;

@@ -24,7 +24,7 @@ Task<Result<BufferList>> SectorCache::read(Range range) {
 Task<Result<Buffer>> SectorCache::read_uncached(Range range) {
   const Semaphore::Permit permit = co_await read_budget_.acquire(range.get_length());
   environment_.metrics.get_counter("data_area_read_bytes") += range.get_length();
-  co_return co_await disk_.read(range.begin, range.get_length());
+  co_return co_await data_area_.read(range.begin, range.get_length());
 }
 
 void SectorCache::invalidate(Range range) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/range.h"
-#include "runtime/disk.h"
+#include "block/sector_log.h"
 #include "runtime/environment.h"
 
 namespace gyrefs {
@@ -12,8 +12,8 @@ namespace gyrefs {
 // Concurrent reads of the same bytes share one disk read. Ranges are sector-aligned.
 class SectorCache {
  public:
-  SectorCache(const Environment& environment, Disk& disk)
-      : environment_(environment), disk_(disk), tasks_(environment.tasks) {}
+  SectorCache(const Environment& environment, SectorLog& data_area)
+      : environment_(environment), data_area_(data_area), tasks_(environment.tasks) {}
 
   Task<Result<BufferList>> read(Range range);
   Task<Result<Buffer>> read_uncached(Range range);
@@ -39,7 +39,7 @@ class SectorCache {
   Entries::iterator remove_entry(Entries::iterator entry);
 
   Environment environment_;
-  Disk& disk_;
+  SectorLog& data_area_;
   Entries entries_by_end_;
   IntrusiveList<Entry> recency_order_;
   uint64_t size_ = 0;

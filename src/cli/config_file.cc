@@ -32,6 +32,7 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_integer("metrics_port", config.metrics_port, {0, 65535});
   reader.read_size("atomic_write_size", config.atomic_write_size, {128 * kKiB, 16 * kMiB});
   reader.read_size("logged_payload_limit", config.logged_payload_limit, {0, kMiB});
+  reader.read_size("logged_shard_limit", config.logged_shard_limit, {0, 128 * kKiB});
   reader.read_size("log_size", config.log_size, {64 * kKiB, kGiB});
   reader.read_size("page_size", config.page_size, {4 * kKiB, 256 * kKiB});
   reader.read_size("data_cache_size", config.data_cache_size, {0, kTiB});

@@ -17,7 +17,7 @@ std::string make_batch(FuzzInput& input, uint64_t position) {
   std::string records;
   for (size_t count = input.consume_count(4); count > 0; --count) {
     const std::string value = input.consume_string();
-    records += static_cast<char>(input.consume_count(4));
+    records += static_cast<char>(input.consume_count(5));
     records.append(MetadataRecord::kHeaderSize - 1 - sizeof(DiskUint32), '\0');
     records += encode_size(value.size()) + value;
   }

@@ -60,6 +60,7 @@ class Scenario {
     config.operation_timeout = 1h;
     config.flush_interval = pick<Duration>({5ms, 100ms, 100ms, 3s});
     config.logged_payload_limit = pick({uint64_t{64}, 4 * kKiB, 16 * kKiB});
+    config.logged_shard_limit = pick({uint64_t{0}, 4 * kKiB, 4 * kKiB, 32 * kKiB});
     config.log_size = pick({4 * kKiB, 32 * kKiB, 256 * kKiB});
     config.page_size = pick({uint64_t{256}, 2 * kKiB, 16 * kKiB});
     config.page_cache_size = pick({8 * kKiB, 4 * kMiB});

@@ -12,7 +12,7 @@ from harness import KIB
 from make_format_image import describe_tree, make_contents
 
 IMAGE_PATH = Path(__file__).parent / "images" / "version-1.tar.xz"
-IMAGE_SHA256 = "388a53dca0a96ac610a1ce5ccac13f5dfde239eae0d2141a4eb622d74380311b"
+IMAGE_SHA256 = "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f"
 # With the root directory, and without the file that was open and unlinked.
 INODE_COUNT = 16
 

@@ -7,8 +7,11 @@ Buffer make_sectors(char fill, uint64_t sector_count = 1) {
   return Buffer::copy_from(std::string(sector_count * kSectorSize, fill));
 }
 
-class DataAreaTest : public testing::Test {
+// The parameter is Config::logged_shard_limit.
+class DataAreaTest : public testing::TestWithParam<uint64_t> {
  protected:
+  DataAreaTest() { simulator_.get_config().logged_shard_limit = GetParam(); }
+
   Status write(uint64_t first_sector, Buffer data) {
     return simulator_.run(client_.write_sectors(0, first_sector, std::move(data)));
   }
@@ -16,10 +19,10 @@ class DataAreaTest : public testing::Test {
     return simulator_.run(client_.read_sectors(0, first_sector, sector_count, use_cache));
   }
   // Returns once the server has submitted a write that takes `latency`.
-  void start_slow_write(Duration latency) {
+  void start_slow_write(Duration latency, uint64_t sector_count = 1) {
     server_.disk.get_options() = {.minimum_latency = latency, .maximum_latency = latency};
-    EXPECT_FALSE(simulator_.run(
-        run_with_timeout(simulator_.get_driver(), 100ms, client_.write_sectors(0, 0, make_sectors('s')))));
+    EXPECT_FALSE(simulator_.run(run_with_timeout(
+        simulator_.get_driver(), 100ms, client_.write_sectors(0, 0, make_sectors('s', sector_count)))));
     server_.disk.get_options() = {};
   }
   void restart_server() {
@@ -36,7 +39,9 @@ class DataAreaTest : public testing::Test {
   BlockClient& client_ = cluster_.clients.sectors;
 };
 
-TEST_F(DataAreaTest, AcknowledgedWritesSurvivePowerLoss) {
+INSTANTIATE_TEST_SUITE_P(DirectAndLogged, DataAreaTest, testing::Values(0, 32 * kKiB));
+
+TEST_P(DataAreaTest, AcknowledgedWritesSurvivePowerLoss) {
   for (char fill = 'a'; fill <= 'z'; ++fill) {
     ASSERT_OK(write(7, make_sectors(fill, 4)));
     restart_server();
@@ -46,7 +51,7 @@ TEST_F(DataAreaTest, AcknowledgedWritesSurvivePowerLoss) {
   EXPECT_EQ(cluster_.get_counter("disk_read_bytes"), 26 * 4 * kSectorSize);
 }
 
-TEST_F(DataAreaTest, RejectsInvalidRanges) {
+TEST_P(DataAreaTest, RejectsInvalidRanges) {
   const uint64_t sector_count = get_data_sector_count(16 * kMiB);
   EXPECT_OK(write(sector_count - 1, make_sectors('a')));
   EXPECT_ERROR(EINVAL, write(sector_count - 1, make_sectors('a', 2)));
@@ -56,7 +61,7 @@ TEST_F(DataAreaTest, RejectsInvalidRanges) {
   EXPECT_ERROR(EINVAL, read(0, BlockClient::kMaxRequestSectors + 1));
 }
 
-TEST_F(DataAreaTest, ConcurrentWritesShareSyncs) {
+TEST_P(DataAreaTest, ConcurrentWritesShareSyncs) {
   std::vector<Task<Status>> writes;
   writes.reserve(200);
   for (uint64_t sector = 0; sector < 200; ++sector) {
@@ -65,10 +70,10 @@ TEST_F(DataAreaTest, ConcurrentWritesShareSyncs) {
   for (const Status& status : simulator_.run(collect_all(simulator_.get_driver(), std::move(writes)))) {
     EXPECT_OK(status);
   }
-  EXPECT_LT(cluster_.get_counter("data_area_sync_count"), 20);
+  EXPECT_LT(cluster_.get_counter("data_area_sync_count") + cluster_.get_counter("metadata_commit_count"), 20);
 }
 
-TEST_F(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
+TEST_P(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
   std::vector<Task<Result<Buffer>>> reads;
   reads.reserve(700);
   for (uint64_t reader = 0; reader < 700; ++reader) reads.push_back(client_.read_sectors(0, reader % 9, 8));
@@ -78,7 +83,7 @@ TEST_F(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
   EXPECT_EQ(cluster_.get_counter("data_area_read_bytes"), 17 * kSectorSize);
 }
 
-TEST_F(DataAreaTest, SmallCacheIsCoherentWithWrites) {
+TEST_P(DataAreaTest, SmallCacheIsCoherentWithWrites) {
   simulator_.get_config().block_server_cache_size = 16 * kSectorSize;
   std::string expected(48 * kSectorSize, '\0');
   for (int step = 0; step < 1000; ++step) {
@@ -102,14 +107,14 @@ TEST_F(DataAreaTest, SmallCacheIsCoherentWithWrites) {
   EXPECT_GE(cluster_.get_counter("data_area_read_bytes") - read_bytes, 32 * kSectorSize);
 }
 
-TEST_F(DataAreaTest, ReadErrorIsNotCached) {
+TEST_P(DataAreaTest, ReadErrorIsNotCached) {
   server_.disk.get_options().read_error_probability = 1;
   EXPECT_ERROR(EIO, read(0));
   server_.disk.get_options() = {};
   EXPECT_OK(read(0));
 }
 
-TEST_F(DataAreaTest, FailsOnPausedServerAndHungDiskButNotOnSlowDisk) {
+TEST_P(DataAreaTest, FailsOnPausedServerAndHungDiskButNotOnSlowDisk) {
   server_.disk.get_options() = {.minimum_latency = 15s, .maximum_latency = 15s};
   EXPECT_OK(write(0, make_sectors('a')));
   server_.disk.get_options() = {.minimum_latency = 10min, .maximum_latency = 10min};
@@ -118,26 +123,31 @@ TEST_F(DataAreaTest, FailsOnPausedServerAndHungDiskButNotOnSlowDisk) {
   EXPECT_ERROR(ECONNRESET, read(0));
 }
 
-TEST_F(DataAreaTest, FailedSyncStopsTheServer) {
+TEST_P(DataAreaTest, FailedSyncStopsTheServer) {
   server_.disk.get_options().sync_error_probability = 1;
   EXPECT_FALSE(write(0, make_sectors('a')).ok());
   EXPECT_ERROR(EIO, server_.exit_status);
 }
 
-TEST_F(DataAreaTest, DrainWaitsForAbandonedWrite) {
-  start_slow_write(30s);
-  simulator_.run(client_.drain_writes(0));
-  EXPECT_EQ(read(0)->data()[0], 's');
+TEST_P(DataAreaTest, DrainWaitsForAbandonedWrite) {
+  // One write for each lane.
+  for (const uint64_t sector_count : {1, 64}) {
+    const TimePoint start_time = simulator_.get_driver().get_time();
+    start_slow_write(30s, sector_count);
+    simulator_.run(client_.drain_writes(0));
+    EXPECT_GE(simulator_.get_driver().get_time() - start_time, 30s);
+    EXPECT_EQ(read(sector_count - 1)->data()[0], 's');
+  }
 }
 
-TEST_F(DataAreaTest, FenceWaitsForAcceptedWrite) {
+TEST_P(DataAreaTest, FenceWaitsForAcceptedWrite) {
   start_slow_write(2s);
   fence_client();
   BlockClients successor(simulator_.get_environment(), 2);
   EXPECT_EQ(simulator_.run(successor.sectors.read_sectors(0, 0, 1))->data()[0], 's');
 }
 
-TEST_F(DataAreaTest, FenceIsDurableAndStopsAllIoExceptTheClusterRecord) {
+TEST_P(DataAreaTest, FenceIsDurableAndStopsAllIoExceptTheClusterRecord) {
   fence_client();
   server_.process.run(server_.block_server->apply_fence_table({4, 3, {1, 2}}));
   restart_server();
@@ -157,7 +167,7 @@ TEST_F(DataAreaTest, FenceIsDurableAndStopsAllIoExceptTheClusterRecord) {
   EXPECT_OK(write(0, make_sectors('a')));
 }
 
-TEST_F(DataAreaTest, ServesOnlyTheClusterRecordWithoutALease) {
+TEST_P(DataAreaTest, ServesOnlyTheClusterRecordWithoutALease) {
   cluster_.lease_duration = 1s;
   restart_server();
   simulator_.run_for(2s);
@@ -172,7 +182,7 @@ TEST_F(DataAreaTest, ServesOnlyTheClusterRecordWithoutALease) {
   EXPECT_OK(write(0, make_sectors('a')));
 }
 
-TEST_F(DataAreaTest, DoesNotAcknowledgeAWriteThatOutlastsTheLease) {
+TEST_P(DataAreaTest, DoesNotAcknowledgeAWriteThatOutlastsTheLease) {
   cluster_.lease_duration = 1s;
   restart_server();
   server_.disk.get_options() = {.minimum_latency = 1s, .maximum_latency = 1s};

@@ -248,6 +248,8 @@ void SpaceCluster::replace_disk(DiskId disk, SimulatedDisk::Snapshot contents) {
 }
 
 void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard) {
+  // A later write-back of the block server's logged sectors would replace the corrupt one.
+  simulator_.run_for(200ms);
   const Range sectors = layout.shards[shard].get_sectors(layout.get_rows(get_byte_range(extent)));
   fixture_.get_disk(layout.shards[shard].disk)
       .corrupt_sector(DiskLayout(options_.disk_size).data_offset / kSectorSize + sectors.begin);
