@@ -37,8 +37,62 @@ Single runs unless stated.
 | Pieces of 512 KiB pipeline a lone write better | 418 MB/s, against 428 to 543 |
 | Terrain reads wait for page faults or miss the CPU cache | Huge pages gave 6,761 and a 32 MiB data cache 7,108, against 7,486 MB/s. An 8 MiB read-ahead gave 7,557 against 7,534 in three runs. |
 
+## Shards in the metadata log
+
+After those changes, an acknowledgement from memory reached 318 MB/s, where the shard writes alone are 40,000
+requests per second. Fewer requests need larger ones, so a block server now appends a shard of up to 32 KiB to its
+metadata log, in the same batch as the shards and log records of other nodes, and
+[writes it back later](../docs/internals/block-servers.md#logged-sectors). Such shards also take the control lane.
+
+**Every figure below is from a machine that other work kept busy to a varying degree**, and whose disk wrote 1,400 instead of
+2,000 MB/s. The unchanged binary, 154 MB/s on the idle machine, gave 55 to 114. Only neighboring runs compare.
+
+Three alternating rounds of 16,000 records, twice on each new cluster with disks of 1.5 GiB. The second run is past
+the first lap of the log, which fills holes with zeros.
+
+| Variant | First run, MB/s | Second run, MB/s | Write requests | MiB written: first, second |
+|---|---|---|---|---|
+| Before | 66, 112, 55 | 61, 114, 79 | 202,000 to 237,000 | 2,659, 2,646 |
+| Control lane only (`logged_shard_limit = 0`) | 60, 74, 89 | 61, 97, 94 | 206,000 to 219,000 | 2,649, 2,629 |
+| Control lane and log | **82, 130, 91** | **79, 115, 123** | 96,000 to 120,000 | 4,117, 2,733 |
+
+The log won all twelve comparisons, by a median of 30%, and halves the requests. The p99 of a write rose from 15 to
+30 ms in the quietest round, because the six servers write back at the same time.
+
+Large writes bypass the log. With and without it, a 2 GiB checkpoint gave 635, 594 and 442 against 598, 608 and 592 MB/s
+(system tests ran beside the 442), and one node 246 and 274 against 223 and 270. The bytes written were equal within 2%.
+
+### Design choices
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| The replay position is in the anchors | A record in the log | A full log could not take it, and a corrupt batch could lose it, after which a replay would overwrite newer data |
+| The existing log | A ring of its own | It would need capacity and a second stream of syncs |
+| Recovery loads the records into the buffer | A separate replay | One path, and nothing to write before the server starts |
+
+### Variants
+
+Two runs each, of 6,000 or 8,000 records unless stated, in MB/s. None was committed, because each is a constant or one line.
+
+| Variant | Result | Neighboring run without it |
+|---|---|---|
+| Bulk lane, 16,000 records | 134, 156 | 151, 125: undecided |
+| Bulk lane, disks in memory, 16,000 records | 113, 115 | 175, 150 |
+| Each commit waits 300 us for more records | 93, 100, with 20% fewer requests | 96, 101 |
+| No zeros ahead of log batches | 122, 141 | 159, 162 |
+| Zeros ahead of batches above 64 KiB too | 140, 153 | 159, 162 |
+| One run of a write-back in flight instead of four (kept, as 256 KiB) | 141, 141; p99 21, 20 ms | 115, 127; p99 27 ms |
+| Write-back at 16 MiB | 141, 138; p99 69, 43 ms | 115, 127 |
+| Write-back at 512 KiB, one run in flight | 115, 124 | 115, 127 |
+| Disks of 512 MiB, whose log finishes its first lap early | 118, 137 | 96, 101 |
+
+Running the cluster with real-time priority to escape the other load gave 41 to 97 MB/s, and no usable comparison.
+
 ## What remains
 
-An acknowledgement from memory reaches 318 MB/s, where the shard writes alone are 40,000 requests per second. That
-bounds any change to the syncs on this device. Fewer requests need larger ones: a block server would have to place
-the small shards of different nodes next to each other, which regions rule out.
+The target of 315 MB/s is missed. With the disks in memory and the machine otherwise idle, one run gave 316 MB/s:
+the system calls and wake-ups of 22 messages for each record use the whole budget before any disk time. On the
+device, a block trace showed 8,544 small writes, 6,461 flushes and 2,951 writes of ext4's metadata in 1.4 s, and each
+byte is now written twice, or three times in the log's first lap. Zeroing the log at format time would remove the
+third. Beyond that, the log record would have to be written concurrently with the shards, and replay would have to
+verify the extent.
