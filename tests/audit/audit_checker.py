@@ -181,14 +181,23 @@ def check_counter(calls: list[Call]) -> Iterator[str]:
             yield f"A5 the lock did not order {previous} and {call}"
 
 
+def check_removed_directories(calls: list[Call]) -> Iterator[str]:
+    for call in select_acknowledged(calls, "use_directory"):
+        if call.value != 0:
+            yield f"A9 the removed directory of {call} has links or entries"
+
+
 def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
     return [fault for fault in faults
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
 
 
-def check_availability(calls: list[Call], faults: list[Fault]) -> Iterator[str]:
+def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bool) -> Iterator[str]:
+    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT")}
+    if allows_enospc:
+        expected_errors |= {("write", "ENOSPC"), ("prepare", "ENOSPC")}
     for call in calls:
-        has_error = call.error is not None and (call.kind, call.error) != ("create", "EEXIST")
+        has_error = call.error is not None and (call.kind, call.error) not in expected_errors
         if call.end - call.start > STALL_LIMIT:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)
@@ -202,10 +211,10 @@ def check_availability(calls: list[Call], faults: list[Fault]) -> Iterator[str]:
     last_change = max((call.start for call in select_calls(calls, "write", "append", "set")), default=0)
     final_nodes = {call.node for call in select_calls(calls, "final_pass") if call.start > last_change}
     for node in sorted({call.node for call in calls} - final_nodes):
-        yield f"P1 {node} made no final pass over the files"
+        yield f"P1 {node} could not read all files after the last change"
 
 
-def check_history(calls: list[Call], faults: list[Fault]) -> list[str]:
+def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
     for call in calls:
@@ -216,4 +225,4 @@ def check_history(calls: list[Call], faults: list[Fault]) -> list[str]:
         violations += check_log(file, file_calls) if file.startswith("log") else []
         violations += check_register(file, select_calls(file_calls, "set"),
                                      [(call, call.value) for call in select_acknowledged(file_calls, "get")])
-    return [*violations, *check_availability(calls, faults)]
+    return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, allows_enospc)]

@@ -9,13 +9,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from audit_content import decode_log, decode_record, draw_size, get_boundaries, make_record
+from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
+                           make_record)
 from audit_history import CORRUPT_VALUE, Recorder
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
 GENERATION_COUNT = 24
 OVERWRITTEN_FILES = ["small-0", "small-1", "large-0", "large-1"]
 PUBLISHED_FILES = ["published-0", "published-1"]
+ARCHIVE_FILES = [f"archive-{number}" for number in range(48)]
 LOG_READ_SIZE = 8 << 20
 
 
@@ -32,7 +34,8 @@ class Schedule:
 
 def list_files() -> list[str]:
     growing = [f"{kind}-{number}" for kind in ("checkpoint", "log") for number in range(GENERATION_COUNT)]
-    return [*OVERWRITTEN_FILES, *PUBLISHED_FILES, *growing, "truncated", "counter"]
+    return [*OVERWRITTEN_FILES, *PUBLISHED_FILES, *ARCHIVE_FILES, *growing, "fragmented", "truncated",
+            "counter"]
 
 
 class Client:
@@ -60,12 +63,13 @@ class Client:
         self._close_files()
 
     def read_all_files(self) -> None:
+        """Records "final_pass" only if every read has succeeded."""
         with contextlib.suppress(OSError):
             for file in list_files():
                 if file.startswith("log"):
                     while self._read_log(file):
                         pass
-                elif file in PUBLISHED_FILES:
+                elif file in PUBLISHED_FILES + ARCHIVE_FILES:
                     self._read_published_file(file)
                 elif file == "counter":
                     self.increment_counter()
@@ -75,13 +79,25 @@ class Client:
                     self._read_segments(file, 0, len(get_boundaries(file)) - 1)
                     self._read_size(file)
             self._list_entries()
+            with self._record("final_pass", ""):
+                pass
         self._close_files()
-        with self._record("final_pass", ""):
-            pass
 
     def overwrite_segments(self) -> None:
         file = self._random.choices(OVERWRITTEN_FILES, weights=[8, 1, 4, 1])[0]
         self._access_segments(file, self._random.randrange(len(get_boundaries(file)) - 1), 16)
+
+    def overwrite_fragments(self) -> None:
+        """Builds a block map of many pages, whose extents are partly overwritten long after their write."""
+        self._access_segments("fragmented", self._random.randrange(len(get_boundaries("fragmented")) - 1), 16)
+
+    def read_hot_segments(self) -> None:
+        """Repeats the same large reads, so that block servers send their cache entries without a copy."""
+        first = 4 * self._random.randrange(10)
+        if self._random.random() < 0.03:
+            self._access_segments("large-0", first, 16)
+        else:
+            self._read_segments("large-0", first, first + 4)
 
     def write_checkpoint(self) -> None:
         generation, fraction = divmod(self._schedule.get_progress(), 1)
@@ -124,6 +140,44 @@ class Client:
             output.write(make_record(file, 0, write_id, draw_size(self._random, 1 << 20)))
         with self._record("set", file, value=write_id):
             os.rename(source, file, src_dir_fd=directory, dst_dir_fd=directory)
+
+    def replace_archive(self) -> None:
+        """Like publish_file, with files that outlive the delay of widening and have dead extents."""
+        file = self._random.choice(ARCHIVE_FILES)
+        time.sleep(0.05)
+        if self._random.random() < 0.95:
+            self._read_published_file(file)
+            return
+        write_id, directory = self._create_id(), self._open_file(".")
+        source, pieces = f"temporary/{write_id}", make_archive(file, write_id)
+        try:
+            with self._record("prepare", file), open(source, "xb", opener=self._open_path) as output:
+                output.writelines([pieces[0][::-1], *pieces[1:], pieces[1]])
+                output.truncate(sum(map(len, pieces)))
+                output.seek(0)
+                output.write(pieces[0])
+        except OSError:
+            with contextlib.suppress(FileNotFoundError), self._record("discard", file):
+                os.unlink(source, dir_fd=directory)
+            raise
+        with self._record("set", file, value=write_id):
+            os.rename(source, file, src_dir_fd=directory, dst_dir_fd=directory)
+
+    def remove_open_directory(self) -> None:
+        """Keeps a directory open for longer than its inode would outlive the removal by any client."""
+        parent, path = self._open_file("."), f"temporary/directory-{self._random.randrange(2)}"
+        with self._record("make_directory", path), contextlib.suppress(FileExistsError):
+            os.mkdir(path, dir_fd=parent)
+        with self._record("use_directory", path) as call, contextlib.ExitStack() as stack:
+            try:
+                descriptor = self._open_path(path, os.O_DIRECTORY)
+            except FileNotFoundError:
+                return
+            stack.callback(os.close, descriptor)
+            with contextlib.suppress(FileNotFoundError):
+                os.rmdir(path, dir_fd=parent)
+            time.sleep(self._random.uniform(0, 1))
+            call.value = os.fstat(descriptor).st_nlink + len(os.listdir(descriptor))
 
     def change_entries(self) -> None:
         """All clients compete for the same name with O_EXCL, and unlink some of the names that they won."""
@@ -175,6 +229,7 @@ class Client:
         offset, length = boundaries[first], boundaries[end] - boundaries[first]
         with self._record("read", file, first=first) as call:
             data = os.pread(descriptor, length, offset)
+            call.verified_size = len(data)
             call.size = offset + len(data) if 0 < len(data) < length else None
             call.values = [
                 decode_record(file, index, data[boundaries[index] - offset:boundaries[index + 1] - offset])
@@ -185,7 +240,7 @@ class Client:
         descriptor, offset = self._open_file(file, os.O_APPEND), self._log_offsets.get(file, 0)
         with self._record("tail", file, first=offset) as call:
             data = os.pread(descriptor, LOG_READ_SIZE, offset)
-            call.values = decode_log(file, data)
+            call.values, call.verified_size = decode_log(file, data), len(data)
             if len(data) < LOG_READ_SIZE:
                 call.size = offset + len(data)
             elif call.values[-1] == CORRUPT_VALUE:
@@ -204,7 +259,10 @@ class Client:
     def _read_published_file(self, file: str) -> None:
         self._open_file(".")
         with self._record("get", file) as call, open(file, "rb", opener=self._open_path) as source:
-            call.value = (decode_log(file, source.read()) or [0])[0]
+            data = source.read()
+            call.value = (decode_archive(file, data) if file in ARCHIVE_FILES
+                          else (decode_log(file, data) or [0])[0])
+            call.verified_size = len(data)
 
     def _list_entries(self) -> None:
         self._open_file(".")
@@ -242,8 +300,3 @@ class Client:
     def _create_id(self) -> int:
         self._last_id += 1
         return self._last_id
-
-
-WORKLOADS = [Client.overwrite_segments, Client.overwrite_segments, Client.write_checkpoint,
-             Client.append_record, Client.truncate_file, Client.publish_file, Client.change_entries,
-             Client.increment_counter]

@@ -12,7 +12,11 @@ MIB = 1 << 20
 POOL = random.Random(0).randbytes(4 * MIB)
 HEADER = struct.Struct("<QII")
 # The segment count and the largest segment size, by the prefix of the file name.
-LAYOUTS = {"small": (48, 3000), "large": (40, 2 * MIB), "checkpoint": (96, 300_000)}
+LAYOUTS = {"small": (48, 3000), "large": (40, 2 * MIB), "checkpoint": (96, 300_000),
+           "fragmented": (12_000, 20_000)}
+ARCHIVE_PIECE_COUNT = 8
+# File data that starts like the filler of a widened region must be returned unchanged.
+FILLER_PREFIX = b"GyreFS filler 01"
 
 
 def make_record(file: str, index: int, write_id: int, size: int) -> bytes:
@@ -40,6 +44,19 @@ def decode_log(file: str, data: bytes) -> list[int]:
         write_ids.append(decode_record(file, 0, data[offset:offset + size]))
         offset += size
     return write_ids
+
+
+def make_archive(file: str, write_id: int) -> list[bytes]:
+    """Returns the consecutive pieces of a file that no call changes once it has its name."""
+    generator = random.Random(write_id)
+    pieces = [make_record(file, index, write_id, generator.randrange(HEADER.size, MIB))
+              for index in range(ARCHIVE_PIECE_COUNT)]
+    return [*pieces[:-1], FILLER_PREFIX + pieces[-1]]
+
+
+def decode_archive(file: str, data: bytes) -> int:
+    write_id = int.from_bytes(data[:8], "little")
+    return write_id if not data or data == b"".join(make_archive(file, write_id)) else CORRUPT_VALUE
 
 
 def draw_size(generator: random.Random, maximum: int) -> int:

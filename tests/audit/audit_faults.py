@@ -1,8 +1,10 @@
 """Seeded faults within the fault model of a cluster with 6 block servers, which tolerates 2."""
 
 import contextlib
+import json
 import random
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from typing import Any
@@ -16,12 +18,16 @@ DURATIONS = [0.1, 1, 4, 9, 11, 14, 25]
 PROCESS_FAULTS = ["kill", "pause", "terminate"]
 NETWORK_FAULTS = ["isolate", "partition"]
 DISK_FAULTS = ["wipe", "roll_back", "corrupt"]
+REPAIR_TIMEOUT = 120
+COMMAND_TIMEOUT = 20
 ROLES = ["node", "manager", "block-server"]
 MIXES = {
     "nodes": (["node"], [*PROCESS_FAULTS, "isolate"]),
     "processes": (ROLES, [*PROCESS_FAULTS, "kill", "pause", "kill_role"]),
     "network": (ROLES, NETWORK_FAULTS),
     "disks": (["block-server"], [*DISK_FAULTS, "kill", "pause"]),
+    "outages": (["block-server"], ["kill_role"]),
+    "rotation": (["block-server"], ["slow", "slow", "wipe", "wipe", "kill", "kill_leader", "scrub"]),
     "all": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS]),
 }
 
@@ -29,21 +35,21 @@ MIXES = {
 class FaultInjector:
     """Each round starts up to three faults on a NamespaceCluster, waits, and ends them."""
 
-    def __init__(self, cluster: Any, mix: str, seed: int) -> None:
+    def __init__(self, cluster: Any, mix: str, seed: int, time_scale: float) -> None:
         self.faults: list[Fault] = []
         self._cluster = cluster
+        self._time_scale = time_scale
+        self._rotates_damage = mix == "rotation"
         self._roles, self._kinds = MIXES[mix]
         self._random = random.Random(seed)
         self._nodes: list[str] = cluster.get_names("node")
         self._faulty_names: set[str] = set()
-        # Clients cannot see when repair ends, so the same disks count as failed for the whole run.
-        self._damaged_names: list[str] = []
-        if "wipe" in self._kinds:
-            self._damaged_names = self._random.sample(cluster.get_names("block-server"), FAULT_TOLERANCE)
+        # These disks count as failed for the whole run, or in the mix "rotation" until their repair ends.
+        self._damaged_names = self._draw_damaged_names() if "wipe" in self._kinds else []
 
     def run_round(self, deadline: float) -> None:
         def wait(duration: float) -> None:
-            time.sleep(max(0, min(duration, deadline - time.monotonic())))
+            time.sleep(max(0, min(duration * self._time_scale, deadline - time.monotonic())))
 
         wait(self._random.uniform(1, 6))
         for _ in range(self._random.choice([1, 1, 2, 3])):
@@ -56,6 +62,19 @@ class FaultInjector:
             wait(self._random.choice([0, 0.5, 3, 11]))
         wait(self._random.choice(DURATIONS))
         self.end_faults()
+        if self._rotates_damage:
+            self.wait_for_repair()
+            self._damaged_names = self._draw_damaged_names()
+            wait(self._random.choice([0, 0, 15]))
+
+    def wait_for_repair(self) -> None:
+        """Waits until `gyrefs status` reports no problem other than a lack of free space."""
+        deadline = time.monotonic() + REPAIR_TIMEOUT
+        while problems := [text for text in self._run_json_command("status").get("problems", ["no report"])
+                           if "capacity is free" not in text]:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"status reports {problems} after {REPAIR_TIMEOUT} s without a fault")
+            time.sleep(0.2)
 
     def restart_all_processes(self) -> None:
         self._add_fault("kill", list(self._cluster.pids))
@@ -71,6 +90,17 @@ class FaultInjector:
         self._faulty_names.clear()
         for fault in self.faults:
             fault.end = min(fault.end, time.monotonic())
+
+    def _draw_damaged_names(self) -> list[str]:
+        return self._random.sample(self._cluster.get_names("block-server"), FAULT_TOLERANCE)
+
+    def _run_json_command(self, subcommand: str) -> dict[str, Any]:
+        """Returns an empty report if a fault blocks the command."""
+        command = self._cluster.make_administration_command(subcommand, "--json")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            output = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT).stdout
+            return dict(json.loads(output or "{}"))
+        return {}
 
     def _list_candidates(self, role: str) -> list[str]:
         names = self._cluster.get_names(role)
@@ -96,6 +126,25 @@ class FaultInjector:
         names = [other for other in self._cluster.pids if other.startswith(name.rsplit("-", 1)[0])]
         self._add_fault("kill", names, self._nodes)
         self._cluster.kill(*names)
+
+    def _inject_kill_leader(self, _: str) -> None:
+        for manager in self._run_json_command("status").get("managers", []):
+            if manager["state"] == "leader" and manager["name"] in self._list_candidates("manager"):
+                self._inject_kill(manager["name"], "kill_leader")
+
+    def _inject_scrub(self, _: str) -> None:
+        self._add_fault("scrub", [])
+        if lost_size := self._run_json_command("scrub").get("lost_bytes"):
+            raise RuntimeError(f"a scrub reports {lost_size} lost bytes")
+
+    def _inject_slow(self, name: str) -> None:
+        """Pauses the process for 80% of some seconds, in steps that are far below every timeout."""
+        self._add_fault("slow", [name])
+        for _ in range(self._random.randint(5, 30)):
+            self._cluster.pause(name)
+            time.sleep(0.2)
+            self._cluster.resume(name)
+            time.sleep(0.05)
 
     def _inject_terminate(self, name: str) -> None:
         self._add_fault("terminate", [name])

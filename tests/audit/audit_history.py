@@ -34,6 +34,8 @@ class Call:
     values: list[int] = field(default_factory=list)
     # The end offset of a write, the length of an append, or the file size that a read revealed.
     size: int | None = None
+    # The number of bytes that a read returned, all of which are compared.
+    verified_size: int = 0
 
     @property
     def is_acknowledged(self) -> bool:

@@ -2,28 +2,35 @@
 """Records POSIX calls on a real cluster under seeded faults, and checks them against promises.md."""
 
 import argparse
+import contextlib
+import errno
 import itertools
 import multiprocessing
 import os
 import shutil
+import subprocess
 import sys
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
 
+import audit_counters
 from audit_checker import STALL_LIMIT, check_history, list_node_faults
-from audit_client import WORKLOADS, Client, Schedule, list_files
+from audit_client import Client, Schedule, list_files
 from audit_faults import MIXES, FaultInjector
 from audit_history import Call, Fault, load_calls, load_faults, save_faults
+from audit_scenarios import SCENARIOS
 
 PRINTED_VIOLATION_COUNT = 5
 # Open regions of the nodes count as used space.
 LEAK_LIMIT = 64 << 20
+# Writes of 1 MiB occupy 1.01 times their size, and the manager may refuse the last 1/256 of the capacity.
+MINIMUM_FILL_FRACTION = 0.97
 
 
 def start_clients(cluster: Any, output_directory: Path, schedule: Schedule, first_index: int,
@@ -52,19 +59,50 @@ def get_used_size(mount: Path) -> int:
     return (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize
 
 
+def check_capacity(mount: Path) -> Iterator[str]:
+    """Fills the empty file system, which finds space that stays pinned although df counts it as free."""
+    statistics, size = os.statvfs(mount), 0
+    with open(mount / "filler", "wb", buffering=0) as output:
+        try:
+            while True:
+                size += output.write(bytes(1 << 20))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+    (mount / "filler").unlink()
+    if size < MINIMUM_FILL_FRACTION * statistics.f_bavail * statistics.f_frsize:
+        yield f"A10 ENOSPC after {size} of {statistics.f_bavail * statistics.f_frsize} free bytes"
+
+
+def check_fsck(cluster: Any) -> Iterator[str]:
+    result = cluster.fsck()
+    if result.returncode != 0:
+        yield f"A7 fsck failed: {result.stdout}{result.stderr}"
+
+
+@contextlib.contextmanager
+def collect_counters(cluster: Any, output_path: Path) -> Iterator[None]:
+    with subprocess.Popen(cluster.make_switch_command(sys.executable, audit_counters.__file__,
+                                                      cluster.directory / "log", output_path)) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
 def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
     """Returns the violations that the history does not show."""
-    cluster.up(nodes=arguments.nodes, disk_size=arguments.disk_size)
+    workloads = SCENARIOS[arguments.scenario].workloads
     directory = cluster.mounts[0] / "audit"
     for name in ("temporary", "entries"):
         (directory / name).mkdir(parents=True)
     for name in list_files():
         (directory / name).touch()
     schedule = Schedule(arguments.seed, time.monotonic(), arguments.duration)
-    injector = FaultInjector(cluster, arguments.mix, arguments.seed)
+    injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
     try:
         clients = start_clients(cluster, arguments.output_directory, schedule, 0,
-                                [partial(Client.run_workload, workload=workload) for workload in WORKLOADS])
+                                [partial(Client.run_workload, workload=workload) for workload in workloads])
         while time.monotonic() < schedule.start + schedule.duration:
             injector.run_round(schedule.start + schedule.duration)
         join_clients(clients)
@@ -74,25 +112,28 @@ def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
     finally:
         save_faults(arguments.output_directory, injector.faults)
 
-    violations = []
+    injector.wait_for_repair()
+    violations = list(check_fsck(cluster))
+    injector.end_faults()
     shutil.rmtree(directory)
     deadline = time.monotonic() + STALL_LIMIT
     while (used_size := get_used_size(cluster.mounts[0])) > LEAK_LIMIT and time.monotonic() < deadline:
         time.sleep(0.5)
     if used_size > LEAK_LIMIT:
         violations.append(f"A7 {used_size} bytes are in use after the removal of all files")
-    result = cluster.fsck()
-    if result.returncode != 0:
-        violations.append(f"A7 fsck failed: {result.stdout}{result.stderr}")
-    return violations
+    return [*violations, *check_capacity(cluster.mounts[0]), *check_fsck(cluster)]
 
 
 def run_cluster(arguments: argparse.Namespace) -> list[str]:
     sys.path.append(str(Path(__file__).parents[1] / "system"))
     arguments.output_directory.mkdir(parents=True)
     cluster = import_module("namespace_cluster").NamespaceCluster(arguments.output_directory / "cluster")
+    scenario = SCENARIOS[arguments.scenario]
     try:
-        violations = record_history(cluster, arguments)
+        cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
+                   metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
+        with collect_counters(cluster, arguments.output_directory / "counters.json"):
+            violations = record_history(cluster, arguments)
     except (AssertionError, OSError, RuntimeError):
         violations = [f"A8 the run did not finish: {traceback.format_exc()}"]
     finally:
@@ -103,6 +144,8 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
 
 
 def print_summary(calls: list[Call], faults: list[Fault]) -> None:
+    print(f"{len(faults)} faults, {len(calls)} calls, "
+          f"{sum(call.verified_size for call in calls)} bytes read and verified")
     print("Calls:", dict(Counter(call.kind for call in calls if call.is_acknowledged)))
     print("Errors:", dict(Counter(call.error for call in calls if call.error)))
     stalls = [call for call in calls if call.end - call.start > 1 and not list_node_faults(call, faults)]
@@ -116,12 +159,13 @@ def print_summary(calls: list[Call], faults: list[Fault]) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=lambda text: Path(text).resolve(),
-                        help="receives the disks, the logs and the history; must not exist")
+                        help="receives the disks, the logs, the counters and the history; must not exist")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=120, help="seconds under load")
     parser.add_argument("--mix", choices=MIXES, default="all")
-    parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--disk-size", default="256MiB")
+    parser.add_argument("--time-scale", type=float, default=1,
+                        help="multiplies the duration of the faults and of the intervals between them")
+    parser.add_argument("--scenario", choices=SCENARIOS, default="default")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
     return parser.parse_args()
 
@@ -130,7 +174,7 @@ def main() -> int:
     arguments = parse_arguments()
     violations = [] if arguments.check_only else run_cluster(arguments)
     calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
-    violations += check_history(calls, faults)
+    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].allows_enospc)
     print_summary(calls, faults)
     for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):
         lines = list(group)

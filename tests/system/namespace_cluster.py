@@ -75,6 +75,13 @@ class NamespaceCluster(Cluster):
         sockets = Path(f"/proc/{self.pids[name]}/net/tcp").read_text().splitlines()[1:]
         return sum(int(line.split()[4].split(":")[0], 16) for line in sockets)
 
+    def make_switch_command(self, *command):
+        """Returns a command line that runs `command` where it reaches every process, despite partitions."""
+        return self._make_namespace_command(SWITCH, *command)
+
+    def make_administration_command(self, subcommand, *options):
+        return self.make_switch_command(*make_command(subcommand, self.config_path, *options))
+
     def run_command(self, subcommand, *arguments, check=True):
         """Does what `gyrefs cluster SUBCOMMAND` does for a local cluster. `down` is final."""
         actions = {"start": lambda: self._start_processes(arguments), "down": self._remove,
@@ -147,8 +154,7 @@ class NamespaceCluster(Cluster):
         self._start_processes([name for name in self.addresses
                                if name not in self.pids and not name.startswith("node")])
         self._stop_processes("node")
-        return self._run_in_namespace(SWITCH, *make_command("fsck", self.config_path), check=False,
-                                      capture_output=True)
+        return subprocess.run(self.make_administration_command("fsck"), capture_output=True, text=True)
 
     def _remove(self):
         for role in ("node", "manager", "block-server"):

@@ -11,7 +11,7 @@ AUDIT_DIRECTORY = Path(__file__).parents[1] / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
 
 from audit_checker import check_history  # noqa: E402
-from audit_content import decode_log, decode_record, make_record  # noqa: E402
+from audit_content import decode_archive, decode_log, decode_record, make_archive, make_record  # noqa: E402
 from audit_history import CORRUPT_VALUE, Call, Fault  # noqa: E402
 
 FAULTS = [Fault("kill b", 20, 25, ["b"])]
@@ -37,6 +37,7 @@ VALID_HISTORY = {
     "second_listing": Call("b", "list", "entries", 7, 8),
     "first_increment": Call("a", "increment", "counter", 1, 2, value=1),
     "second_increment": Call("b", "increment", "counter", 3, 4, value=2),
+    "removed_directory": Call("a", "use_directory", "directory", 1, 2),
     "final_pass_a": Call("a", "final_pass", "", 100, 100),
     "final_pass_b": Call("b", "final_pass", "", 100, 100),
 }
@@ -76,6 +77,8 @@ def test_checker_accepts_valid_history():
     ("second_listing", {"values": [7]}, "A4"),
     ("second_increment", {"value": 1}, "A5"),
     ("stat", {"error": "EIO"}, "A6"),
+    ("first_write", {"error": "ENOSPC"}, "A6"),
+    ("removed_directory", {"value": 2}, "A9"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):
     history = copy.deepcopy(VALID_HISTORY)
@@ -88,6 +91,13 @@ def test_decoder_rejects_foreign_misplaced_and_torn_data():
     assert decode_log("log", record + record[:50]) == [5, CORRUPT_VALUE]
     for file, index, data in [("other", 0, record), ("log", 1, record), ("log", 0, record[:50] + bytes(50))]:
         assert decode_record(file, index, data) == CORRUPT_VALUE
+
+
+def test_decoder_rejects_foreign_and_truncated_archives():
+    pieces = make_archive("archive-0", 5)
+    assert decode_archive("archive-0", b"".join(pieces)) == 5
+    assert decode_archive("archive-1", b"".join(pieces)) == CORRUPT_VALUE
+    assert decode_archive("archive-0", b"".join(pieces[:-1])) == CORRUPT_VALUE
 
 
 def test_short_audit_passes(tmp_path):
