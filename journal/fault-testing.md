@@ -62,3 +62,65 @@ In one run of `test_history_keeps_the_promises`, a block server stopped answerin
 was right, but the final fsck could not read that disk. The kernel log had no segmentation fault and no out-of-memory kill,
 and other clusters were being started and stopped on the machine. Six reruns, and 500 pauses of six loaded block servers,
 did not reproduce it. The teardown now prints the exit code of any daemon that has ended.
+
+## The audit after widening, append relays and logged shards
+
+An auditor who wrote none of the product read the changes since `7d461c1`, and extended [the audit](../tests/audit/promises.md).
+With 4 nodes and short-lived data, its default workloads never reach a relay, and rarely read a widened region. So each new
+mechanism got a scenario, and the daemons' counters show that it ran.
+
+The earlier audit had three gaps:
+
+| Gap | Change |
+|---|---|
+| Errors are allowed for 30 s after a node's restart, and the final pass counted as done after an error. Lost data that gave EIO only there would have passed. | The final pass fails at any error. |
+| fsck ran only after all files were removed, so it verified no parity. | It also runs before. |
+| The same two disks were damaged for a whole run, so incomplete repair could not show. | The mix `rotation` draws two again whenever `gyrefs status` reports no problem. |
+
+Two deliberately broken builds failed their first runs, of 60 and 90 s. One without the duplicate check of appends gave 11
+repeated records. One whose widening wrote no parity gave 159 reads with EIO.
+
+### Results
+
+All runs used commit `6f252e7` and 420 s of load, with up to 8 clusters on 14 cores. About half had their disks on tmpfs.
+
+| Scenario | Mix, seed and time scale |
+|---|---|
+| `default` | `all` 201, `disks` 202, `nodes` 203, `processes` 211 (0.6), `network` 212, `rotation` 216 (0.3), `all` 219 |
+| `long-lived` | `outages` 204 (0.5), `rotation` 205 (0.4), `disks` 217 (0.4) |
+| `full` | `rotation` 206 (0.3), `processes` 213 (0.4), `all` 215 (0.6), `nodes` 218 (0.6) |
+| `relays` | `nodes` 207 (0.3), `all` 214 (0.4) |
+| `hot-reads` | `nodes` 208 (0.3) |
+
+The 17 runs had 926 faults and 3,170,247 calls, and compared 408 GB of reads. They found no violation.
+
+| Mechanism | Evidence |
+|---|---|
+| Widening | 6,159 regions widened, 2,335 attempts given up, 2,380 stalled shard writes cancelled |
+| Relays | 122,636 relayed appends, 179 failed relay calls, 154 duplicates recognized |
+| Logged shards | 13.2 GB logged, 1,344 records replayed, 40 direct writes that waited for a write-back |
+| Deletion from the block map | 184,405 mappings freed |
+| Zero-copy sends | No counter exists. `strace` showed 89 `splice` calls of one block server in 10 s. |
+| `ENOSPC` under load | In the three runs that recorded it, `df` showed at most 7.1 MB directly afterwards, and a median of at most 20 kB. |
+
+The first runs of the seeds 213 and 215 failed because of two errors in the audit. They are not counted above; both seeds were
+repeated after these corrections, with the same limits:
+
+- The final pass incremented the lock counter, which is a write, and got `ENOSPC` on the full file system. It now reads the counter.
+- One record covered all 13 system calls that write an archive, and took 81.7 s. It spanned two outages, in which single calls
+  of other clients took 53.9 s and 27.0 s. Each system call now has its own record.
+
+### Directed checks
+
+These were one-off scripts on the same commit.
+
+| Check | Result |
+|---|---|
+| Small files fill the metadata areas of 64 MiB disks, and holes are punched until `ENOSPC`. Then all processes are killed. | All 2,684 files were right. Truncation and removal worked, and fsck was clean. |
+| Two, and later three, of six disks are wiped. | Two: `healthy`, and 200 of 200 files right. Three: `critical`, with lost metadata and data, also after a restart; 185 files gave EIO, 15 were right, and none was wrong. |
+| Write while disks are down, restart them, and fill 446 MiB of capacity while the leader is killed. | 442 MiB fit after 180 MiB with one disk down, and after 120 MiB with two. Only 398 MiB fit after 300 MiB with one down, and 341 MiB in a rehearsal. |
+
+The last result is the documented limit of widening: new writes can take the space that the copies need. `df` showed 0 at each
+`ENOSPC`. The compatibility page had said that the capacity returns with the disk, and now names the condition.
+
+`SIGKILL` loses no completed disk write, so these runs test the replay of logged shards, but not their order against a power loss.

@@ -176,7 +176,8 @@ def check_entries(calls: list[Call]) -> Iterator[str]:
 
 def check_counter(calls: list[Call]) -> Iterator[str]:
     increments = select_acknowledged(calls, "increment")
-    for previous, call in itertools.pairwise(increments):
+    final_pairs = itertools.product(increments[-1:], select_acknowledged(calls, "final_increment"))
+    for previous, call in [*itertools.pairwise(increments), *final_pairs]:
         if call.value <= previous.value:
             yield f"A5 the lock did not order {previous} and {call}"
 

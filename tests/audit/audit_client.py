@@ -1,7 +1,9 @@
 """The workloads. Each client is one process that makes plain POSIX calls on one mount."""
 
 import contextlib
+import errno
 import fcntl
+import itertools
 import os
 import random
 import time
@@ -55,7 +57,9 @@ class Client:
                 workload(self)
                 if self._random.random() < 0.03:
                     self._close_files()
-            except OSError:
+            except OSError as error:
+                if error.errno == errno.ENOSPC:
+                    self._record_free_space()
                 self._close_files()
                 time.sleep(0.2)
             # The rare long delay lets tokens and attributes become cached.
@@ -72,7 +76,7 @@ class Client:
                 elif file in PUBLISHED_FILES + ARCHIVE_FILES:
                     self._read_published_file(file)
                 elif file == "counter":
-                    self.increment_counter()
+                    self._read_counter()
                 elif file == "truncated":
                     self._read_size(file)
                 else:
@@ -149,13 +153,9 @@ class Client:
             self._read_published_file(file)
             return
         write_id, directory = self._create_id(), self._open_file(".")
-        source, pieces = f"temporary/{write_id}", make_archive(file, write_id)
+        source = f"temporary/{write_id}"
         try:
-            with self._record("prepare", file), open(source, "xb", opener=self._open_path) as output:
-                output.writelines([pieces[0][::-1], *pieces[1:], pieces[1]])
-                output.truncate(sum(map(len, pieces)))
-                output.seek(0)
-                output.write(pieces[0])
+            self._write_archive(file, source, make_archive(file, write_id))
         except OSError:
             with contextlib.suppress(FileNotFoundError), self._record("discard", file):
                 os.unlink(source, dir_fd=directory)
@@ -206,6 +206,25 @@ class Client:
         with self._record("unlock", "counter"):
             fcntl.lockf(descriptor, fcntl.LOCK_UN)
 
+    def _write_archive(self, file: str, path: str, pieces: list[bytes]) -> None:
+        """Records each system call by itself, because the limit of P5 applies to each."""
+        def write_piece(piece: bytes, offset: int) -> None:
+            with self._record("prepare", file):
+                assert os.pwrite(descriptor, piece, offset) == len(piece)
+
+        with self._record("open", path):
+            descriptor = self._open_path(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        try:
+            offsets = [0, *itertools.accumulate(map(len, pieces))]
+            for piece, offset in zip([pieces[0][::-1], *pieces[1:], pieces[1]], offsets):
+                write_piece(piece, offset)
+            with self._record("truncate", path):
+                os.ftruncate(descriptor, offsets[-1])
+            write_piece(pieces[0], 0)
+        finally:
+            with self._record("close", path):
+                os.close(descriptor)
+
     def _access_segments(self, file: str, first: int, maximum_count: int) -> None:
         boundaries = get_boundaries(file)
         count = self._random.randint(1, self._random.randint(1, maximum_count))
@@ -251,6 +270,12 @@ class Client:
         self._log_offsets[file] = offset + consumed_size
         return call.size is None and consumed_size > 0
 
+    def _read_counter(self) -> None:
+        """Records the result that an increment would have, without a write, which could get ENOSPC."""
+        descriptor = self._open_file("counter")
+        with self._record("final_increment", "counter") as call:
+            call.value = int.from_bytes(os.pread(descriptor, 8, 0), "little") + 1
+
     def _read_size(self, file: str) -> None:
         descriptor = self._open_file(file, os.O_APPEND if file.startswith("log") else 0)
         with self._record("get" if file == "truncated" else "stat", file) as call:
@@ -263,6 +288,11 @@ class Client:
             call.value = (decode_archive(file, data) if file in ARCHIVE_FILES
                           else (decode_log(file, data) or [0])[0])
             call.verified_size = len(data)
+
+    def _record_free_space(self) -> None:
+        with contextlib.suppress(OSError), self._record("free_space", ".") as call:
+            statistics = os.fstatvfs(self._descriptors["."])
+            call.value = statistics.f_bavail * statistics.f_frsize
 
     def _list_entries(self) -> None:
         self._open_file(".")

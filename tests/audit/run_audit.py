@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from importlib import import_module
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import audit_counters
@@ -148,6 +149,8 @@ def print_summary(calls: list[Call], faults: list[Fault]) -> None:
           f"{sum(call.verified_size for call in calls)} bytes read and verified")
     print("Calls:", dict(Counter(call.kind for call in calls if call.is_acknowledged)))
     print("Errors:", dict(Counter(call.error for call in calls if call.error)))
+    if free_sizes := [call.value for call in calls if call.kind == "free_space" and call.is_acknowledged]:
+        print(f"Free bytes after ENOSPC: median {median(free_sizes)}, maximum {max(free_sizes)}")
     stalls = [call for call in calls if call.end - call.start > 1 and not list_node_faults(call, faults)]
     print(f"{'start':>9} {'duration':>8} {'stall':>6}  fault (stall: the longest on nodes without a fault)")
     for fault in faults:
