@@ -55,7 +55,7 @@ def test_zeroed_disks_are_rebuilt_before_two_others_are_lost(make_cluster):
 
 
 def test_corrupt_sectors_are_not_returned_and_are_repaired(make_cluster):
-    cluster = make_cluster(nodes=2, disk_size="64MiB", block_server_cache_size=0)
+    cluster = make_cluster(nodes=2, disk_size="64MiB", block_server_cache_size=0, data_cache_size=0)
     paths = cluster.get_paths("file")
     paths[0].write_bytes(CONTENTS)
     disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(6)]
@@ -68,10 +68,15 @@ def test_corrupt_sectors_are_not_returned_and_are_repaired(make_cluster):
                     disk[offset] ^= 1
                     corrupt_samples.append(sample)
     assert corrupt_samples
-    assert paths[1].read_bytes() == CONTENTS
+
+    # A hedged read can finish without the corrupt shard, so one pass need not find every sector.
+    def read_and_check_repair():
+        assert paths[1].read_bytes() == CONTENTS
+        disks = [path.read_bytes() for path in disk_paths]
+        return all(any(sample in disk for disk in disks) for sample in corrupt_samples)
+
+    wait_until(read_and_check_repair)
     assert cluster.get_stats(1)["probe_space_invalid_sector_read"] > 0
-    for sample in corrupt_samples:
-        wait_until(lambda: any(sample in path.read_bytes() for path in disk_paths))
 
 
 def fill_file_system(path):
