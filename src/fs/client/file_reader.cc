@@ -10,6 +10,10 @@ constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
 constexpr uint64_t kMaxMappingBytes = 32 * kMiB;
 // A read whose extent was overwritten and freed meanwhile starts again. It fails after this many attempts.
 constexpr int kMaxReadAttempts = 100;
+// After this many long skips, only the mappings that are read are fetched. Random reads rarely reach it.
+constexpr uint64_t kStridedSkipCount = 4;
+// A skip is long if one reply of the metanode would serve fewer reads than this.
+constexpr uint64_t kMinReadsPerMapReply = 4;
 
 // Adds the mappings of `reply` to `mappings`, and holes for the rest of `window`.
 void fill_from_reply(MappingSet& mappings, const proto::GetMapReply& reply, Range window) {
@@ -42,8 +46,11 @@ Task<Result<BufferList>> FileReader::read(InodeReference inode, Range range,
                                           std::shared_ptr<ReadAheadState> read_ahead) {
   if (range.is_empty()) co_return BufferList();
   context_.count_event("read_count");
+  const bool is_long_skip =
+      range.begin > read_ahead->expected_offset + read_ahead->map_reply_span / kMinReadsPerMapReply;
+  read_ahead->long_skip_count = is_long_skip ? read_ahead->long_skip_count + 1 : 0;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await get_mappings(inode, range));
+    CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await get_mappings(inode, range, *read_ahead));
     if (attempt == 0) start_read_ahead(*inode, range, *read_ahead);
     // The second attempt keeps writers out, so that a range that is overwritten continuously can be read.
     TokenPin pin;
@@ -87,7 +94,8 @@ Task<Result<uint64_t>> FileReader::seek(InodeReference inode, uint64_t offset, S
 }
 
 // Returns the mappings of the part of `range` that is below the size of the file.
-Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode, Range range) {
+Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode, Range range,
+                                                            ReadAheadState& state) {
   const TokenPin pin =
       co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kRead, range);
   inode->trim_mappings(kMaxMappingBytes, log_.get_durable_position());
@@ -100,7 +108,7 @@ Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode
 
     const uint64_t trim_count = inode->trim_count;
     const Range gap{gaps.front().begin, range.end};
-    CO_ASSIGN_OR_RETURN(const uint64_t unmapped_begin, co_await load_mappings(inode, gap));
+    CO_ASSIGN_OR_RETURN(const uint64_t unmapped_begin, co_await load_mappings(inode, gap, state));
     if (unmapped_begin >= range.end || inode->size || inode->trim_count != trim_count) continue;
     // Nothing is mapped from there on. It is a hole if a dirty write, on any node, lies beyond it.
     if (minimum_size < range.end) {
@@ -113,11 +121,12 @@ Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode
 
 // Caches mappings from the start of the pinned `gap`, as far as one reply and the node's token reach. Returns
 // the offset from which only dirty writes can exist, or kInfinity if the reply ends before that.
-Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap) {
+Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap, ReadAheadState& state) {
   const TokenKey key = inode->get_key(TokenKind::kData);
   Range pinned = context_.tokens.get_held_range(key, TokenMode::kRead, gap.begin);
-  const std::optional<TokenPin> wide_pin =
-      pinned.contains(gap) ? context_.tokens.try_pin(key, TokenMode::kRead, pinned) : std::nullopt;
+  const std::optional<TokenPin> wide_pin = pinned.contains(gap) && state.long_skip_count < kStridedSkipCount
+                                               ? context_.tokens.try_pin(key, TokenMode::kRead, pinned)
+                                               : std::nullopt;
   if (!wide_pin) pinned = gap;
 
   // Taken first, because a flush may complete while the reply travels.
@@ -125,6 +134,8 @@ Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap
   const uint64_t trim_count = inode->trim_count;
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await fetch_committed_map(context_, *inode, {gap.begin, pinned.end}));
+  context_.metrics.get_counter("fetched_mapping_count") += reply.mappings_size();
+  if (reply.end() < pinned.end) state.map_reply_span = reply.end() - gap.begin;
   if (inode->trim_count != trim_count) co_return kInfinity;
 
   const uint64_t size = std::max(reply.size(), dirty_end);

@@ -11,11 +11,15 @@ Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context,
 Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
                                                             Range range);
 
-// Detects sequential reads through one handle.
+// Detects sequential and strided reads through one handle.
 struct ReadAheadState {
   uint64_t expected_offset = 0;
   uint64_t window_size = 0;
   uint64_t prefetched_end = 0;
+  // The file bytes that the last full reply of the metanode mapped.
+  uint64_t map_reply_span = kInfinity;
+  // Consecutive reads that skipped forward over much of that span.
+  uint64_t long_skip_count = 0;
 };
 
 // Reads file contents. A token is pinned only while the mappings are looked up: extents are immutable, so the
@@ -31,8 +35,8 @@ class FileReader {
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
 
  private:
-  Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range);
-  Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap);
+  Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
+  Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
   Task<Result<uint64_t>> fetch_exact_size(InodeReference inode);
   Task<Result<uint64_t>> flush_writers(InodeReference inode, uint64_t offset);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
