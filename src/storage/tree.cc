@@ -10,6 +10,9 @@ namespace {
 // In MissingPages, in place of a level: the page has keys outside the range that its parent assigns to it.
 constexpr uint8_t kMisplacedPageLevel = UINT8_MAX;
 constexpr size_t kMaxReadAheadCount = 32;
+// Separate scans are taken to move through the tree if this many of the leaves before a miss are in memory.
+constexpr size_t kMinCachedPredecessorCount = 2;
+constexpr size_t kPredecessorCount = 8;
 
 // With this many searches in one leaf, loading all of it is faster than a cache miss for each step.
 constexpr size_t kMinPrefetchSearchCount = 8;
@@ -108,7 +111,6 @@ Task<Result<Tree::Leaf>> Tree::read_leaf(std::string_view key, PinnedPages& pins
 MissingPages Tree::find_missing_leaves(std::string_view begin, std::string_view end, size_t max_count,
                                        const PinnedPages& pins) {
   MissingPages missing;
-  if (max_count == 0) return missing;
   const TreeNode* parent = &root_;
   while (parent->get_level() > 1) {
     const TreeNode* child = find_page(parent->get_child(parent->find_child_index(begin))).get();
@@ -116,12 +118,26 @@ MissingPages Tree::find_missing_leaves(std::string_view begin, std::string_view 
     parent = child;
   }
   if (parent->is_leaf()) return missing;
-  for (size_t index = parent->find_child_index(begin);
-       index < parent->get_entry_count() && parent->get_entry(index).key < end &&
-       missing.size() < std::min(max_count, kMaxReadAheadCount);
-       ++index) {
-    const PageId page_id = parent->get_child(index);
-    if (pins.contains(page_id) || find_page(page_id) != nullptr || !missing.emplace(page_id, 0).second) break;
+  const auto is_in_memory = [&](size_t index) {
+    return pins.contains(parent->get_child(index)) || find_page(parent->get_child(index)) != nullptr;
+  };
+  const size_t miss_index = parent->find_child_index(begin);
+  if (is_in_memory(miss_index)) return missing;
+
+  const size_t predecessor_index = miss_index - std::min(miss_index, kPredecessorCount);
+  size_t cached_count = 0;
+  for (size_t index = predecessor_index; index < miss_index; ++index) {
+    // The pinned leaves are those of this scan, whose length max_count already covers.
+    cached_count += !pins.contains(parent->get_child(index)) && is_in_memory(index) ? 1 : 0;
+  }
+  // The ranks of a strided read miss the leaves of one step in any order, so the gaps are filled too.
+  const bool is_sequential = cached_count >= kMinCachedPredecessorCount;
+  const size_t end_index =
+      std::min(parent->get_entry_count(),
+               miss_index + (is_sequential ? kMaxReadAheadCount : std::min(max_count, kMaxReadAheadCount)));
+  for (size_t index = is_sequential ? predecessor_index : miss_index;
+       index < end_index && parent->get_entry(index).key < end; ++index) {
+    if (!is_in_memory(index)) missing.emplace(parent->get_child(index), 0);
   }
   return missing;
 }

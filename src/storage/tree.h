@@ -72,7 +72,8 @@ class Tree {
   bool is_mutable(PageId page_id) const { return page_id >= first_mutable_page_id_; }
   std::shared_ptr<const TreeNode> find_page(PageId page_id);
   Leaf find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing);
-  // Returns the consecutive leaves of one parent, from that of `begin` on, that are not in memory.
+  // If the leaf of `begin` is not in memory, returns the leaves of its parent to read with it: up to
+  // `max_count`, or a whole read-ahead window if the preceding leaves have been read.
   MissingPages find_missing_leaves(std::string_view begin, std::string_view end, size_t max_count,
                                    const PinnedPages& pins);
   // The result is valid until the caller suspends.

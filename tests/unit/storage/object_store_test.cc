@@ -209,6 +209,20 @@ TEST_F(ObjectStoreTest, ScanReadsTheLeavesThatItNeedsConcurrently) {
   EXPECT_EQ(simulator.get_counter_total("page_read_count"), 27);
 }
 
+TEST_F(ObjectStoreTest, SuccessiveShortScansReadAhead) {
+  config.page_size = 4 * kKiB;
+  store_object(4000);
+  Object& object = open_object();
+  size_t entry_count = 0;
+  const auto scan_all_entries = [&] {
+    for (std::string begin; entry_count < 4000; entry_count += 10) {
+      begin = simulator.run(object.scan(begin, "\xff", 10)).value().at(9).key + '\0';
+    }
+  };
+  EXPECT_LE(count_round_trips(scan_all_entries), 8);
+  EXPECT_GT(simulator.get_counter_total("page_read_count"), 100);
+}
+
 TEST_F(ObjectStoreTest, LargestEntriesFitWithAnyPageSize) {
   config.page_size = 16 * kMiB;
   Object& object = *objects->open_new(kId);
