@@ -12,8 +12,6 @@ constexpr uint64_t kMaxMappingBytes = 32 * kMiB;
 constexpr int kMaxReadAttempts = 100;
 // After this many long skips, only the mappings that are read are fetched. Random reads rarely reach it.
 constexpr uint64_t kStridedSkipCount = 4;
-// A skip is long if one reply of the metanode would serve fewer reads than this.
-constexpr uint64_t kMinReadsPerMapReply = 4;
 
 // Adds the mappings of `reply` to `mappings`, and holes for the rest of `window`.
 void fill_from_reply(MappingSet& mappings, const proto::GetMapReply& reply, Range window) {
@@ -47,7 +45,7 @@ Task<Result<BufferList>> FileReader::read(InodeReference inode, Range range,
   if (range.is_empty()) co_return BufferList();
   context_.count_event("read_count");
   const bool is_long_skip =
-      range.begin > read_ahead->expected_offset + read_ahead->map_reply_span / kMinReadsPerMapReply;
+      range.begin - std::min(range.begin, read_ahead->expected_offset) > read_ahead->map_reply_span;
   read_ahead->long_skip_count = is_long_skip ? read_ahead->long_skip_count + 1 : 0;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await get_mappings(inode, range, *read_ahead));

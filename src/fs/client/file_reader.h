@@ -18,7 +18,7 @@ struct ReadAheadState {
   uint64_t prefetched_end = 0;
   // The file bytes that the last full reply of the metanode mapped.
   uint64_t map_reply_span = kInfinity;
-  // Consecutive reads that skipped forward over much of that span.
+  // Consecutive reads that skipped forward over more than that span.
   uint64_t long_skip_count = 0;
 };
 

@@ -31,8 +31,8 @@ class MappingFetchTest : public FileSystemFixture {
 };
 
 TEST_F(MappingFetchTest, OnlyLongStridesFetchSingleMappings) {
-  EXPECT_LT(read_with_stride(nodes_[1], 100), kMappingCount / 4);
-  EXPECT_GT(read_with_stride(nodes_[2], 10), kMappingCount * 9 / 10);
+  EXPECT_LT(read_with_stride(nodes_[1], 300), kMappingCount / 2);
+  EXPECT_GT(read_with_stride(nodes_[2], 100), kMappingCount * 9 / 10);
 }
 
 }  // namespace
