@@ -31,8 +31,10 @@ class MappingFetchTest : public FileSystemFixture {
 };
 
 TEST_F(MappingFetchTest, OnlyLongStridesFetchSingleMappings) {
-  EXPECT_LT(read_with_stride(nodes_[1], 300), kMappingCount / 2);
-  EXPECT_GT(read_with_stride(nodes_[2], 100), kMappingCount * 9 / 10);
+  // Of ten reads, the first four get full replies.
+  EXPECT_EQ(read_with_stride(nodes_[1], 300), 4 * 256 + 6);
+  // Each reply serves three of thirty reads.
+  EXPECT_EQ(read_with_stride(nodes_[2], 100), 10 * 256);
 }
 
 }  // namespace
