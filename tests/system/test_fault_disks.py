@@ -54,29 +54,52 @@ def test_zeroed_disks_are_rebuilt_before_two_others_are_lost(make_cluster):
         cluster.up()
 
 
+def corrupt_samples(disk_paths):
+    """Flips a bit in each sample of CONTENTS that is on the disks. Returns those samples by file offset."""
+    samples = {}
+    for disk_path in disk_paths:
+        with disk_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+            for file_offset in range(1000, len(CONTENTS), MIB):
+                sample = CONTENTS[file_offset:file_offset + 16]
+                if (disk_offset := disk.find(sample)) >= 0:
+                    disk[disk_offset] ^= 1
+                    samples[file_offset] = sample
+    assert samples
+    return samples
+
+
 def test_corrupt_sectors_are_not_returned_and_are_repaired(make_cluster):
     cluster = make_cluster(nodes=2, disk_size="64MiB", block_server_cache_size=0, data_cache_size=0)
     paths = cluster.get_paths("file")
     paths[0].write_bytes(CONTENTS)
-    disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(6)]
-    samples = [CONTENTS[offset:offset + 16] for offset in range(1000, len(CONTENTS), MIB)]
-    corrupt_samples = []
-    for disk_path in disk_paths[:2]:
-        with disk_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
-            for sample in samples:
-                if (offset := disk.find(sample)) >= 0:
-                    disk[offset] ^= 1
-                    corrupt_samples.append(sample)
-    assert corrupt_samples
+    disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(2)]
 
-    # A hedged read can finish without the corrupt shard, so one pass need not find every sector.
-    def read_and_check_repair():
-        assert paths[1].read_bytes() == CONTENTS
+    def get_detection_count():
+        return cluster.get_stats(1).get("probe_space_invalid_sector_read", 0)
+
+    def are_repaired(samples):
         disks = [path.read_bytes() for path in disk_paths]
-        return all(any(sample in disk for disk in disks) for sample in corrupt_samples)
+        return all(any(sample in disk for disk in disks) for sample in samples.values())
 
-    wait_until(read_and_check_repair)
-    assert cluster.get_stats(1)["probe_space_invalid_sector_read"] > 0
+    # A hedged read can finish without the corrupt shard, so one read need not detect it.
+    def read_and_check_detection(offset, sample):
+        previous_count = get_detection_count()
+        with open_descriptor(paths[1], os.O_RDONLY) as descriptor:
+            assert os.pread(descriptor, len(sample), offset) == sample
+        return get_detection_count() > previous_count
+
+    def read_file_and_check_repair(samples):
+        assert paths[1].read_bytes() == CONTENTS
+        return are_repaired(samples)
+
+    # One detection of a sector suffices for its repair.
+    samples = corrupt_samples(disk_paths)
+    for offset, sample in samples.items():
+        wait_until(lambda: read_and_check_detection(offset, sample))
+    wait_until(lambda: are_repaired(samples))
+
+    samples = corrupt_samples(disk_paths)
+    wait_until(lambda: read_file_and_check_repair(samples))
 
 
 def fill_file_system(path):
