@@ -58,3 +58,20 @@ With `O_DIRECT`, the default, each write reports its own error, and nothing chan
 | TCP does not detect a dead peer in time. | tcp(7): 127 s for a connect, 13 to 30 minutes for unacknowledged data | Handled: RPC keepalives close the channel after 4 s, also during the connect. |
 | The first `send` reports the result of a non-blocking `connect`. | connect(2) describes only `SO_ERROR` | Linux behaviour, covered by `ReportsPortInUseAndRefusedConnection` |
 | The backlog holds the connections of all nodes. | listen(2): capped by `net.core.somaxconn`, 4,096 since Linux 5.4 | Holds with the default |
+
+## Zero-copy sends
+
+This covers `socket_send.cc` and the deleter in `buffer.cc`. The snapshot of `fs/splice.c` is older than `splice_to_socket`,
+which was read in excerpts of patches.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| `vmsplice` and `splice` pass references to pages, and report nothing when the socket has finished with them. | The notes of splice(2); `iter_to_pipe` in `fs/splice.c` | Holds, so the pages must never change. A cache entry is immutable, and a write only removes it. A kernel that copied instead would be correct too. |
+| After `MADV_DONTNEED`, the next allocation of the addresses gets other pages, and the socket keeps the old ones. | madvise(2): private anonymous memory is zero-filled on demand; `madvise_dontneed_single_vma` in `mm/madvise.c` only unmaps | Holds for jemalloc's memory, and is tested by `ZeroCopyPayloadsSurviveReuseOfTheirMemory`. An allocator with shared mappings would break it. |
+| `MADV_DONTNEED` affects no other allocation. | madvise(2): the length is rounded up to whole pages | Holds: `enable_zero_copy` requires an entire allocation of aligned, whole pages. |
+| `MADV_DONTNEED` cannot fail, so a failure aborts the process. | madvise(2); `madvise_dontneed_free_valid_vma` | Holds while no memory is locked or in hugetlb pages. Nothing calls `mlock`; adding `mlockall` would abort block servers. |
+| `vmsplice` does not block. | `wait_for_space` in `fs/splice.c` | Holds, but not because of `O_NONBLOCK`: that snapshot tests only `SPLICE_F_NONBLOCK`, which is not passed. The pipe is empty at each call, because it is discarded after a partial send. |
+| `splice` does not block on a full socket. | splice(2); `splice_to_socket` sets `MSG_DONTWAIT` for a socket with `O_NONBLOCK` | Holds: all sockets have `SOCK_NONBLOCK`. The first version of that function blocked, and a patch corrected it. |
+| `splice` to a closed peer raises `SIGPIPE`, having no `MSG_NOSIGNAL`. | `sk_stream_error` in `net/core/stream.c` | Handled: `ProcessContext` ignores the signal, and the workers block it. |
+| `F_SETPIPE_SZ` can be refused. | fcntl(2) | Handled: `vmsplice` returns a short count. |
+| The calls are available. | Tested by injecting `EPERM` into every `vmsplice` of six block servers with `strace` | There is no fallback to `sendmsg`, and a failed `pipe2` takes the same path. The 48 failures each closed a connection. All 12 reads of a 4 MiB file were right, after 36 repeated attempts that bypassed the cache. |
