@@ -124,3 +124,53 @@ The last result is the documented limit of widening: new writes can take the spa
 `ENOSPC`. The compatibility page had said that the capacity returns with the disk, and now names the condition.
 
 `SIGKILL` loses no completed disk write, so these runs test the replay of logged shards, but not their order against a power loss.
+
+## The audit after the strided-read changes
+
+Three later commits changed how strided readers fetch mappings, and how scans read leaves ahead. Another model that wrote none
+of the product repeated the audit on `1ff33fc`, with 420 s of load and the disks on tmpfs, at a load average of up to 70.
+
+| Scenario | Mix and seed | Faults | Calls | Result |
+|---|---|---|---|---|
+| `default` | `all` 301 | 44 | 343,445 | Passed |
+| `default` | `disks` 302 | 36 | 390,090 | Passed |
+| `default` | `nodes` 303 | 33 | 214,483 | **Failed**: two calls gave ESTALE, where the audit expects EIO |
+| `long-lived` | `rotation` 304, time scale 0.4 | 27 | 147,357 | Passed |
+
+The runs compared 104 GB of reads, and found no wrong or lost data.
+
+### ESTALE after an expulsion
+
+In both calls, a node was paused and expelled while it had a removed directory open. The expulsion released its open token, so
+the inode was deleted. `fstat` sends no handle, so the new incarnation could not refuse the old descriptor with EIO, and reported
+the deleted inode. The same happens to a regular file, and a directed test reproduces both at once. The three commits are not
+involved: the call needs a pause to begin within the second for which the directory is open.
+
+### Strided reads
+
+The audit has no strided reader, so a one-off script checked those. A file had 30,000 mappings of 4 KiB, with a hole after
+each. Three nodes read it at strides of 300 to 750 mappings, while two overwrote, punched and truncated it, and another was
+made its metanode and killed. Each read had to equal the file's state at one moment during the call.
+
+| Changes | Runs | Reads | Of them during a change | Writes, holes, truncations | Killed metanodes | Wrong reads |
+|---|---|---|---|---|---|---|
+| Continuous | 2 | 50,445 | 49,893 | 21,329; 1,302; 141 | 4 | 0 |
+| In bursts, over 5 s apart | 2 | 605,369 | 15,513 | 4,398; 279; 49 | 12 | 0 |
+
+Continuous changes keep the read tokens exact, so only the bursts test the new choice between a wide and a narrow fetch. In a
+further run with bursts, a temporary counter showed 52,106 narrow fetches on two of the readers, among 100,147 reads of all
+three. A build whose narrow fetch cached a hole beyond its range failed in its first round. fsck was clean after each run.
+
+### The repair test
+
+`test_corrupt_sectors_are_not_returned_and_are_repaired` read the file once, and failed under load when a hedged read finished
+without the corrupt shard. Its replacement in `37bd847` read until all sectors were repaired, which was less strict. The present
+test reads each sector until its first detection, and requires the repair without another read. It then corrupts the sectors
+again, and reads the whole file.
+
+| Build | One pass | `37bd847` | Present |
+|---|---|---|---|
+| Ignores sector checksums | Fails | Fails | Fails |
+| Ignores all corruption reports | Fails | Fails | Fails |
+| Ignores the first corruption report | Fails | **Passes** | Fails |
+| Unchanged | Passes | Passes | Passes 10 of 10 runs |
