@@ -162,9 +162,14 @@ def add_disk(deployment):
     deployment.run_gyrefs("store4", f"gyrefs disk add {CONFIG_PATH} store4a --no-wait")
     deployment.start_unit("store4", "block-server", "store4a")
     deployment.wait_until_healthy()
-    (deployment.mounts[1] / "output").write_bytes(os.urandom(32 * MIB))
-    disks = {disk["name"]: disk for disk in deployment.get_health()["disks"]}
-    assert disks["store4a"]["used_bytes"] > 0
+
+    def write_and_check_new_disk():
+        (deployment.mounts[1] / "output").write_bytes(os.urandom(32 * MIB))
+        disks = {disk["name"]: disk for disk in deployment.get_health()["disks"]}
+        return disks["store4a"]["used_bytes"] > 0
+
+    # The node first fills its earlier reservations, which are at most a quarter of the capacity.
+    assert any(write_and_check_new_disk() for _ in range(6))
 
 
 def replace_failed_disk(deployment):
