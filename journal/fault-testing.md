@@ -124,6 +124,8 @@ The last result is the documented limit of widening: new writes can take the spa
 `ENOSPC`. The compatibility page had said that the capacity returns with the disk, and now names the condition.
 
 `SIGKILL` loses no completed disk write, so these runs test the replay of logged shards, but not their order against a power loss.
+A separate run did: six machines with buffered disks and writes of up to 200 KiB all lost power three times, and `1ff33fc` gave no
+violation in 24,038 calls. The clock tolerance was 25 ms, for measured offsets within 21 ms.
 
 ## The audit after the strided-read changes
 

@@ -49,6 +49,17 @@ Wrong guesses:
 - A 3 s probe to random peers gave 52 MB/s at 128 machines, which would have put the checkpoint at 84% of the roofline. It opened
   a new connection for most blocks. With a warm-up and 9 s, on another cluster, all 127 peers gave 71 MB/s against 83 for six.
 
+## 703 machines again
+
+The procedure passed at 703 machines, with measured clock offsets from -20 to 163 ms. That spread covers the 106 ms that the
+first history had needed, although the machines were different.
+
+- The relays cut the median append from 149 to 63 ms, and the checkpoint ran at 16 GB/s instead of 11. Other changes are in that
+  figure too; relays were not switched off for comparison.
+- We scheduled the kill for second 70 from the old rate, and the terabyte was nearly written by then. A fault should be
+  triggered by progress, or the size left open with a time limit, as at 128 machines.
+- The read-back took 204 s instead of 48: [checkpoint-read-back.md](checkpoint-read-back.md).
+
 ## The distance from the roofline
 
 On 32 one-core machines at 32 MB/s each, a typical core spent 19% in the tunnel's process, 15% in the two daemons, and was 25 to
@@ -82,8 +93,7 @@ At 128 machines, one run each, the rate while all ranks wrote was 3,713 MB/s; 3,
 - **Placement by speed.** A block server gets less data only once it is four times slower than the others.
 - **The metanode's successor** is not chosen by its spare CPU.
 - **Many readers of a growing log.** With 128 of them, the p99 of a recorded read was 1.2 to 1.7 s.
-- **The append path.** Two packets for each record at one process limit the whole job. Relays now combine them, but have
-  run on at most 128 machines.
+- **The append path** still takes a third of a rank's time at 703 machines.
 - **The monitor.** Each poll of the log revokes the metanode's token at the end of the file.
 - **Deletion.** Freeing the 3 TB file took three to four minutes, across the death of its metanode. It has been
   [made faster](file-deletion.md) since, but not measured again at this scale.

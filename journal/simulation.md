@@ -49,75 +49,88 @@ lock, or a long directory listing was found on real mounts, by `tests/audit` and
 ## 100,000 seeds
 
 The first run of 100,000 seeds had one failure, a false leak: fsck began while the leader was moving replayed inline data to
-an extent. It now waits for that. Two more runs, each with new seeds, had none. These are the counts of the last, which had
-37 million operations. The probes of the FUSE adapter, `probe_disk_hung` and `probe_metadata_area_full` never ran.
+an extent. It now waits for that. Two more runs, each with new seeds, had none.
+
+After widening was added, one of 20,000 seeds [stalled a write](slow-block-server.md#what-went-wrong-on-the-way). With the fix,
+72,000 new seeds passed, and so did another 100,000 on `1ff33fc`. These are the counts of the last, which had 39 million
+operations. The probes of the FUSE adapter, `probe_append_failed_in_doubt`, `probe_disk_hung`,
+`probe_metadata_area_full` and `probe_metadata_loss` never ran.
 
 | Path | Runs | Seeds |
 |---|---|---|
-| `abandoned_append` | 1,988 | 1,757 |
-| `batch_for_deleted_inode` | 816,054 | 35,775 |
-| `boot_number_forgotten` | 44,327 | 15,954 |
-| `catch_up_by_timeout` | 90,092 | 10,376 |
-| `cluster_record_outbid` | 637 | 632 |
-| `complete_view_sent` | 60,020 | 14,817 |
-| `disk_added` | 95,318 | 20,289 |
-| `disk_address_changed` | 67,032 | 19,414 |
-| `disk_down` | 164,552 | 49,800 |
-| `disk_removed` | 52,760 | 15,841 |
-| `disk_replaced` | 58,872 | 33,429 |
-| `duplicate_append` | 2,725 | 2,423 |
-| `duplicate_directory_change` | 7,587 | 6,134 |
-| `duplicate_write_record` | 392,502 | 71,386 |
-| `expel_stalled_member` | 2,489 | 1,277 |
-| `expel_unreachable_member` | 4,727 | 2,545 |
-| `fence_waited_for_write` | 10 | 8 |
-| `flush_without_space` | 5,980 | 3,200 |
-| `garbage_overflow` | 13,840 | 6,774 |
-| `leader_isolated` | 5,487 | 5,205 |
-| `leader_replaced` | 40,810 | 32,057 |
-| `leader_role_regained` | 11,130 | 10,022 |
-| `log_anchors_lost` | 4 | 4 |
-| `log_batch_invalid` | 5,861 | 1,478 |
-| `log_incomplete_record_dropped` | 406 | 313 |
-| `log_resealed` | 552,496 | 100,000 |
-| `metadata_entry_corrupt` | 166 | 154 |
-| `metadata_log_corrupt` | 1,072 | 1,022 |
-| `metanode_call_in_doubt` | 7,020,401 | 55,280 |
-| `read_of_freed_extent` | 471 | 386 |
-| `rejoin_delayed` | 3,500 | 1,874 |
-| `replay_change_applied` | 2,179,199 | 96,140 |
-| `replay_change_skipped` | 21,174 | 3,270 |
-| `replay_removal` | 52,560 | 24,917 |
-| `replayed_coalesced_record` | 41,171 | 17,876 |
-| `replayed_write_batch` | 314,257 | 79,630 |
-| `rollback_detected` | 5,438 | 2,068 |
-| `rpc_fenced_caller` | 40,471 | 11,283 |
-| `rpc_peer_timeout` | 1,846,888 | 58,387 |
-| `rpc_superseded_frame` | 31,822 | 14,228 |
-| `rpc_superseded_hello` | 34 | 34 |
-| `size_round_repeated` | 10,317 | 6,907 |
-| `size_waits_for_recovery` | 40,274 | 10,637 |
-| `space_dead_owner_region_released` | 102,672 | 37,780 |
-| `space_enospc_deferred` | 18,811 | 817 |
-| `space_invalid_sector_read` | 2,099 | 327 |
-| `space_quarantine_ended` | 179,749 | 46,768 |
-| `space_read_degraded` | 420,552 | 22,761 |
-| `space_read_hedged` | 144,727 | 15,394 |
-| `space_read_retried` | 214,794 | 6,029 |
-| `space_reclamation` | 45,101 | 2,571 |
-| `space_repair_write_failed` | 2,207 | 845 |
-| `space_reserve_repeated` | 2,952 | 2,165 |
-| `space_sectors_rebuilt` | 91,818 | 11,204 |
-| `space_shard_moved` | 66,757 | 11,278 |
-| `space_shard_verified` | 382,839 | 35,396 |
-| `space_slow_disk_avoided` | 14,071 | 6,203 |
-| `space_write_retried` | 204,165 | 51,012 |
-| `superblock_restored` | 37 | 37 |
-| `superseded_acknowledgement` | 4,680 | 1,318 |
-| `token_batch_retry` | 23,498,943 | 69,424 |
-| `token_holder_stalled` | 5,821 | 698 |
-| `token_of_dead_holder_released` | 3,298,848 | 100,000 |
-| `token_rebuild_waits_for_recovery` | 3,294,258 | 40,842 |
-| `token_release_crosses_grant` | 65,189 | 29,981 |
-| `token_shard_rebuild` | 4,388,166 | 100,000 |
-| `write_batches_split` | 402 | 342 |
+| `abandoned_append` | 1,814 | 1,616 |
+| `append_relay_failed` | 14,945 | 7,339 |
+| `batch_for_deleted_inode` | 839,008 | 34,394 |
+| `boot_number_forgotten` | 44,448 | 15,816 |
+| `buffered_sectors_read` | 6,401,623 | 46,643 |
+| `catch_up_by_timeout` | 87,970 | 10,159 |
+| `cleaner_waited_for_write_back` | 26,841 | 2,236 |
+| `cluster_record_outbid` | 632 | 629 |
+| `complete_view_sent` | 58,240 | 14,518 |
+| `disk_added` | 96,410 | 20,321 |
+| `disk_address_changed` | 67,342 | 19,449 |
+| `disk_down` | 165,835 | 49,798 |
+| `disk_removed` | 53,855 | 15,872 |
+| `disk_replaced` | 58,676 | 33,295 |
+| `duplicate_append` | 4,058 | 3,347 |
+| `duplicate_directory_change` | 7,036 | 5,703 |
+| `duplicate_write_record` | 418,203 | 71,372 |
+| `expel_stalled_member` | 2,472 | 1,289 |
+| `expel_unreachable_member` | 4,773 | 2,597 |
+| `fence_waited_for_write` | 10 | 7 |
+| `flush_without_space` | 7,561 | 4,013 |
+| `fsck_repeated` | 64 | 56 |
+| `garbage_overflow` | 13,330 | 6,463 |
+| `leader_isolated` | 5,511 | 5,262 |
+| `leader_replaced` | 40,733 | 31,985 |
+| `leader_role_regained` | 10,776 | 9,793 |
+| `log_anchors_lost` | 3 | 3 |
+| `log_batch_invalid` | 6,549 | 1,372 |
+| `log_incomplete_record_dropped` | 269 | 203 |
+| `log_resealed` | 552,009 | 100,000 |
+| `metadata_entry_corrupt` | 145 | 132 |
+| `metadata_log_corrupt` | 1,070 | 1,034 |
+| `metanode_call_in_doubt` | 7,023,448 | 55,370 |
+| `read_of_freed_extent` | 504 | 405 |
+| `rejoin_delayed` | 3,432 | 1,829 |
+| `replay_change_applied` | 2,237,387 | 96,417 |
+| `replay_change_skipped` | 19,243 | 2,648 |
+| `replay_removal` | 51,334 | 23,807 |
+| `replayed_coalesced_record` | 41,725 | 18,052 |
+| `replayed_write_batch` | 324,164 | 79,648 |
+| `rollback_detected` | 5,501 | 2,102 |
+| `rpc_fenced_caller` | 45,674 | 12,166 |
+| `rpc_peer_timeout` | 1,657,161 | 58,536 |
+| `rpc_superseded_frame` | 31,304 | 14,234 |
+| `rpc_superseded_hello` | 32 | 31 |
+| `sector_record_replayed` | 136,475 | 10,212 |
+| `size_round_repeated` | 11,762 | 7,548 |
+| `size_waits_for_recovery` | 39,808 | 9,992 |
+| `space_dead_owner_region_released` | 103,873 | 37,896 |
+| `space_enospc_deferred` | 23,706 | 882 |
+| `space_invalid_sector_read` | 4,705 | 696 |
+| `space_quarantine_ended` | 341,198 | 55,433 |
+| `space_read_degraded` | 571,323 | 26,192 |
+| `space_read_hedged` | 149,394 | 15,157 |
+| `space_read_retried` | 326,402 | 7,890 |
+| `space_reclamation` | 53,347 | 2,609 |
+| `space_region_widened` | 66,732 | 12,116 |
+| `space_repair_write_failed` | 2,824 | 1,077 |
+| `space_reserve_repeated` | 3,280 | 2,454 |
+| `space_sectors_rebuilt` | 103,059 | 11,257 |
+| `space_shard_moved` | 78,386 | 11,825 |
+| `space_shard_verified` | 450,234 | 35,862 |
+| `space_slow_disk_avoided` | 193,022 | 39,456 |
+| `space_stalled_shard_cancelled` | 226,891 | 38,945 |
+| `space_widening_failed` | 29,958 | 7,106 |
+| `space_write_retried` | 388,870 | 58,611 |
+| `superblock_restored` | 41 | 41 |
+| `superseded_acknowledgement` | 4,338 | 1,165 |
+| `token_batch_retry` | 23,229,869 | 69,482 |
+| `token_holder_stalled` | 5,504 | 615 |
+| `token_of_dead_holder_released` | 3,335,425 | 99,999 |
+| `token_rebuild_waits_for_recovery` | 3,269,997 | 40,545 |
+| `token_release_crosses_grant` | 66,106 | 30,564 |
+| `token_shard_rebuild` | 4,382,268 | 100,000 |
+| `write_batches_split` | 226 | 191 |
+| `write_waited_for_write_back` | 2,353 | 993 |
