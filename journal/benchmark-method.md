@@ -25,6 +25,44 @@ A cryptographic generator was not tried: the pattern only has to expose misplace
 A delay in every step would make the result a function of the step count. One rank instead starts 20 ms late. It then
 writes into holes below the end of the file, which is the case of interest, and adds at most 20 ms.
 
+## Order of the variants
+
+In a fixed order, the default checkpoint reached 0.90 of a file per rank, 0.90 of aligned writes and 0.89 of a run without
+the monitor. In random order on three idle clusters, with nine checkpoints each at `7d461c1`:
+
+| Variant | MB/s, median (worst) |
+|---|---|
+| Default | 1,316 (1,159) |
+| File per rank | 1,303 (1,268) |
+| Aligned | 1,257 (1,182) |
+| No monitor | 1,323 (1,227) |
+| No progress log | 1,471 (1,201) |
+
+The median write took 44 to 55 ms in all. So the misses were an artifact of the order, and the progress log itself costs
+about 10%. The case `variants` now uses a random order.
+
+At `6f252e7`, aligned writes gave 922, 893 and 1,071 MB/s against 1,119, 1,324 and 1,220 for the default. That loss is new,
+and was not profiled.
+
+## Time between compared runs
+
+In the published rounds of `6f252e7`, the baseline ran about five minutes before the current version, and won three measures
+in every run. The host delayed the virtual CPUs by 29 to 89 s in the half of a round with the current version, and by
+7 to 38 s in the other half. To test for a regression, both ran three times on a second machine, within one minute and with the
+same cases. The baseline came first each time.
+
+| Measure | Ratio in the rounds | Baseline, back to back | Current, back to back | Ratio |
+|---|---|---|---|---|
+| One node writes, MB/s | 0.79 | 374, 412, 358 | 384, 459, 402 | 1.07 |
+| One node reads, MB/s | 0.90 | 1,349, 1,452, 1,305 | 1,321, 1,553, 1,363 | 1.01 |
+| 4 KiB sequential reads per second | 0.71 | 14,346, 15,593, 11,774 | 14,952, 15,400, 14,722 | 1.04 |
+| 4 KiB random reads per second | 1.12 | 3,024, 3,120, 2,426 | 4,267, 4,237, 4,017 | 1.40 |
+| 4 KiB sequential writes per second | 1.27 | 734, 901, 701 | 1,146, 1,317, 1,133 | 1.56 |
+| 47,008-byte records, MB/s | 1.05 | 81, 86, 86 | 131, 136, 122 | 1.53 |
+
+The losses did not recur. The host's load is the probable cause, but these clusters had also written no checkpoint before, so
+a loss on a used cluster is not excluded.
+
 ## Wrong results
 
 A failed system call ends the run. A wrong result does not: the run finishes, reports `verified: false` and exits

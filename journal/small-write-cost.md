@@ -62,6 +62,29 @@ The log won all twelve comparisons, by a median of 30%, and halves the requests.
 Large writes bypass the log. With and without it, a 2 GiB checkpoint gave 635, 594 and 442 against 598, 608 and 592 MB/s
 (system tests ran beside the 442), and one node 246 and 274 against 223 and 270. The bytes written were equal within 2%.
 
+### On idle machines
+
+`6f252e7` with and without `logged_shard_limit = 0`, in three alternating runs on each of two machines whose hosts were
+shared. The first machine wrote two checkpoints before the other cases. Its first run with the log was slow in every
+measure after the first checkpoint, reads included, so the host probably disturbed it.
+
+| Measure | Machine | Without the log | With the log | Ratio of the medians |
+|---|---|---|---|---|
+| 47,008-byte records, MB/s | 1 | 121, 128, 113 | 71, 168, 135 | 1.12 |
+| | 2 | 120, 116, 101 | 131, 136, 122 | 1.13 |
+| First checkpoint, MB/s | 1 | 807, 922, 875 | 872, 968, 1,055 | 1.11 |
+| Second checkpoint, MB/s | 1 | 983, 1,164, 879 | 579, 1,370, 1,286 | 1.31 |
+| One node writes, MB/s | 1 | 415, 399, 427 | 172, 493, 421 | 1.01 |
+| | 2 | 442, 424, 373 | 384, 459, 402 | 0.95 |
+| 4 KiB sequential writes per second | 1 | 1,161, 1,087, 1,309 | 500, 1,171, 1,138 | 0.98 |
+| | 2 | 1,168, 1,230, 1,177 | 1,146, 1,317, 1,133 | 0.97 |
+| 4 KiB random writes per second | 1 | 1,179, 1,093, 1,363 | 612, 1,208, 1,181 | 1.00 |
+| | 2 | 1,231, 1,383, 1,205 | 1,150, 1,263, 1,177 | 0.96 |
+
+Records gain about 12%, less than under load, and won five of the six comparisons. The losses of up to 5% are within the
+variation between runs. The checkpoints bypass the log, so their gain may come from the order: the run with the log
+was always second on that machine.
+
 ### Design choices
 
 | Choice | Rejected | Reason |
