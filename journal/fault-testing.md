@@ -148,6 +148,9 @@ the inode was deleted. `fstat` sends no handle, so the new incarnation could not
 the deleted inode. The same happens to a regular file, and a directed test reproduces both at once. The three commits are not
 involved: the call needs a pause to begin within the second for which the directory is open.
 
+The adapter now answers EIO in place of ESTALE if the kernel has the inode open. With that, seed 303 passed, with 35 faults and
+366,128 calls, and `test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion` covers both cases.
+
 ### Strided reads
 
 The audit has no strided reader, so a one-off script checked those. A file had 30,000 mappings of 4 KiB, with a hole after

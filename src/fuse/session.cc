@@ -84,6 +84,11 @@ Task<> Session::serve_request(Request request) {
   Reply reply = !releases_state && has_recent_timeout(header.nodeid) ? make_error(EIO)
                                                                      : co_await handle_request(request);
   std::move(fail_request).Cancel();
+  // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
+  const bool ignores_handle =
+      header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR || header.opcode == FUSE_READDIR;
+  if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(header.nodeid))
+    reply = make_error(EIO);
   const TimePoint now = environment_.runtime.get_time();
   if (!reply.ok() && get_error_number(reply.status()) == EIO &&
       now - start_time >= environment_.config.operation_timeout) {

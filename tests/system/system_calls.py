@@ -124,9 +124,9 @@ def is_stale(descriptor):
 
 
 @contextlib.contextmanager
-def open_on_failing_node(path):
+def open_on_failing_node(path, flags=os.O_RDWR | os.O_CREAT):
     """Like open_descriptor, for a node that is killed, expelled or cut off, so that close may fail."""
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+    descriptor = os.open(path, flags, 0o644)
     try:
         yield descriptor
     finally:

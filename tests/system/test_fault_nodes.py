@@ -1,14 +1,15 @@
 """The loss of nodes and managers, one scenario at a time."""
 
+import errno
 import os
 import time
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from fault_support import SHORT_LEASE, get_expelled_nodes
-from harness import MIB, open_descriptor
+from harness import MIB, open_descriptor, wait_until
 from namespace_cluster import NamespaceCluster
-from system_calls import open_on_failing_node
+from system_calls import expect_error, is_stale, open_on_failing_node
 
 MAX_STALL_SECONDS = 60
 
@@ -43,6 +44,24 @@ def test_writes_without_fsync_survive_their_writer(cluster, metanode_index):
             os.pwrite(writer, contents[begin:end], begin)
         cluster.kill("node-0")
     assert paths[1].read_bytes() == contents
+
+
+@pytest.mark.parametrize("create, remove", [(os.mknod, os.unlink), (os.mkdir, os.rmdir)],
+                         ids=["file", "directory"])
+def test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion(cluster, create, remove):
+    paths = cluster.get_paths("entry")
+    create(paths[1])
+    # An O_PATH descriptor does not keep the inode alive, so it shows the deletion.
+    with (open_on_failing_node(paths[0], os.O_RDONLY) as descriptor,
+          open_descriptor(paths[1], os.O_PATH) as observer):
+        remove(paths[1])
+        cluster.pause("node-0")
+        wait_until(lambda: is_stale(observer))
+        cluster.resume("node-0")
+        wait_until(lambda: cluster.get_stats(0).get("expulsion_count") == 1)
+        os.listdir(cluster.mounts[0])
+        with expect_error(errno.EIO):
+            os.fstat(descriptor)
 
 
 def test_replay_of_a_former_metanode_changes_nothing(cluster):
