@@ -66,3 +66,18 @@ We have not profiled the remainder.
 | `rsync -a` left a wrong time on a symbolic link | It ignores nanoseconds without `--modify-window=-1`, on a local disk too. |
 | `mdtest -u -z 2 -N 2` got ENOENT | It builds paths from two ranks' numbers, on tmpfs too. |
 | `fsx -c` made no progress | It drops the whole machine's caches at each reopen. Do not use it on a shared machine. |
+
+## ESTALE for a moved directory
+
+The model test once got ESTALE from `rmdir`, without any fault. Its runs share their mounts. When a lookup returns a directory that
+the kernel has cached under another parent, `__d_unalias` only tries the mount's rename mutex, and gives ESTALE if that is held.
+A script that moved a directory 100 times on one node and looked it up on another got no error alone, and 34 while a thread
+there renamed an unrelated file between two directories. `7d461c1` got 0 and 4.
+
+| Option | Verdict |
+|---|---|
+| Invalidate the old entry before answering the lookup | That takes the old parent's lock, which a rename that waits for the lookup may hold |
+| Delay the answer while a rename is in progress | The same cycle, and a rename takes the mutex before the daemon hears of it |
+| A new node id after each move | Not built: the daemon would have to track each directory's parent as the kernel knows it |
+
+It is a documented limit. The test repeats a call only if it got ESTALE during another thread's rename.

@@ -1,10 +1,12 @@
 """Seeded random operations from several mounts, with a local directory as the model."""
 
 import contextlib
+import errno
 import functools
 import os
 import random
 import stat
+import threading
 
 import pytest
 from harness import MIB, open_descriptor, run_concurrently
@@ -32,9 +34,44 @@ def sync_directory(path):
         os.fsync(descriptor)
 
 
+class RenameTracker:
+    """The kernel fails the lookup of a directory that another node has moved with ESTALE, if a rename between
+    directories is in progress on that mount. The runs share their mounts."""
+
+    def __init__(self):
+        self.lock = threading.Lock()
+        # Odd during a rename.
+        self.sequence = 0
+
+    def rename(self, source, target):
+        with self.lock:
+            self.sequence += 1
+            try:
+                os.rename(source, target)
+            except OSError as error:
+                assert error.errno != errno.ESTALE, f"{error}, although no other rename was in progress"
+                raise
+            finally:
+                self.sequence += 1
+
+    def call_with_retry(self, function, argument):
+        """Repeats the call, with renames excluded, only if it got ESTALE during another thread's rename."""
+        sequence = self.sequence
+        try:
+            return function(argument)
+        except OSError as error:
+            if error.errno != errno.ESTALE or (sequence % 2 == 0 and self.sequence == sequence):
+                raise
+        with self.lock:
+            return function(argument)
+
+
+RENAMES = RenameTracker()
+
+
 def capture_outcome(function, argument):
     try:
-        return function(argument), None
+        return RENAMES.call_with_retry(function, argument), None
     except OSError as error:
         return None, error.errno
 
@@ -117,11 +154,11 @@ class ModelRun:
             (2, "read", lambda root: (root / file).read_bytes()),
             (1, "truncate", lambda root: os.truncate(root / file, size)),
             (3, "unlink", lambda root: (root / file).unlink()),
-            (2, "rename", lambda root: os.rename(root / file, root / other_file)),
+            (2, "rename", lambda root: RENAMES.rename(root / file, root / other_file)),
             (1, "link", lambda root: os.link(root / file, root / other_file)),
             (3, "mkdir", lambda root: (root / directory).mkdir()),
             (1, "rmdir", lambda root: (root / directory).rmdir()),
-            (1, "rename directory", lambda root: os.rename(root / directory, root / other_directory)),
+            (1, "rename directory", lambda root: RENAMES.rename(root / directory, root / other_directory)),
             (2, "listdir", lambda root: sorted(os.listdir(root / directory))),
             (1, "fsync directory", lambda root: sync_directory(root / directory)),
         ])
