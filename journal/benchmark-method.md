@@ -67,3 +67,20 @@ a loss on a used cluster is not excluded.
 
 A failed system call ends the run. A wrong result does not: the run finishes, reports `verified: false` and exits
 with 1, so that a file system that loses appends still gets a figure beside its errors.
+
+## Suspected regressions
+
+The published series had slow aligned checkpoints, a slow repeated checkpoint from 700 mounts, and a slow single writer. We
+suspected false alarms of the stall detection. `7d461c1` and `1ff33fc` then alternated on one machine, three times. MB/s, median (worst):
+
+| Case | `7d461c1` | `1ff33fc` |
+|---|---|---|
+| Misaligned, six checkpoints | 1,325 (1,241) | 1,359 (1,287) |
+| Aligned, six checkpoints | 1,313 (1,163) | 1,328 (1,201) |
+| One writer, on the used cluster | 501 (491) | 477 (443) |
+| 700 mounts, first | 1,404 (1,287) | 1,312 (1,219) |
+| 64 mounts | 1,318 (1,243) | 1,300 (1,256) |
+| 700 mounts again | 1,182 (916) | 1,377 (1,266) |
+
+No shard was cancelled at 16 nodes, and at most three on the 50 sampled of 700. The slow cases did not recur, except in a run of
+the older version, so they are variation of the host. The single writer may have lost 5%.
