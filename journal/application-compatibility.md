@@ -70,7 +70,8 @@ We have not profiled the remainder.
 ## ESTALE for a moved directory
 
 The model test once got ESTALE from `rmdir`, without any fault. Its runs share their mounts. When a lookup returns a directory that
-the kernel has cached under another parent, `__d_unalias` only tries the mount's rename mutex, and gives ESTALE if that is held.
+the kernel has cached under another parent, `__d_unalias` only tries the mount's rename mutex and the old parent's lock, and gives
+ESTALE if either is held.
 A script that moved a directory 100 times on one node and looked it up on another got no error alone, and 34 while a thread
 there renamed an unrelated file between two directories. `7d461c1` got 0 and 4.
 
@@ -80,4 +81,4 @@ there renamed an unrelated file between two directories. `7d461c1` got 0 and 4.
 | Delay the answer while a rename is in progress | The same cycle, and a rename takes the mutex before the daemon hears of it |
 | A new node id after each move | Not built: the daemon would have to track each directory's parent as the kernel knows it |
 
-It is a documented limit. The test repeats a call only if it got ESTALE during another thread's rename.
+It is a documented limit. The test repeats a path operation only if it got ESTALE during another thread's rename on that mount.

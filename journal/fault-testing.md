@@ -150,6 +150,7 @@ involved: the call needs a pause to begin within the second for which the direct
 
 The adapter now answers EIO in place of ESTALE if the kernel has the inode open. With that, seed 303 passed, with 35 faults and
 366,128 calls, and `test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion` covers both cases.
+Three more runs of that version passed too: `all` 401, `nodes` 402 and `disks` 403.
 
 ### Strided reads
 

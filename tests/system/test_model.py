@@ -66,12 +66,16 @@ class RenameTracker:
             return function(argument)
 
 
-RENAMES = RenameTracker()
+TRACKERS_BY_MOUNT = {}
+
+
+def get_tracker(root):
+    return TRACKERS_BY_MOUNT.setdefault(root.parent, RenameTracker())
 
 
 def capture_outcome(function, argument):
     try:
-        return RENAMES.call_with_retry(function, argument), None
+        return function(argument), None
     except OSError as error:
         return None, error.errno
 
@@ -104,13 +108,17 @@ class ModelRun:
                 with contextlib.suppress(OSError):
                     os.close(descriptor)
         for root in self.roots:
-            self.compare_outcomes("final tree", describe_tree, (root, self.model_root))
+            self.compare_path_outcomes("final tree", describe_tree, (root, self.model_root))
 
     def compare_outcomes(self, description, function, arguments):
         actual, expected = (capture_outcome(function, argument) for argument in arguments)
         is_equal = actual == expected
         assert is_equal, (f"seed {self.seed}, operation {self.operation_index}, {description}: "
                           f"{repr(actual)[:200]} instead of {repr(expected)[:200]}")
+
+    def compare_path_outcomes(self, description, function, roots):
+        self.compare_outcomes(description, lambda root: get_tracker(root).call_with_retry(function, root),
+                              roots)
 
     def choose_roots(self):
         return self.generator.choice(self.roots), self.model_root
@@ -119,9 +127,9 @@ class ModelRun:
         name = self.generator.choice(FILE_NAMES)
         flags = os.O_RDWR | self.generator.choice(OPEN_FLAGS)
         descriptors = []
-        self.compare_outcomes(f"open {name} {flags:#o}",
-                              lambda root: descriptors.append(os.open(root / name, flags)),
-                              self.choose_roots())
+        self.compare_path_outcomes(f"open {name} {flags:#o}",
+                                   lambda root: descriptors.append(os.open(root / name, flags)),
+                                   self.choose_roots())
         if descriptors:
             self.open_files.append(tuple(descriptors))
 
@@ -154,16 +162,17 @@ class ModelRun:
             (2, "read", lambda root: (root / file).read_bytes()),
             (1, "truncate", lambda root: os.truncate(root / file, size)),
             (3, "unlink", lambda root: (root / file).unlink()),
-            (2, "rename", lambda root: RENAMES.rename(root / file, root / other_file)),
+            (2, "rename", lambda root: get_tracker(root).rename(root / file, root / other_file)),
             (1, "link", lambda root: os.link(root / file, root / other_file)),
             (3, "mkdir", lambda root: (root / directory).mkdir()),
             (1, "rmdir", lambda root: (root / directory).rmdir()),
-            (1, "rename directory", lambda root: RENAMES.rename(root / directory, root / other_directory)),
+            (1, "rename directory",
+             lambda root: get_tracker(root).rename(root / directory, root / other_directory)),
             (2, "listdir", lambda root: sorted(os.listdir(root / directory))),
             (1, "fsync directory", lambda root: sync_directory(root / directory)),
         ])
-        self.compare_outcomes(f"{name} with {file} {other_file} {directory} {other_directory}", function,
-                              self.choose_roots())
+        self.compare_path_outcomes(f"{name} with {file} {other_file} {directory} {other_directory}", function,
+                                   self.choose_roots())
 
     def choose_operation(self, operations):
         return self.generator.choices(operations, weights=[weight for weight, *_ in operations])[0][1:]
