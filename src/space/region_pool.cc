@@ -1,7 +1,7 @@
 #include "space/region_pool.h"
 
 #include "runtime/combinators.h"
-#include "space/placement.h"
+#include "space/region_placement.h"
 
 namespace gyrefs {
 namespace {

@@ -25,7 +25,7 @@ bool saves_rows(const Region& region, const RegionLayout& target) {
 }  // namespace
 
 RegionWidener::RegionWidener(const Environment& environment, Membership& membership, RegionTable& table,
-                             const Placement& placement)
+                             const RegionPlacement& placement)
     : environment_(environment),
       membership_(membership),
       table_(table),

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "space/placement.h"
 #include "space/region_copier.h"
+#include "space/region_placement.h"
 
 namespace gyrefs {
 
@@ -12,7 +12,7 @@ namespace gyrefs {
 class RegionWidener {
  public:
   RegionWidener(const Environment& environment, Membership& membership, RegionTable& table,
-                const Placement& placement);
+                const RegionPlacement& placement);
 
   // Schedules the narrowed region `id`. Returns true if it has a target.
   bool add_region(RegionId id);
@@ -52,7 +52,7 @@ class RegionWidener {
   Environment environment_;
   Membership& membership_;
   RegionTable& table_;
-  const Placement& placement_;
+  const RegionPlacement& placement_;
   BlockClient blocks_;
   DiskHealth health_;
   RegionCopier copier_;

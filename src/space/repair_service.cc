@@ -16,7 +16,7 @@ constexpr size_t kMaxReportCount = 4096;
 }  // namespace
 
 RepairService::RepairService(const Environment& environment, Membership& membership, RpcServer& server,
-                             RegionTable& table, const Placement& placement, DiskWatcher& disk_watcher)
+                             RegionTable& table, const RegionPlacement& placement, DiskWatcher& disk_watcher)
     : environment_(environment),
       membership_(membership),
       table_(table),

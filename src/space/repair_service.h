@@ -1,7 +1,7 @@
 #pragma once
 
 #include "space/disk_watcher.h"
-#include "space/placement.h"
+#include "space/region_placement.h"
 #include "space/scrubber.h"
 
 namespace gyrefs {
@@ -11,7 +11,7 @@ namespace gyrefs {
 class RepairService {
  public:
   RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
-                const Placement& placement, DiskWatcher& disk_watcher);
+                const RegionPlacement& placement, DiskWatcher& disk_watcher);
 
   // Sets the fields about redundancy.
   void fill_status(proto::SpaceStatusReply& status);
@@ -38,7 +38,7 @@ class RepairService {
   Environment environment_;
   Membership& membership_;
   RegionTable& table_;
-  const Placement& placement_;
+  const RegionPlacement& placement_;
   DiskWatcher& disk_watcher_;
   RowRepairer repairer_;
   Scrubber scrubber_;

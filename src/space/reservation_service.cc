@@ -29,8 +29,9 @@ std::map<RegionId, RangeSet> group_by_region(
 }  // namespace
 
 ReservationService::ReservationService(const Environment& environment, Membership& membership,
-                                       RpcServer& server, RegionTable& table, const Placement& placement,
-                                       const DiskWatcher& disk_watcher, RegionWidener& widener)
+                                       RpcServer& server, RegionTable& table,
+                                       const RegionPlacement& placement, const DiskWatcher& disk_watcher,
+                                       RegionWidener& widener)
     : environment_(environment),
       membership_(membership),
       table_(table),

@@ -10,7 +10,7 @@ namespace gyrefs {
 class ReservationService {
  public:
   ReservationService(const Environment& environment, Membership& membership, RpcServer& server,
-                     RegionTable& table, const Placement& placement, const DiskWatcher& disk_watcher,
+                     RegionTable& table, const RegionPlacement& placement, const DiskWatcher& disk_watcher,
                      RegionWidener& widener);
 
   proto::SpaceUsageReply compute_usage() const;
@@ -48,7 +48,7 @@ class ReservationService {
   Environment environment_;
   Membership& membership_;
   RegionTable& table_;
-  const Placement& placement_;
+  const RegionPlacement& placement_;
   const DiskWatcher& disk_watcher_;
   RegionWidener& widener_;
   // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.

@@ -92,7 +92,7 @@ struct SpaceManager::Components {
   Environment environment;
   Membership& membership;
   std::unique_ptr<RegionTable> table;
-  Placement placement;
+  RegionPlacement placement;
   DiskWatcher disk_watcher;
   RegionWidener widener;
   ReservationService reservations;

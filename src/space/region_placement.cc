@@ -1,4 +1,4 @@
-#include "space/placement.h"
+#include "space/region_placement.h"
 
 #include <algorithm>
 #include <numeric>
@@ -11,10 +11,10 @@ size_t get_rotation_length(const Config& config, const DiskTable& disks) {
                                                          config.max_data_shards + config.fault_tolerance));
 }
 
-Placement::Placement(const Config& config, const ClusterView& view, RegionTable& table)
+RegionPlacement::RegionPlacement(const Config& config, const ClusterView& view, RegionTable& table)
     : config_(config), view_(view), table_(table) {}
 
-const std::vector<std::vector<DiskId>>& Placement::get_groups() const {
+const std::vector<std::vector<DiskId>>& RegionPlacement::get_groups() const {
   if (std::exchange(groups_epoch_, view_.disk_table.epoch) == view_.disk_table.epoch) return groups_;
   std::map<std::string_view, std::vector<DiskId>> disks_by_group;
   for (DiskId disk = 0; const DiskEntry& entry : view_.disk_table.entries) {
@@ -25,7 +25,7 @@ const std::vector<std::vector<DiskId>>& Placement::get_groups() const {
   return groups_;
 }
 
-DiskMask Placement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
+DiskMask RegionPlacement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
   DiskMask disks(view_.disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
     disks[disk] = is_active(disk) && view_.disks[disk].is_up &&
@@ -34,28 +34,28 @@ DiskMask Placement::get_usable_disks(const std::vector<DiskId>& excluded_disks) 
   return disks;
 }
 
-bool Placement::has_enough_groups(const DiskMask& disks) const {
+bool RegionPlacement::has_enough_groups(const DiskMask& disks) const {
   return get_stripe_width(disks) > config_.fault_tolerance;
 }
 
-size_t Placement::get_stripe_width(const DiskMask& disks) const {
+size_t RegionPlacement::get_stripe_width(const DiskMask& disks) const {
   const auto has_disk = [&](const std::vector<DiskId>& group) {
     return std::ranges::any_of(group, [&](DiskId disk) { return disks[disk]; });
   };
   return std::min<size_t>(std::ranges::count_if(get_groups(), has_disk), get_max_width());
 }
 
-size_t Placement::get_full_stripe_width() const {
+size_t RegionPlacement::get_full_stripe_width() const {
   DiskMask disks(view_.disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) disks[disk] = is_active(disk);
   return get_stripe_width(disks);
 }
 
-bool Placement::has_space_for_widest_stripe(const DiskMask& disks) const {
+bool RegionPlacement::has_space_for_widest_stripe(const DiskMask& disks) const {
   return rank_disks(disks).size() >= get_stripe_width(disks);
 }
 
-uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {
+uint64_t RegionPlacement::count_usable_bytes(const std::vector<uint64_t>& sector_counts) const {
   std::vector<uint64_t> group_sectors;
   for (const std::vector<DiskId>& group : get_groups()) {
     uint64_t sum = 0;
@@ -80,7 +80,7 @@ uint64_t Placement::count_usable_bytes(const std::vector<uint64_t>& sector_count
   return data_sector_count * kSectorPayloadSize;
 }
 
-uint64_t Placement::count_total_bytes() const {
+uint64_t RegionPlacement::count_total_bytes() const {
   std::vector<uint64_t> sector_counts(view_.disks.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
     sector_counts[disk] = table_.get_disk_space(disk).get_sector_count();
@@ -88,7 +88,7 @@ uint64_t Placement::count_total_bytes() const {
   return count_usable_bytes(sector_counts);
 }
 
-uint64_t Placement::count_available_bytes(const DiskMask& disks) const {
+uint64_t RegionPlacement::count_available_bytes(const DiskMask& disks) const {
   std::vector<uint64_t> sector_counts(disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
     if (disks[disk]) sector_counts[disk] = table_.get_disk_space(disk).get_available_count();
@@ -96,7 +96,7 @@ uint64_t Placement::count_available_bytes(const DiskMask& disks) const {
   return count_usable_bytes(sector_counts);
 }
 
-std::optional<RegionLayout> Placement::place_region(const DiskMask& disks, uint64_t size) const {
+std::optional<RegionLayout> RegionPlacement::place_region(const DiskMask& disks, uint64_t size) const {
   std::vector<DiskId> stripe = rank_disks(disks);
   if (stripe.size() <= config_.fault_tolerance) return std::nullopt;
   stripe.resize(std::min(stripe.size(), get_max_width()));
@@ -118,7 +118,8 @@ std::optional<RegionLayout> Placement::place_region(const DiskMask& disks, uint6
   return layout;
 }
 
-std::optional<RegionTarget> Placement::place_wider_layout(const Region& region, const DiskMask& disks) const {
+std::optional<RegionTarget> RegionPlacement::place_wider_layout(const Region& region,
+                                                                const DiskMask& disks) const {
   const size_t width = get_stripe_width(disks);
   if (width <= region.layout.shards.size() || !has_space_for_widest_stripe(disks)) return std::nullopt;
   RegionLayout layout{.data_shard_count = static_cast<uint32_t>(width - config_.fault_tolerance)};
@@ -131,8 +132,8 @@ std::optional<RegionTarget> Placement::place_wider_layout(const Region& region, 
   return RegionTarget{std::move(layout), rows};
 }
 
-std::optional<Shard> Placement::place_shard(const RegionLayout& layout, size_t shard_index,
-                                            Range rows) const {
+std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, size_t shard_index,
+                                                  Range rows) const {
   DiskMask disks = get_usable_disks({layout.shards[shard_index].disk});
   for (const std::vector<DiskId>& group : get_groups()) {
     const bool has_other_shard = std::ranges::any_of(group, [&](DiskId disk) {
@@ -150,7 +151,7 @@ std::optional<Shard> Placement::place_shard(const RegionLayout& layout, size_t s
   return Shard{disk, static_cast<int64_t>(run.begin - rows.begin), view_.disks[disk].boot_id};
 }
 
-std::vector<DiskId> Placement::rank_disks(const DiskMask& disks) const {
+std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
   // Available sectors per open region: disks receive load in proportion to their free space.
   const auto get_score = [](uint64_t sector_count, uint64_t open_shard_count) {
     return static_cast<double>(sector_count) / static_cast<double>(open_shard_count + 1);
@@ -177,7 +178,7 @@ std::vector<DiskId> Placement::rank_disks(const DiskMask& disks) const {
   return ranking;
 }
 
-size_t Placement::get_max_width() const {
+size_t RegionPlacement::get_max_width() const {
   return std::min<size_t>(config_.max_data_shards + config_.fault_tolerance, kMaxShardCount);
 }
 

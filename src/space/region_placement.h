@@ -19,9 +19,9 @@ struct RegionTarget {
 };
 
 // Chooses disks and sectors. It changes nothing.
-class Placement {
+class RegionPlacement {
  public:
-  Placement(const Config& config, const ClusterView& view, RegionTable& table);
+  RegionPlacement(const Config& config, const ClusterView& view, RegionTable& table);
 
   // Returns the disks that are active, up and not in `excluded_disks`.
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
