@@ -1,3 +1,4 @@
+add_subdirectory(guards)
 add_subdirectory(simulator)
 add_subdirectory(fixtures)
 add_subdirectory(unit)

@@ -90,9 +90,6 @@ struct Config {
   uint64_t append_group_size = 64;
   bool use_direct_io = true;
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
-
-  // Name of a protocol guard to disable, to show that the tests detect its absence. Set by tests only.
-  std::string injected_bug;
 };
 
 }  // namespace gyrefs

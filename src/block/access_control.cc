@@ -33,7 +33,8 @@ Task<> AccessControl::apply_fence_table(FenceTable table) {
   // Accepted writes of versioned blocks precede the table in the log.
   co_await store_.flush();
   const auto is_fenced = [this](const AcceptedWrite& write) { return table_.is_fenced(write.get_caller()); };
-  while (std::any_of(accepted_writes_.begin(), accepted_writes_.end(), is_fenced)) {
+  while (GYREFS_GUARD(fence_drain) &&
+         std::any_of(accepted_writes_.begin(), accepted_writes_.end(), is_fenced)) {
     environment_.count_event("probe_fence_waited_for_write");
     co_await write_finished_.wait();
   }
@@ -51,7 +52,7 @@ Task<> AccessControl::wait_for_lease(Incarnation caller) {
 }
 
 Status AccessControl::check_access(Incarnation caller) const {
-  if (table_.is_fenced(caller) && !environment_.has_injected_bug("skip_fence")) {
+  if (table_.is_fenced(caller) && GYREFS_GUARD(fence)) {
     const uint64_t count = ++environment_.metrics.get_counter("fenced_request_count");
     if (std::has_single_bit(count)) {
       environment_.logger.warn("refused the fenced incarnation {}; fenced_request_count is {}", caller,
@@ -59,7 +60,9 @@ Status AccessControl::check_access(Incarnation caller) const {
     }
     return make_error(EACCES, fmt::format("incarnation {} is fenced", caller));
   }
-  return has_lease() ? Status() : make_error(EAGAIN, "the block server has no lease");
+  return !GYREFS_GUARD(block_server_lease) || has_lease()
+             ? Status()
+             : make_error(EAGAIN, "the block server has no lease");
 }
 
 }  // namespace gyrefs

@@ -104,8 +104,7 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
   const RecordVisitor visit_current = [&](const MetadataRecord& record, ValueLocation location) {
     const bool is_written_back = record.type == MetadataRecord::Type::kSectors &&
                                  location.get_position() < anchor_.sector_replay_position;
-    if (!is_written_back || environment_.has_injected_bug("replay_written_back_sectors"))
-      visit(record, location);
+    if (!is_written_back || !GYREFS_GUARD(sector_replay_position)) visit(record, location);
   };
 
   // Only the last batch can be torn, so a valid batch after an invalid one proves corruption.

@@ -32,12 +32,12 @@ Task<Status> MonitoredDisk::write(uint64_t offset, Buffer data) {
 }
 
 Task<Status> MonitoredDisk::write_durably(uint64_t offset, Buffer data) {
-  if (environment_.has_injected_bug("skip_sync")) return write(offset, std::move(data));
+  if (!GYREFS_GUARD(disk_sync)) return write(offset, std::move(data));
   return run_mutation(disk_.write_durably(offset, std::move(data)));
 }
 
 Task<Status> MonitoredDisk::sync() {
-  if (environment_.has_injected_bug("skip_sync")) co_return failure_;
+  if (!GYREFS_GUARD(disk_sync)) co_return failure_;
   co_return co_await run_mutation(disk_.sync());
 }
 

@@ -75,7 +75,7 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
   slot.is_unreachable = get_error_number(reply.status()) == ECONNRESET;
   if (reply.ok() && std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
     slot.reply = *std::move(reply);
-    if (!environment_.has_injected_bug("skip_boot_number_check")) discard_superseded_replies(*operation);
+    if (GYREFS_GUARD(boot_number)) discard_superseded_replies(*operation);
   }
   operation->changed.notify_all();
 }

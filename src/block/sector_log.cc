@@ -73,7 +73,7 @@ Task<Result<Buffer>> SectorLog::read(uint64_t offset, size_t size) {
 }
 
 Task<> SectorLog::write_back_range(Range range) {
-  if (environment_.has_injected_bug("skip_overlap_write_back")) co_return;
+  if (!GYREFS_GUARD(overlap_write_back)) co_return;
   while (open_.overlaps(range) || closed_.overlaps(range)) {
     environment_.count_event("probe_write_waited_for_write_back");
     co_await expedite_write_back();
@@ -81,7 +81,7 @@ Task<> SectorLog::write_back_range(Range range) {
 }
 
 Task<> SectorLog::write_back_before(uint64_t position) {
-  if (environment_.has_injected_bug("skip_trim_write_back")) co_return;
+  if (!GYREFS_GUARD(trim_write_back)) co_return;
   while (open_.has_record_before(position) || closed_.has_record_before(position)) {
     environment_.count_event("probe_cleaner_waited_for_write_back");
     co_await expedite_write_back();

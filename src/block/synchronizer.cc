@@ -28,7 +28,7 @@ Task<> Synchronizer::run_boots() {
 
 Task<> Synchronizer::run_boot() {
   Runtime& runtime = environment_.runtime;
-  if (!environment_.has_injected_bug("skip_catch_up")) co_await catch_up();
+  if (GYREFS_GUARD(catch_up)) co_await catch_up();
   co_await store_.wait_for_space();
   if (!is_boot_current()) co_return;
   if (is_beyond_fault_tolerance()) replica_.record_loss();
@@ -93,7 +93,7 @@ Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& rep
   const Mutex::Permit permit = co_await merge_mutex_.acquire();
   co_await store_.wait_for_space();
   if (replica_.is_obsolete(report.state().generation())) co_return Status();
-  if (is_rolled_back(report) && !environment_.has_injected_bug("keep_rolled_back_entries")) {
+  if (is_rolled_back(report) && GYREFS_GUARD(rollback_discard)) {
     replica_.discard_entries();
     std::ranges::fill(reports_, std::nullopt);
     replica_.get_condition().notify_all();

@@ -69,7 +69,8 @@ Task<VersionedValue> VersionedClient::read(BlockKey key) {
     Reply& newest = find_newest(replies);
     const auto holder_count = std::ranges::count(replies, get_rank(newest), get_rank);
     VersionedValue result = take_value(newest);
-    if (std::cmp_greater_equal(holder_count, quorum_->get_majority())) co_return result;
+    if (!GYREFS_GUARD(read_write_back) || std::cmp_greater_equal(holder_count, quorum_->get_majority()))
+      co_return result;
     if (!result.value) {
       co_await erase(key.space, key.owner, {{key.index, key.index + 1}});
       co_return result;

@@ -110,7 +110,7 @@ Task<Status> VersionedService::write_block(Call& call) {
   if (call.request.operation() == Request::WRITE_RESERVED && refuse_if_superseded(call)) co_return Status();
   // The tombstone of an absent key may have been purged since the write was sent.
   if (call.replica.is_obsolete(call.request.generation()) && store_.get_index().find(call.key) == nullptr &&
-      !environment_.has_injected_bug("skip_generation_check")) {
+      GYREFS_GUARD(tombstone_generation)) {
     call.reply.set_outcome(Reply::STALE_GENERATION);
     call.reply.set_generation(call.replica.get_state().generation());
     co_return Status();

@@ -129,7 +129,7 @@ Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMembe
 
 // The process at a disk's previous address may hold a lease, and may have given its vote to this term.
 Task<bool> LeaderTerm::wait_for_old_disk_leases() {
-  if (environment_.has_injected_bug("skip_replace_wait")) co_return true;
+  if (!GYREFS_GUARD(disk_replacement_wait)) co_return true;
   const TimePoint deadline = environment_.runtime.get_time() +
                              add_drift_margin(std::max(timing_.disk.duration, timing_.leader.duration));
   while (!outcome_ && co_await changed_.wait_until(deadline)) {

@@ -79,7 +79,8 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   if (entry == members_.end()) return {};
   MemberLease& lease = entry->second;
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, view_epoch);
-  if (view_epoch < fence_epoch_ || !lease.expulsion_reason.empty()) return {};
+  if ((GYREFS_GUARD(renewal_fence_epoch) && view_epoch < fence_epoch_) || !lease.expulsion_reason.empty())
+    return {};
   const TimePoint now = environment_.runtime.get_time();
   const bool is_bounded = lease.role == MemberRole::kManager;
   const Duration duration = is_bounded ? leader_lease_end - now : timing_.node.duration;
@@ -92,7 +93,7 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
 Duration LeaseTable::renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch) {
   LeaseState& lease = disk_leases_.at(disk);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
-  if (fence_epoch < fence_epoch_) return {};
+  if (GYREFS_GUARD(disk_renewal_fence_epoch) && fence_epoch < fence_epoch_) return {};
   lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
   lease.silence = {};
   lease.has_renewed = true;
@@ -105,7 +106,7 @@ void LeaseTable::request_expulsion(Incarnation incarnation, std::string reason, 
   if (entry == members_.end()) return;
   MemberLease& lease = entry->second;
   if (lease.expulsion_reason.empty()) lease.expulsion_reason = std::move(reason);
-  if (!has_lease || environment_.has_injected_bug("expel_before_lease_end")) lease.end = TimePoint::min();
+  if (!has_lease || !GYREFS_GUARD(expulsion_wait)) lease.end = TimePoint::min();
 }
 
 void LeaseTable::add_silence(Duration elapsed) {
@@ -129,7 +130,7 @@ bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
 Epoch LeaseTable::get_enforced_epoch() const {
   const TimePoint now = environment_.runtime.get_time();
   Epoch epoch = std::numeric_limits<Epoch>::max();
-  if (environment_.has_injected_bug("skip_fence_wait")) return epoch;
+  if (!GYREFS_GUARD(fence_wait)) return epoch;
   for (const auto& [incarnation, lease] : members_) epoch = std::min(epoch, lease.acknowledged_epoch);
   for (const LeaseState& lease : disk_leases_) {
     if (now < lease.end) epoch = std::min(epoch, lease.acknowledged_epoch);

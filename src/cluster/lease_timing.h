@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/config.h"
+#include "base/guard.h"
 
 namespace gyrefs {
 
 // Returns how long a grantor must wait, on its own clock, for the end of a lease of `duration` on the
 // holder's clock. Covers a difference of 6% between the clock rates.
-constexpr Duration add_drift_margin(Duration duration) { return duration + duration / 16; }
+inline Duration add_drift_margin(Duration duration) {
+  return GYREFS_GUARD(drift_margin) ? duration + duration / 16 : duration;
+}
 
 // One kind of lease.
 struct LeasePeriod {

@@ -8,7 +8,7 @@ VoteService::VoteService(const Environment& environment, RpcServer& server)
     : runtime_(environment.runtime),
       vote_duration_(add_drift_margin(LeaseTiming(environment.config).leader.duration)),
       uncertainty_end_(runtime_.get_time() +
-                       (environment.has_injected_bug("forget_vote") ? Duration::zero() : vote_duration_)),
+                       (GYREFS_GUARD(vote_uncertainty) ? vote_duration_ : Duration::zero())),
       service_(environment, server) {
   service_.add_method(this, &VoteService::handle_vote);
 }

@@ -111,8 +111,7 @@ Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
 FileSystem& Node::get_file_system() { return *instance_; }
 
 Task<> Node::confirm_lease() {
-  if (!environment_.has_injected_bug("skip_lease_check"))
-    co_await instance_->get_context().membership.wait_for_lease();
+  if (GYREFS_GUARD(node_lease)) co_await instance_->get_context().membership.wait_for_lease();
 }
 
 }  // namespace gyrefs

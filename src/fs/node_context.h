@@ -25,7 +25,9 @@ struct NodeContext : Environment {
   // of Node::run, so that a call that failed while it waited for a token has no effect later.
   TimePoint get_deadline() const { return runtime.get_time() + config.operation_timeout * 9 / 10; }
   Status check_deadline(TimePoint deadline) const {
-    return runtime.get_time() <= deadline ? Status() : make_error(EIO, "operation timed out");
+    return !GYREFS_GUARD(late_effect) || runtime.get_time() <= deadline
+               ? Status()
+               : make_error(EIO, "operation timed out");
   }
   bool has_metadata_space(MetadataUse use) const {
     return !(use == MetadataUse::kGrowth ? blocks.is_nearly_full() : blocks.is_full());

@@ -51,7 +51,7 @@ Task<> NodeInstance::watch_for_isolation() {
 Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) {
   if (key.kind == TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
   const InodeReference inode = inodes_.find(key.inode);
-  if (key.kind == TokenKind::kData && inode != nullptr && !context_.has_injected_bug("skip_revoke_flush")) {
+  if (key.kind == TokenKind::kData && inode != nullptr && GYREFS_GUARD(revoke_flush)) {
     co_await flusher_.flush(inode);
   }
   if (retained_mode != TokenMode::kNone) co_return;

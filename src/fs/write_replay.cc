@@ -44,12 +44,12 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {
       context.count_event("probe_replayed_coalesced_record");
-      writes.erase(writes.begin(), writes.upper_bound(sequence));
+      if (GYREFS_GUARD(coalesced_replay)) writes.erase(writes.begin(), writes.upper_bound(sequence));
     }
     (record.kind() == proto::WriteRecord::APPEND ? appends.emplace_back() : writes[sequence]) =
         std::move(record);
   }
-  if (context.has_injected_bug("skip_write_replay")) records_by_inode.clear();
+  if (!GYREFS_GUARD(write_replay)) records_by_inode.clear();
 
   Semaphore slots(kConcurrentInodeCount);
   std::vector<Task<>> steps;

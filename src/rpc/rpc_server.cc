@@ -52,7 +52,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
     if (session.connection == connection.get()) session.connection = nullptr;
   };
   while (std::optional<Frame> frame = co_await connection->receive()) {
-    if (session.connection != connection.get() && !environment_.has_injected_bug("rpc_no_supersede")) {
+    if (session.connection != connection.get() && GYREFS_GUARD(superseded_connection)) {
       environment_.count_event("probe_rpc_superseded_frame");
       break;
     }

@@ -4,6 +4,7 @@
 
 #include "base/config.h"
 #include "base/disk_table.h"
+#include "base/guard.h"
 #include "base/metrics.h"
 #include "runtime/task_group.h"
 
@@ -24,7 +25,6 @@ struct Environment {
   }
   // Counts an event. Rare recovery paths are counted too, so that the simulator can report their coverage.
   void count_event(std::string_view counter_name) const { ++metrics.get_counter(counter_name); }
-  bool has_injected_bug(std::string_view name) const { return config.injected_bug == name; }
 };
 
 }  // namespace gyrefs

@@ -38,7 +38,7 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
     const DecodedBytes result =
         co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
     permit.reset();
-    if (!result.data.is_empty() && !contains_filler(result.data)) {
+    if (!result.data.is_empty() && (!GYREFS_GUARD(filler) || !contains_filler(result.data))) {
       if (result.has_invalid_sector) report_corruption(extent);
       co_return result.data;
     }

@@ -107,7 +107,7 @@ Task<> ExtentStore::release_regions_of(Incarnation owner, std::string snapshot,
   }
   proto::SpaceReleaseOwnerRequest request;
   request.set_owner(owner);
-  if (!components_->environment.has_injected_bug("space_ignore_snapshot")) {
+  if (GYREFS_GUARD(kept_extents)) {
     request.mutable_kept_extents()->Swap(message.mutable_extents());
   }
   for (const Extent& extent : logged_extents) *request.add_kept_extents() = encode_extent(extent);

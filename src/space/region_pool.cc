@@ -154,7 +154,7 @@ Task<> RegionPool::release_when_settled(std::shared_ptr<OpenRegion> region) {
     }
     const uint64_t request_count = region->release_request_count;
     proto::SpaceReleaseRequest request = make_release_request(*region);
-    if (environment_.has_injected_bug("space_skip_quarantine")) request.clear_rows_in_doubt();
+    if (!GYREFS_GUARD(row_quarantine)) request.clear_rows_in_doubt();
     is_final = request.is_final();
     co_await manager_.call(std::move(request));
     region->served_release_request_count = request_count;

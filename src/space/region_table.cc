@@ -149,8 +149,8 @@ Task<Status> RegionTable::commit() {
       if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
     }
   }
-  if (!environment_.has_injected_bug("space_skip_durability")) co_await object_.wait_until_durable();
-  co_await membership_.wait_for_lease();
+  if (GYREFS_GUARD(region_table_durability)) co_await object_.wait_until_durable();
+  if (GYREFS_GUARD(region_table_lease)) co_await membership_.wait_for_lease();
   co_return failure_;
 }
 

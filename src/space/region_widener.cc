@@ -135,12 +135,13 @@ Task<bool> RegionWidener::widen_region(RegionTarget target) {
   RegionLayout& layout = target.layout;
   // Neither the old sectors nor those of an earlier attempt, which may have other filler, are valid with it.
   layout.checksum_seed = runtime.get_random_number();
+  if (!GYREFS_GUARD(widen_seed)) layout.checksum_seed = table_.find_region(layout.id)->layout.checksum_seed;
   for (Shard& shard : layout.shards)
     shard.verified_boot_id = membership_.get_view().disks[shard.disk].boot_id;
   // The change that vacated the target sectors must be durable before they are overwritten.
-  if (!(co_await table_.commit()).ok()) co_return false;
+  if (GYREFS_GUARD(widen_commit) && !(co_await table_.commit()).ok()) co_return false;
   for (Range rows;;) {
-    if (!is_target_intact(layout)) co_return false;
+    if (GYREFS_GUARD(widen_target_restart) && !is_target_intact(layout)) co_return false;
     rows = copier_.find_next_batch(layout, rows.end);
     if (rows.is_empty()) break;
     const TimePoint start_time = runtime.get_time();

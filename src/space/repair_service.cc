@@ -28,7 +28,7 @@ RepairService::RepairService(const Environment& environment, Membership& members
       tasks_(environment.tasks) {
   service_.add_method(this, &RepairService::handle_corruption);
   service_.add_method(this, &RepairService::handle_inspect_disk);
-  if (!environment.has_injected_bug("space_skip_repair")) tasks_.spawn(run_passes());
+  if (GYREFS_GUARD(background_repair)) tasks_.spawn(run_passes());
   tasks_.spawn(repair_reported_rows());
 }
 
@@ -162,7 +162,7 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
   DiskSpace& target_space = table_.get_disk_space(target->disk);
   target_space.pin(target->get_sectors(rows));
   // The change that vacated the target sectors must be durable before they are overwritten.
-  if ((co_await table_.commit()).ok()) {
+  if (!GYREFS_GUARD(move_commit) || (co_await table_.commit()).ok()) {
     const RepairResult result = co_await repairer_.repair_rows(id, rows, ShardSet().set(shard_index),
                                                                std::pair(shard_index, *target));
     // A target that has begun to drain may already have been reported as unused.

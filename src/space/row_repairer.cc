@@ -91,7 +91,7 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   ShardSet up_shards;
   for (size_t index = 0; const Shard& shard : layout.shards) {
     up_shards[index++] = membership_.get_view().disks[shard.disk].is_up;
-    table_.get_disk_space(shard.disk).pin(shard.get_sectors(batch.rows));
+    if (GYREFS_GUARD(repair_pin)) table_.get_disk_space(shard.disk).pin(shard.get_sectors(batch.rows));
   }
   co_await read_shards(runtime, blocks_, batch, suspects & up_shards);
   result.unfinished_shards |= suspects & ~batch.get_present_shards();
@@ -110,6 +110,7 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
     if (lost_ranges.is_empty()) lost_ranges_.erase(layout.id);
   }
   for (size_t index = 0; const Shard& shard : layout.shards) {
+    if (!GYREFS_GUARD(repair_pin)) break;
     if (failed_shards[index++]) {
       tasks_.spawn(unpin_after_drain(shard.disk, shard.get_sectors(batch.rows)));
     } else {

@@ -84,7 +84,7 @@ Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, 
 
   // A seal that was found is rewritten as well: a later attempt than its author may have left a different
   // one in doubt.
-  if (stored_header.version.epoch < epoch && !environment.has_injected_bug("skip_seal")) {
+  if (stored_header.version.epoch < epoch && GYREFS_GUARD(log_seal)) {
     if (is_sealed) environment.count_event("probe_log_resealed");
     co_await store.write(header_key, {epoch, 1}, header.SerializeAsString());
   }

@@ -95,7 +95,7 @@ Task<> ObjectState::write_checkpoint(std::optional<Task<>> log_commit) {
   root.next_page_id = tree_.get_next_page_id();
   GYREFS_CHECK(root.next_page_id - stored_next_page_id_ <= kPageIdWindow);
 
-  if (log_commit) co_await *log_commit;
+  if (GYREFS_GUARD(write_ahead) && log_commit) co_await *log_commit;
   const size_t tree_page_count = snapshot.new_pages.size();
   const auto write_page = [&](size_t index) -> Task<> {
     const Semaphore::Permit slot = co_await context_.request_slots.acquire();

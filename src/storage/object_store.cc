@@ -86,7 +86,7 @@ Task<> ObjectStore::close(Object* object) {
     }
     const bool needs_marker = std::exchange(object->needs_close_marker_, false) &&
                               object->last_position_ > log_.get_trimmed_position() &&
-                              !context_->environment.has_injected_bug("skip_close_marker");
+                              GYREFS_GUARD(close_marker);
     if (needs_marker) {
       pending_closed_ids_.push_back(id);
       // Replaying a removal is harmless, so the marker of a removed object only saves work and can wait.

@@ -35,7 +35,7 @@ void CachedToken::report_to_new_server() {
   const TokenMessage claim = make_message(MessageType::kClaim, {}, {});
   held_.send_claims(context_.shards, claim);
   for (const Revocation& revocation : revocations_)
-    revocation.previously_held.send_claims(context_.shards, claim);
+    if (GYREFS_GUARD(claim_during_revoke)) revocation.previously_held.send_claims(context_.shards, claim);
   server_requests_.clear();
   for (PinRequest& waiter : waiters_) waiter.request_id = 0;
   release_log_.clear();
@@ -70,7 +70,7 @@ void CachedToken::handle_answer(const TokenMessage& answer) {
   if (answer.type == MessageType::kGrant) {
     ModeRanges granted = release_log_.apply_to_grant(context_.environment, answer);
     for (const Revocation& revocation : revocations_)
-      granted.lower_mode(revocation.span, revocation.retained_mode);
+      if (GYREFS_GUARD(grant_during_revoke)) granted.lower_mode(revocation.span, revocation.retained_mode);
     held_.merge(granted);
   }
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {

@@ -32,7 +32,7 @@ ModeRanges ReleaseLog::apply_to_grant(const Environment& environment, const Toke
   std::erase_if(releases_, [&](const Release& release) { return release.sequence < grant.processed_count; });
   ModeRanges granted;
   granted.raise_mode(grant.range, grant.mode);
-  if (environment.has_injected_bug("ignore_crossing_release")) return granted;
+  if (!GYREFS_GUARD(crossing_release)) return granted;
   for (const Release& release : releases_) {
     if (release.range.overlaps(grant.range)) environment.count_event("probe_token_release_crosses_grant");
     granted.lower_mode(release.range, release.mode);

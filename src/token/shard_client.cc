@@ -39,7 +39,8 @@ void ShardClient::adopt_shard(size_t shard_index, TokenShard shard) {
 
 void ShardClient::receive_message(Incarnation server, const TokenMessage& message) {
   if (message.type != MessageType::kSynchronize) {
-    if (shards_[get_shard_index(message.inode)].server == server) handler_.handle_message(message);
+    if (!GYREFS_GUARD(old_token_server) || shards_[get_shard_index(message.inode)].server == server)
+      handler_.handle_message(message);
   } else if (message.shard_index < shards_.size()) {
     adopt_shard(message.shard_index, {server, message.shard_epoch});
     // A server that has already lost the shard has received no claims, and must not complete its rebuild.

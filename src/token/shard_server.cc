@@ -34,7 +34,7 @@ void ShardServer::send_grant(Incarnation client, const TokenMessage& request, Ra
 }
 
 bool ShardServer::is_released(Incarnation client, TokenKind kind) const {
-  if (environment_.has_injected_bug("release_dead_tokens_early")) return !is_active(client);
+  if (!GYREFS_GUARD(dead_token_retention)) return !is_active(client);
   return membership_.get_view().get_state(client) >= handler_.get_release_state(kind);
 }
 
@@ -87,7 +87,7 @@ void ShardServer::advance_rebuild(Shard& shard) {
   MemberState state = MemberState::kRecovered;
   for (const Incarnation member : shard.unreported_members) {
     const MemberState member_state = membership_.get_view().get_state(member);
-    if (member_state != MemberState::kActive && environment_.has_injected_bug("skip_rebuild_gate")) continue;
+    if (member_state != MemberState::kActive && !GYREFS_GUARD(rebuild_gate)) continue;
     state = std::min(state, member_state);
     if (state == MemberState::kActive) break;
   }

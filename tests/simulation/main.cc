@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "simulation/scenario.h"
+#include "simulator/disabled_guard.h"
 
 namespace gyrefs {
 namespace {
@@ -64,6 +65,7 @@ void collect_child(std::map<pid_t, Child>& children, Totals& totals, bool prints
 
 int run_seeds(int argument_count, char** arguments) {
   ScenarioOptions options;
+  std::string guard_name;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
   bool prints_counters = false;
@@ -73,15 +75,16 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_option("--seeds", seed_count, "Number of seeds");
   app.add_option("--jobs", job_count, "Number of concurrent runs");
   app.add_flag("!--no-faults", options.has_faults, "Inject no fault");
-  app.add_option("--injected-bug", options.injected_bug,
-                 "Disable a guard, and succeed once a seed detects that");
+  app.add_option("--disable-guard", guard_name, "Disable a guard, and succeed once a seed detects that");
   app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");
   app.add_flag("--check-determinism", checks_determinism, "Run each seed twice");
   app.add_option("--forecast-nodes", options.forecast_node_count,
                  "Run the forecast cycle on this many nodes instead");
   CLI11_PARSE(app, argument_count, arguments);
 
-  const bool expects_failure = !options.injected_bug.empty();
+  const bool expects_failure = !guard_name.empty();
+  std::optional<DisabledGuard> guard;
+  if (expects_failure) guard.emplace(guard_name);
   std::map<pid_t, Child> children;
   Totals totals;
   for (; seed_count > 0 && !(expects_failure && totals.failed_count > 0); --seed_count, ++options.seed) {

@@ -54,7 +54,6 @@ class Scenario {
 
   SimulatedCluster make_cluster() {
     Config& config = simulator_.get_config();
-    config.injected_bug = options_.injected_bug;
     config.fault_tolerance = pick({0U, 1U, 1U, 1U, 2U, 2U});
     config.max_data_shards = pick({1U, 2U, 4U, 4U});
     config.operation_timeout = 1h;

@@ -11,7 +11,6 @@ namespace gyrefs {
 struct ScenarioOptions {
   uint64_t seed = 1;
   bool has_faults = true;
-  std::string injected_bug;
   size_t forecast_node_count = 0;
 };
 

@@ -63,7 +63,6 @@ def test_unknown_process_name(tmp_path):
     ("--block-servers=2", "needs 3 failure groups"),
     ("--fault-tolerance=3", "needs 7 failure groups"),
     ("--disk-size=1MiB", "disk_size: 1MiB is outside the range"),
-    ("--set=injected_bug=any", "injected_bug: unknown key"),
     ("--set=lease_duration", "expected KEY=VALUE"),
     ("--managers=0", "--managers"),
 ])

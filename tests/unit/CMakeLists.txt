@@ -1,5 +1,8 @@
-foreach(name base runtime rpc block storage cluster space token fuse cli)
+foreach(name base runtime fuse cli)
   add_gyrefs_test(${name} gyrefs_${name})
+endforeach()
+foreach(name rpc block storage cluster space token)
+  add_gyrefs_test(${name} switchable_${name})
 endforeach()
 add_gyrefs_test(fs gyrefs_simulation)
 

@@ -16,7 +16,7 @@ void DirtyWrites::pop_front(size_t count) {
 
 proto::DirtyState DirtyWrites::summarize(LogPosition durable_position) const {
   const auto last = std::find_if(writes_.rbegin(), writes_.rend(), [&](const Write& write) {
-    return write.record.sequence() <= durable_position;
+    return !GYREFS_GUARD(undurable_size) || write.record.sequence() <= durable_position;
   });
   return last == writes_.rend() ? proto::DirtyState() : last->summary;
 }

@@ -134,7 +134,7 @@ Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap
                       co_await fetch_committed_map(context_, *inode, {gap.begin, pinned.end}));
   context_.metrics.get_counter("fetched_mapping_count") += reply.mappings_size();
   if (reply.end() < pinned.end) state.map_reply_span = reply.end() - gap.begin;
-  if (inode->trim_count != trim_count) co_return kInfinity;
+  if (GYREFS_GUARD(trimmed_mappings) && inode->trim_count != trim_count) co_return kInfinity;
 
   const uint64_t size = std::max(reply.size(), dirty_end);
   fill_from_reply(inode->mappings, reply, {gap.begin, size});

@@ -54,7 +54,8 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   if (!extents.empty()) {
     // ESTALE and EFBIG hold for every attempt. EIO, for unreadable metadata, holds only for the last one.
     const int error_number = get_error_number(reply.status());
-    if (error_number == ESTALE || error_number == EFBIG || (error_number == EIO && !has_attempt_in_doubt)) {
+    if (error_number == ESTALE || error_number == EFBIG ||
+        (error_number == EIO && (!GYREFS_GUARD(append_in_doubt) || !has_attempt_in_doubt))) {
       co_await context_.extents.free(extents);
     } else if (!reply.ok()) {
       context_.count_event("probe_append_failed_in_doubt");

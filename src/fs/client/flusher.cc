@@ -136,7 +136,7 @@ Task<Result<proto::DirtyState>> Flusher::report_dirty_state(const proto::DirtySt
   const InodeReference inode = inodes_.find(request.inode());
   if (inode != nullptr && request.flush_first()) co_await flush(inode);
   const proto::DirtyState state = inode == nullptr ? proto::DirtyState() : get_dirty_state(*inode);
-  co_await context_.membership.wait_for_lease();
+  if (GYREFS_GUARD(dirty_state_lease)) co_await context_.membership.wait_for_lease();
   co_return state;
 }
 

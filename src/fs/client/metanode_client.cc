@@ -14,7 +14,7 @@ Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation hol
     if (context.is_active(holder)) {
       auto reply = co_await context.membership.call_member<proto::DirtyState>(holder, request);
       if (reply.ok()) co_return *std::move(reply);
-      if (context.has_injected_bug("skip_silent_holder")) break;
+      if (!GYREFS_GUARD(silent_holder)) break;
     } else {
       context.count_event("probe_size_waits_for_recovery");
       co_await context.membership.get_view_condition().wait();

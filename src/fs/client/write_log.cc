@@ -16,7 +16,7 @@ Task<> WriteLog::append(const proto::WriteRecord& record) {
   collect_extents(record.mappings(), extents);
   const LogPosition position = log_.append(record.SerializeAsString());
   retained_positions_.insert({position, position});
-  if (!context_.has_injected_bug("skip_write_log_wait")) co_await log_.wait_until_durable(position);
+  if (GYREFS_GUARD(write_log_wait)) co_await log_.wait_until_durable(position);
   context_.extents.commit(extents);
   retire(position);
 }

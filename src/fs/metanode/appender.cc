@@ -49,7 +49,7 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
     pin = co_await context_.tokens.acquire({id, TokenKind::kData}, TokenMode::kWrite, tail);
     if (flusher_.get_dirty_state(*cached).end() > tail.begin) co_await flusher_.flush(cached);
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
-  } while (inode.record.size() < tail.begin);
+  } while (GYREFS_GUARD(append_truncation) && inode.record.size() < tail.begin);
 
   cached->drop_size(tail);
   InodeChange change;
@@ -80,8 +80,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
       continue;
     }
     proto::SenderState& sender = senders[append->sender];
-    if (append->request->sequence() > sender.request_sequence() ||
-        context_.has_injected_bug("skip_append_sequence")) {
+    if (append->request->sequence() > sender.request_sequence() || !GYREFS_GUARD(append_sequence)) {
       uint64_t length = 0;
       for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
       sender.set_request_sequence(append->request->sequence());

@@ -61,7 +61,7 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   if (changes.size || (sets_explicit_time && (cached->type == 0 || cached->type == S_IFREG))) {
     const Range range{sets_explicit_time ? 0 : *changes.size, kInfinity};
     data_pin = co_await context_.tokens.acquire(cached->get_key(TokenKind::kData), TokenMode::kWrite, range);
-    co_await flusher_.flush(cached);
+    if (GYREFS_GUARD(truncate_flush)) co_await flusher_.flush(cached);
   }
 
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));

@@ -148,7 +148,7 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
     }
     // An extent is freed only once the removal of its reference is durable.
-    co_await InodeOwner::unlock_durably(inode);
+    if (GYREFS_GUARD(free_before_durable)) co_await InodeOwner::unlock_durably(inode);
     if (entries.empty() && !needs_block_map_free) co_return reply;
 
     inode = {};

@@ -50,7 +50,7 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& 
   // A handler is cancelled only together with this object.
   ++request_count_;
   Result<Reply> reply = co_await (this->*handler)(request, call.caller);
-  co_await context_.membership.wait_for_lease();
+  if (GYREFS_GUARD(metanode_lease)) co_await context_.membership.wait_for_lease();
   --request_count_;
   latency_.record(context_.runtime.get_time() - start_time);
   co_return reply;
@@ -82,7 +82,7 @@ Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapReq
     mapping.get_slice(mapping.range.intersect(range)).serialize(*reply.add_mappings());
   reply.set_end(range.end);
   reply.set_size(inode.record.size());
-  co_await InodeOwner::unlock_durably(inode);
+  if (GYREFS_GUARD(undurable_map)) co_await InodeOwner::unlock_durably(inode);
   co_return reply;
 }
 

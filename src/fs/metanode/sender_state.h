@@ -18,7 +18,9 @@ inline void store_sender_state(const LockedInode& inode, InodeChange& change, In
 // Refuses a request whose sender was expelled while it waited. Its state may be gone, and its recovery must
 // not be overtaken.
 inline Status check_sender(const NodeContext& context, Incarnation sender) {
-  return context.is_active(sender) ? Status() : make_error(ECONNRESET, "the sender is expelled");
+  return !GYREFS_GUARD(expelled_sender) || context.is_active(sender)
+             ? Status()
+             : make_error(ECONNRESET, "the sender is expelled");
 }
 
 }  // namespace gyrefs

@@ -31,7 +31,7 @@ Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Ba
         co_await query_writers(id, searches_for_data ? 0 : before.size(), dirty_callers, searches_for_data);
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
-    is_current = inode.record.generation() == before.generation();
+    is_current = !GYREFS_GUARD(size_generation) || inode.record.generation() == before.generation();
     if (!is_current) context_.count_event("probe_size_round_repeated");
     // tar --sparse does not read a file without blocks, so the writers below the size must confirm that.
     const bool has_only_holes = std::max(inode.record.size(), dirty.end()) > 0 &&
@@ -41,7 +41,7 @@ Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Ba
 
   const std::string committed = inode.record.SerializeAsString();
   record_modification(inode.record, dirty.time(), dirty.end());
-  if (inode.record.SerializeAsString() != committed) {
+  if (GYREFS_GUARD(size_commit) && inode.record.SerializeAsString() != committed) {
     InodeChange change;
     change.update(inode);
     CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));

@@ -57,13 +57,14 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
   }
   update.status = check_sender(context_, update.caller);
   // The batch of a recovered writer is a late duplicate of a replayed one. Its state may be gone.
-  if (!update.status.ok() || context_.is_recovered(writer)) co_return Status();
+  if (!update.status.ok() || (GYREFS_GUARD(recovered_writer) && context_.is_recovered(writer)))
+    co_return Status();
 
   proto::SenderState& sender = merged.senders[writer];
   for (const proto::WriteRecord& record : update.request->records()) {
     const bool is_append = record.kind() == proto::WriteRecord::APPEND;
     if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
-        !context_.has_injected_bug("skip_write_sequence")) {
+        GYREFS_GUARD(write_sequence)) {
       context_.count_event("probe_duplicate_write_record");
       continue;
     }

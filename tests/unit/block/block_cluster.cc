@@ -6,7 +6,6 @@ namespace gyrefs {
 
 Config make_block_config(const BlockClusterOptions& options) {
   Config config{.cluster_name = "test", .fault_tolerance = options.fault_tolerance};
-  config.injected_bug = options.injected_bug;
   for (DiskId disk = 0; disk < options.server_count; ++disk) {
     const std::string name = fmt::format("disk-{}", disk);
     config.block_servers.push_back({name, {name, 7000}, name, name, options.disk_size});

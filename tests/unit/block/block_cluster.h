@@ -13,7 +13,6 @@ struct BlockClusterOptions {
   uint32_t fault_tolerance = 1;
   DiskId server_count = 3;
   uint64_t disk_size = 16 * kMiB;
-  std::string injected_bug;
 };
 
 Config make_block_config(const BlockClusterOptions& options);

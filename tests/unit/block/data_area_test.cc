@@ -1,4 +1,5 @@
 #include "block_cluster.h"
+#include "simulator/disabled_guard.h"
 
 namespace gyrefs {
 namespace {
@@ -163,7 +164,7 @@ TEST_P(DataAreaTest, FenceIsDurableAndStopsAllIoExceptTheClusterRecord) {
   EXPECT_EQ(server_.disk.get_write_count(), write_count);
   EXPECT_OK(simulator_.run(blocks.write_reserved({KeySpace::kClusterRecord}, {1, 1}, "record")));
 
-  simulator_.get_config().injected_bug = "skip_fence";
+  const DisabledGuard guard("fence");
   EXPECT_OK(write(0, make_sectors('a')));
 }
 

@@ -1,5 +1,6 @@
 #include "block/placement.h"
 #include "block_cluster.h"
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
 namespace gyrefs {
@@ -10,11 +11,10 @@ namespace {
 // linearizable if it returns an issued version that is not below any that was visible before it started.
 class FaultSimulation {
  public:
-  FaultSimulation(uint64_t seed, std::string injected_bug)
+  explicit FaultSimulation(uint64_t seed)
       : cluster_({.seed = seed,
                   .fault_tolerance = static_cast<uint32_t>(seed % 3),
-                  .server_count = static_cast<DiskId>(2 * (seed % 3) + 1 + seed / 3 % 3),
-                  .injected_bug = std::move(injected_bug)}) {
+                  .server_count = static_cast<DiskId>(2 * (seed % 3) + 1 + seed / 3 % 3)}) {
     network_.get_options() = {
         .long_delay_probability = 0.01, .maximum_long_delay = 100ms, .reset_probability = 0.001};
     for (Incarnation incarnation = 2; incarnation < 4; ++incarnation) {
@@ -222,7 +222,7 @@ class FaultSimulation {
 TEST(FaultSimulationTest, RegistersAreLinearizable) {
   std::map<std::string, uint64_t> probe_totals;
   for (const uint64_t seed : list_seeds(1, 36)) {
-    FaultSimulation simulation(seed, "");
+    FaultSimulation simulation(seed);
     EXPECT_EQ(simulation.run(), "") << "seed " << seed;
     for (const char* name : {"probe_disk_replaced", "probe_rollback_detected", "probe_metadata_log_corrupt",
                              "probe_boot_number_forgotten", "probe_catch_up_by_timeout"}) {
@@ -233,10 +233,11 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
 }
 
 TEST(FaultSimulationTest, DetectsInjectedBugs) {
-  for (const char* bug : {"skip_sync", "skip_catch_up", "keep_rolled_back_entries"}) {
+  for (const char* bug : {"disk_sync", "catch_up", "rollback_discard"}) {
+    const DisabledGuard guard(bug);
     bool is_detected = false;
     for (uint64_t seed = 1; seed <= 100 && !is_detected; ++seed) {
-      is_detected = !FaultSimulation(seed, bug).run().empty();
+      is_detected = !FaultSimulation(seed).run().empty();
     }
     EXPECT_TRUE(is_detected) << bug;
   }

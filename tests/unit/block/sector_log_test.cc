@@ -1,5 +1,6 @@
 #include "block/disk_layout.h"
 #include "block_cluster.h"
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
 namespace gyrefs {
@@ -9,8 +10,7 @@ namespace {
 // blocks share the log, whose cleaner passes it many times.
 class SectorWorkload {
  public:
-  SectorWorkload(uint64_t seed, const std::string& injected_bug)
-      : cluster_({.seed = seed, .fault_tolerance = 0, .server_count = 1, .injected_bug = injected_bug}) {
+  explicit SectorWorkload(uint64_t seed) : cluster_({.seed = seed, .fault_tolerance = 0, .server_count = 1}) {
     simulator_.get_config().logged_shard_limit = 4 * kSectorSize;
   }
 
@@ -80,7 +80,7 @@ TEST(SectorLogFaultTest, KeepsTheLastWriteOfEachSectorAcrossCrashes) {
                                          {"probe_log_batch_invalid", 0}};
   for (const uint64_t seed : list_seeds(1, 6)) {
     SCOPED_TRACE(seed);
-    SectorWorkload workload(seed, "");
+    SectorWorkload workload(seed);
     EXPECT_EQ(workload.count_wrong_sectors(), 0);
     for (auto& [name, total] : totals) total += workload.get_counter(name);
   }
@@ -88,9 +88,10 @@ TEST(SectorLogFaultTest, KeepsTheLastWriteOfEachSectorAcrossCrashes) {
 }
 
 TEST(SectorLogFaultTest, DetectsInjectedBugs) {
-  for (const char* bug : {"skip_overlap_write_back", "skip_trim_write_back", "replay_written_back_sectors"}) {
+  for (const char* bug : {"overlap_write_back", "trim_write_back", "sector_replay_position"}) {
+    const DisabledGuard guard(bug);
     uint64_t seed = 1;
-    while (seed <= 50 && SectorWorkload(seed, bug).count_wrong_sectors() == 0) ++seed;
+    while (seed <= 50 && SectorWorkload(seed).count_wrong_sectors() == 0) ++seed;
     EXPECT_LE(seed, 50) << bug;
   }
 }

@@ -79,7 +79,6 @@ TEST(ConfigFileTest, DerivesFaultToleranceFromFailureGroups) {
 
 TEST(ConfigFileTest, RejectsUnknownKeys) {
   EXPECT_THAT(get_error(make_text("lease_duraton = '1s'")), HasSubstr(":2: lease_duraton: unknown key"));
-  EXPECT_THAT(get_error(make_text("injected_bug = 'x'")), HasSubstr(":2: injected_bug: unknown key"));
   EXPECT_THAT(get_error_after_edit("disk = 'disk1'", "disc = 'disk1'"), HasSubstr(":14: disc: unknown key"));
   EXPECT_THAT(get_error_after_edit("[[manager]]", "[[managers]]"), HasSubstr(":3: managers: unknown key"));
 }

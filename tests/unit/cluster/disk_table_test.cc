@@ -6,6 +6,7 @@
 #include "cluster/view_codec.h"
 #include "cluster_scenario.h"
 #include "simulator/assertions.h"
+#include "simulator/disabled_guard.h"
 
 namespace gyrefs {
 namespace {
@@ -158,7 +159,7 @@ TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
 }
 
 TEST_P(DiskTableTest, ReplacedServerStillServesWithoutTheWait) {
-  simulator_.get_config().injected_bug = "skip_replace_wait";
+  const DisabledGuard guard("disk_replacement_wait");
   replace_isolated_server();
   EXPECT_OK(read_with_config(simulator_.get_config(), 2));
 }

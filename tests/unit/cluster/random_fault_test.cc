@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "invariant_checker.h"
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
 namespace gyrefs {
@@ -11,8 +12,8 @@ constexpr double kMaxClockDrift = 0.03;
 // Random faults, followed by a phase without faults in which the cluster must become ready.
 class FaultRun {
  public:
-  FaultRun(uint64_t seed, std::string injected_bug)
-      : simulator_(seed, {.injected_bug = std::move(injected_bug)}),
+  explicit FaultRun(uint64_t seed)
+      : simulator_(seed),
         cluster_(simulator_, {.block_server_count = 3 + seed % 4,
                               .fault_tolerance = seed % 4 < 2 ? 1U : 2U,
                               .manager_count = 1 + seed % 3,
@@ -120,18 +121,18 @@ class FaultRun {
 };
 
 TEST(RandomFaultTest, InvariantsHoldAndTheClusterRecovers) {
-  for (const uint64_t seed : list_seeds(1, 100)) EXPECT_EQ(FaultRun(seed, "").run(), "");
+  for (const uint64_t seed : list_seeds(1, 100)) EXPECT_EQ(FaultRun(seed).run(), "");
 }
 
 class InjectedBugTest : public testing::TestWithParam<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(Guards, InjectedBugTest,
-                         testing::Values("forget_vote", "skip_fence_wait", "expel_before_lease_end"));
+                         testing::Values("vote_uncertainty", "fence_wait", "expulsion_wait"));
 
 TEST_P(InjectedBugTest, IsDetected) {
+  const DisabledGuard guard(GetParam());
   std::string violation;
-  for (uint64_t seed = 1; seed <= 300 && violation.empty(); ++seed)
-    violation = FaultRun(seed, GetParam()).run();
+  for (uint64_t seed = 1; seed <= 300 && violation.empty(); ++seed) violation = FaultRun(seed).run();
   EXPECT_NE(violation, "");
 }
 

@@ -2,6 +2,7 @@
 
 #include "echo_service.h"
 #include "simulator/assertions.h"
+#include "simulator/disabled_guard.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs {
@@ -158,9 +159,8 @@ TEST_F(RpcTest, IdleClientHasNoEvents) {
 }
 
 // Returns whether a request that a partition held started after a successful drain.
-bool starts_after_drain(uint64_t seed, std::string injected_bug) {
+bool starts_after_drain(uint64_t seed) {
   RpcFixture fixture(seed);
-  fixture.simulator.get_config().injected_bug = std::move(injected_bug);
   EXPECT_OK(fixture.run_call("first"));
   fixture.network.partition_one_way("driver", "server");
   EXPECT_ERROR(ECONNRESET, fixture.run_call("held"));
@@ -174,8 +174,9 @@ bool starts_after_drain(uint64_t seed, std::string injected_bug) {
 TEST(RpcDrainTest, NewConnectionSupersedesHeldFrames) {
   int detection_count = 0;
   for (uint64_t seed = 0; seed < 50; ++seed) {
-    EXPECT_FALSE(starts_after_drain(seed, "")) << "seed " << seed;
-    detection_count += starts_after_drain(seed, "rpc_no_supersede") ? 1 : 0;
+    EXPECT_FALSE(starts_after_drain(seed)) << "seed " << seed;
+    const DisabledGuard guard("superseded_connection");
+    detection_count += starts_after_drain(seed) ? 1 : 0;
   }
   EXPECT_GT(detection_count, 0);
 }

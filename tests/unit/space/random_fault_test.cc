@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 #include "space_cluster.h"
 
@@ -15,15 +16,14 @@ constexpr size_t kNodeCount = 3;
 // fault_tolerance disks fail. Afterwards the table must hold exactly the committed and unfreed bytes.
 class RandomFaultScenario {
  public:
-  explicit RandomFaultScenario(uint64_t seed, std::string injected_bug = {})
+  explicit RandomFaultScenario(uint64_t seed)
       : cluster_({.seed = seed,
                   .disk_count = 3 + seed % 6,
                   .fault_tolerance = seed % 6 < 2 ? 1U : 2U,
                   .max_data_shards = seed % 5 == 0 ? 1U : 4U,
                   .disk_size = 8 * kMiB,
                   .node_count = kNodeCount,
-                  .data_cache_size = seed % 2 * kMiB,
-                  .injected_bug = std::move(injected_bug)}) {}
+                  .data_cache_size = seed % 2 * kMiB}) {}
 
   // Returns the number of simulator events.
   uint64_t run() {
@@ -155,10 +155,11 @@ TEST(RandomFaultReplayTest, DependsOnlyOnTheSeed) {
 }
 
 bool detects_injected_bug(uint64_t seed, const std::string& bug) {
+  const DisabledGuard guard(bug);
   testing::TestPartResultArray failures;
   const testing::ScopedFakeTestPartResultReporter reporter(&failures);
   try {
-    RandomFaultScenario(seed, bug).run();
+    RandomFaultScenario(seed).run();
   } catch (const std::runtime_error&) {
     return true;
   }
@@ -173,8 +174,8 @@ TEST_P(InjectedBugTest, IsDetected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
-                         testing::Values("space_skip_durability", "space_skip_quarantine",
-                                         "space_ignore_snapshot", "space_skip_repair"));
+                         testing::Values("region_table_durability", "row_quarantine", "kept_extents",
+                                         "background_repair"));
 
 }  // namespace
 }  // namespace gyrefs

@@ -64,9 +64,8 @@ void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more
 
 SpaceCluster::SpaceCluster(const SpaceClusterOptions& options)
     : options_(options),
-      simulator_(options.seed, {.max_data_shards = options.max_data_shards,
-                                .data_cache_size = options.data_cache_size,
-                                .injected_bug = options.injected_bug}),
+      simulator_(options.seed,
+                 {.max_data_shards = options.max_data_shards, .data_cache_size = options.data_cache_size}),
       fixture_(simulator_, {.block_server_count = options.disk_count,
                             .fault_tolerance = options.fault_tolerance,
                             .disk_size = options.disk_size,

@@ -18,7 +18,6 @@ struct SpaceClusterOptions {
   size_t node_count = 2;
   // Small by default, so that reads reach the disks.
   uint64_t data_cache_size = 0;
-  std::string injected_bug;
   std::function<void(DiskId, BlockServerConfig&)> configure_block_server;
 };
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 #include "storage/object_inspection.h"
 #include "storage_fixture.h"
@@ -295,10 +296,10 @@ TEST(ObjectCrashTest, MatchesTheModelAndLeaksNoBlock) {
 }
 
 TEST(ObjectCrashTest, DetectsASkippedCloseMarker) {
+  const DisabledGuard guard("close_marker");
   std::string violation;
   for (uint64_t seed = 1; seed <= 50 && violation.empty(); ++seed) {
     ObjectCrashScenario scenario(seed);
-    scenario.config.injected_bug = "skip_close_marker";
     violation = scenario.simulator.run(scenario.run());
   }
   EXPECT_NE(violation, "");

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "simulator/disabled_guard.h"
 #include "storage/log_layout.h"
 #include "storage_fixture.h"
 
@@ -192,19 +193,19 @@ struct LogCrashScenario : LogFixture {
   std::map<std::string, LogPosition> position_by_snapshot{{"", 0}};
 };
 
-std::string run_log_scenario(uint64_t seed, const std::string& injected_bug) {
+std::string run_log_scenario(uint64_t seed) {
   LogCrashScenario scenario(seed);
-  scenario.config.injected_bug = injected_bug;
   return scenario.simulator.run(scenario.run());
 }
 
 TEST(RecoveryLogCrashTest, SealsAgreeAndKeepEveryDurableRecord) {
-  for (uint64_t seed = 1; seed <= 1000; ++seed) ASSERT_EQ(run_log_scenario(seed, ""), "") << "seed " << seed;
+  for (uint64_t seed = 1; seed <= 1000; ++seed) ASSERT_EQ(run_log_scenario(seed), "") << "seed " << seed;
 }
 
 TEST(RecoveryLogCrashTest, DetectsASkippedSeal) {
   std::set<std::string> violations;
-  for (uint64_t seed = 1; seed <= 50; ++seed) violations.insert(run_log_scenario(seed, "skip_seal"));
+  const DisabledGuard guard("log_seal");
+  for (uint64_t seed = 1; seed <= 50; ++seed) violations.insert(run_log_scenario(seed));
   EXPECT_THAT(violations, testing::Contains("two seals differ"));
 }
 

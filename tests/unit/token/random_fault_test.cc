@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 #include "token_cluster.h"
 
@@ -18,10 +19,9 @@ constexpr uint64_t kFileSize = 64;
 // Runs random token and lock operations on every member under faults, and then requires progress everywhere.
 class RandomScenario {
  public:
-  RandomScenario(uint64_t seed, std::string injected_bug)
+  explicit RandomScenario(uint64_t seed)
       : cluster_(kNodeCount, seed,
-                 {.token_policy = seed % 8 == 7 ? TokenPolicy::kClassic : TokenPolicy::kAdaptive,
-                  .injected_bug = std::move(injected_bug)},
+                 {.token_policy = seed % 8 == 7 ? TokenPolicy::kClassic : TokenPolicy::kAdaptive},
                  std::bind_front(&RandomScenario::run_member, this)) {}
 
   // Returns the violations.
@@ -231,7 +231,7 @@ class RandomScenario {
 TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
   std::map<std::string, uint64_t> totals;
   for (const uint64_t seed : list_seeds(1, 16)) {
-    RandomScenario scenario(seed, "");
+    RandomScenario scenario(seed);
     ASSERT_THAT(scenario.run(), testing::IsEmpty()) << "seed " << seed;
     for (const char* name : {"token_request_count", "revoke_count", "probe_token_batch_retry",
                              "probe_token_release_crosses_grant", "probe_token_rebuild_waits_for_recovery",
@@ -244,7 +244,7 @@ TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
 
 TEST(RandomFaultTest, IsDeterministic) {
   const auto count_events = [] {
-    RandomScenario scenario(3, "");
+    RandomScenario scenario(3);
     scenario.run();
     return scenario.get_simulator().get_event_count();
   };
@@ -254,15 +254,15 @@ TEST(RandomFaultTest, IsDeterministic) {
 class InjectedBugTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(InjectedBugTest, IsDetected) {
+  const DisabledGuard guard(GetParam());
   uint64_t seed = 1;
-  while (seed <= 100 && RandomScenario(seed, GetParam()).run().empty()) ++seed;
+  while (seed <= 100 && RandomScenario(seed).run().empty()) ++seed;
   RecordProperty("first_failing_seed", seed);
   EXPECT_LE(seed, 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(Token, InjectedBugTest,
-                         testing::Values("skip_rebuild_gate", "release_dead_tokens_early",
-                                         "ignore_crossing_release"));
+                         testing::Values("rebuild_gate", "dead_token_retention", "crossing_release"));
 
 }  // namespace
 }  // namespace gyrefs
