@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "fs/credentials.h"
 #include "fs/types.h"
 #include "space/extent_store.h"
 #include "token/lock_client.h"
@@ -25,7 +26,8 @@ class PageCacheListener {
 };
 
 // The file system operations of one incarnation, reached through Node::run. Failures carry errno values.
-// Permission checks are the caller's. An inode that has been deleted gives ESTALE.
+// An operation with a `caller` checks its permission in the transaction that makes the change
+// (authorization.h). An inode that has been deleted gives ESTALE.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -33,14 +35,17 @@ class FileSystem {
   virtual Task<Result<Attributes>> lookup(InodeId directory, std::string name) = 0;
   // The size is exact.
   virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
-  virtual Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes) = 0;
+  virtual Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes,
+                                                  Credentials caller = {}) = 0;
   // Creates an inode of any type. Fails with EEXIST if the name exists.
-  virtual Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties) = 0;
-  virtual Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name) = 0;
-  virtual Task<Status> unlink(InodeId directory, std::string name) = 0;
-  virtual Task<Status> remove_directory(InodeId directory, std::string name) = 0;
+  virtual Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties,
+                                          Credentials caller = {}) = 0;
+  virtual Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name,
+                                        Credentials caller = {}) = 0;
+  virtual Task<Status> unlink(InodeId directory, std::string name, Credentials caller = {}) = 0;
+  virtual Task<Status> remove_directory(InodeId directory, std::string name, Credentials caller = {}) = 0;
   virtual Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
-                              std::string target_name, RenameMode mode) = 0;
+                              std::string target_name, RenameMode mode, Credentials caller = {}) = 0;
   // Returns up to `max_count` entries after `cookie` (0 for the start), "." and ".." included; none at the
   // end.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
@@ -51,8 +56,8 @@ class FileSystem {
   virtual Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) = 0;
   // A `value` of nullopt removes the attribute.
   virtual Task<Status> set_extended_attribute(InodeId inode, std::string name,
-                                              std::optional<std::string> value,
-                                              ExtendedAttributeMode mode) = 0;
+                                              std::optional<std::string> value, ExtendedAttributeMode mode,
+                                              Credentials caller = {}) = 0;
 
   // Keeps a regular file alive, even if it is unlinked, until close.
   virtual Task<Result<FileHandle>> open(InodeId inode) = 0;
@@ -66,9 +71,9 @@ class FileSystem {
   virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data) = 0;
   // Atomic, and durable on return. Returns the offset of the data.
   virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
-  // Like AttributeChanges::clear_privileges. Precedes every write of an unprivileged user, so it decides from
-  // the cached mode, and sends no message unless a bit must be cleared.
-  virtual Task<Status> clear_privileges(FileHandle file) = 0;
+  // Like AttributeChanges::is_write. Precedes every write of an unprivileged user, so it decides from the
+  // cached mode, and sends no message unless the file has a set-id bit.
+  virtual Task<Status> clear_privileges(FileHandle file, Credentials caller = {}) = 0;
   // For fsync and close: makes the times of the file exact on every node. Cheap if nothing is dirty.
   virtual Task<Status> flush(FileHandle file) = 0;
   // fallocate: turns `range` into a hole if `punch_hole`, and extends the file over it unless `keep_size`.

@@ -30,6 +30,12 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .change_time = record.change_time()};
 }
 
+void set_permissions(proto::Inode& record, Permissions permissions) {
+  record.set_mode(permissions.mode);
+  record.set_user_id(permissions.user_id);
+  record.set_group_id(permissions.group_id);
+}
+
 void record_change(proto::Inode& record, WallTime time) {
   record.set_change_time(std::max(record.change_time(), time));
 }

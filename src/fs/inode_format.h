@@ -4,6 +4,7 @@
 
 #include "base/key_encoding.h"
 #include "base/result.h"
+#include "fs/credentials.h"
 #include "fs/types.h"
 #include "proto/fs.pb.h"
 
@@ -48,6 +49,7 @@ Result<Message> parse_stored(std::string_view bytes) {
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value);
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
+void set_permissions(proto::Inode& record, Permissions permissions);
 // Advances the change time to `time`.
 void record_change(proto::Inode& record, WallTime time);
 // Applies the size and time of a change of the contents. A `time` of 0 leaves the times unchanged.

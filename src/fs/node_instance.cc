@@ -83,30 +83,33 @@ Task<Result<Attributes>> NodeInstance::get_attributes(InodeId inode) {
   return metadata_.get_attributes(inode);
 }
 
-Task<Result<Attributes>> NodeInstance::set_attributes(InodeId inode, AttributeChanges changes) {
-  return attributes_.set_attributes(inode, changes);
+Task<Result<Attributes>> NodeInstance::set_attributes(InodeId inode, AttributeChanges changes,
+                                                      Credentials caller) {
+  return attributes_.set_attributes(inode, changes, std::move(caller));
 }
 
-Task<Result<Attributes>> NodeInstance::create(InodeId directory, std::string name, NewInode properties) {
-  return directories_.create(directory, std::move(name), std::move(properties));
+Task<Result<Attributes>> NodeInstance::create(InodeId directory, std::string name, NewInode properties,
+                                              Credentials caller) {
+  return directories_.create(directory, std::move(name), std::move(properties), std::move(caller));
 }
 
-Task<Result<Attributes>> NodeInstance::link(InodeId inode, InodeId directory, std::string name) {
-  return directories_.link(inode, directory, std::move(name));
+Task<Result<Attributes>> NodeInstance::link(InodeId inode, InodeId directory, std::string name,
+                                            Credentials caller) {
+  return directories_.link(inode, directory, std::move(name), std::move(caller));
 }
 
-Task<Status> NodeInstance::unlink(InodeId directory, std::string name) {
-  return directories_.remove(directory, std::move(name), false);
+Task<Status> NodeInstance::unlink(InodeId directory, std::string name, Credentials caller) {
+  return directories_.remove(directory, std::move(name), false, std::move(caller));
 }
 
-Task<Status> NodeInstance::remove_directory(InodeId directory, std::string name) {
-  return directories_.remove(directory, std::move(name), true);
+Task<Status> NodeInstance::remove_directory(InodeId directory, std::string name, Credentials caller) {
+  return directories_.remove(directory, std::move(name), true, std::move(caller));
 }
 
 Task<Status> NodeInstance::rename(InodeId source_directory, std::string source_name, InodeId target_directory,
-                                  std::string target_name, RenameMode mode) {
+                                  std::string target_name, RenameMode mode, Credentials caller) {
   return directories_.rename(source_directory, std::move(source_name), target_directory,
-                             std::move(target_name), mode);
+                             std::move(target_name), mode, std::move(caller));
 }
 
 Task<Result<std::vector<DirectoryEntry>>> NodeInstance::read_directory(InodeId directory, uint64_t cookie,
@@ -126,8 +129,9 @@ Task<Result<std::vector<std::string>>> NodeInstance::list_extended_attributes(In
 
 Task<Status> NodeInstance::set_extended_attribute(InodeId inode, std::string name,
                                                   std::optional<std::string> value,
-                                                  ExtendedAttributeMode mode) {
-  return attributes_.set_extended_attribute(inode, std::move(name), std::move(value), mode);
+                                                  ExtendedAttributeMode mode, Credentials caller) {
+  return attributes_.set_extended_attribute(inode, std::move(name), std::move(value), mode,
+                                            std::move(caller));
 }
 
 Task<Result<FileHandle>> NodeInstance::open(InodeId inode) { return files_.open(inode); }
@@ -155,9 +159,9 @@ Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data) {
   co_return co_await writer_.append(open_file.inode, std::move(data));
 }
 
-Task<Status> NodeInstance::clear_privileges(FileHandle file) {
+Task<Status> NodeInstance::clear_privileges(FileHandle file, Credentials caller) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await attributes_.clear_privileges(open_file.inode);
+  co_return co_await attributes_.clear_privileges(open_file.inode, std::move(caller));
 }
 
 Task<Status> NodeInstance::flush(FileHandle file) {

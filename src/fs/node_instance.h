@@ -24,27 +24,30 @@ class NodeInstance final : public FileSystem, RevokeHandler {
 
   Task<Result<Attributes>> lookup(InodeId directory, std::string name) override;
   Task<Result<Attributes>> get_attributes(InodeId inode) override;
-  Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes) override;
-  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties) override;
-  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name) override;
-  Task<Status> unlink(InodeId directory, std::string name) override;
-  Task<Status> remove_directory(InodeId directory, std::string name) override;
+  Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes,
+                                          Credentials caller) override;
+  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties,
+                                  Credentials caller) override;
+  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name,
+                                Credentials caller) override;
+  Task<Status> unlink(InodeId directory, std::string name, Credentials caller) override;
+  Task<Status> remove_directory(InodeId directory, std::string name, Credentials caller) override;
   Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
-                      std::string target_name, RenameMode mode) override;
+                      std::string target_name, RenameMode mode, Credentials caller) override;
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<std::string>> read_symlink(InodeId inode) override;
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) override;
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) override;
   Task<Status> set_extended_attribute(InodeId inode, std::string name, std::optional<std::string> value,
-                                      ExtendedAttributeMode mode) override;
+                                      ExtendedAttributeMode mode, Credentials caller) override;
   Task<Result<FileHandle>> open(InodeId inode) override;
   Task<Status> close(FileHandle file) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Status> write(FileHandle file, uint64_t offset, Buffer data) override;
   Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
-  Task<Status> clear_privileges(FileHandle file) override;
+  Task<Status> clear_privileges(FileHandle file, Credentials caller) override;
   Task<Status> flush(FileHandle file) override;
   Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;
   Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) override;

@@ -37,15 +37,17 @@ struct AttributeChanges {
   std::optional<uint64_t> size;
   std::optional<WallTime> access_time;
   std::optional<WallTime> modification_time;
-  // Clears the setuid bit, and the setgid bit if the group may execute.
-  bool clear_privileges = false;
+  // `size` is set through a file that is open for writing, so the permissions of the inode do not matter.
+  bool has_write_access = false;
+  // Clears the set-id bits as a write does. Implied by `size`.
+  bool is_write = false;
+  // Clears the set-id bits as chown does. Implied by `user_id` and `group_id`.
+  bool is_chown = false;
 };
 
-// The properties of an inode to create.
+// The properties of an inode to create. Its owner and group follow from the caller and the directory.
 struct NewInode {
   uint32_t mode = 0;
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
   uint32_t device = 0;
   std::string symlink_target;
 };

@@ -48,6 +48,7 @@ Task<Reply> Session::set_attributes(const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
   const InodeId inode = request.header.nodeid;
   const AttributeChanges changes = decode_attribute_changes(input);
+  const Credentials caller = decode_credentials(request.header, (input.valid & FATTR_KILL_SUIDGID) == 0);
   std::optional<FileHandle> file;
   if (changes.size && (input.valid & FATTR_FH) != 0) {
     CO_ASSIGN_OR_RETURN(file, files_.find_handle(input.fh));
@@ -59,7 +60,7 @@ Task<Reply> Session::set_attributes(const Request& request) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await node_.run([=](FileSystem& file_system) -> Task<Result<Attributes>> {
                         if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
-                        co_return co_await file_system.set_attributes(inode, changes);
+                        co_return co_await file_system.set_attributes(inode, changes, caller);
                       }));
   co_return make_reply(encode_attributes(attributes));
 }
@@ -131,8 +132,8 @@ Task<Reply> Session::set_extended_attribute(const Request& request) {
     if ((flags & XATTR_REPLACE) == 0) mode = ExtendedAttributeMode::kCreateOrReplace;
     if ((flags & XATTR_CREATE) != 0) mode = ExtendedAttributeMode::kCreate;
   }
-  co_return make_empty_reply(
-      co_await call(&FileSystem::set_extended_attribute, request.header.nodeid, name, value, mode));
+  co_return make_empty_reply(co_await call(&FileSystem::set_extended_attribute, request.header.nodeid, name,
+                                           value, mode, decode_credentials(request.header)));
 }
 
 Task<Reply> Session::get_space_usage() {

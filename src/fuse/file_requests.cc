@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "fuse/conversions.h"
 #include "fuse/session.h"
 #include "runtime/combinators.h"
 
@@ -37,11 +38,11 @@ Task<Result<fuse_open_out>> Session::open_file(Attributes& attributes, uint32_t 
   const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
   const uint64_t number = files_.add_file({file, is_read_only});
   if ((flags & O_TRUNC) != 0) {
-    const Result<Attributes> truncated =
-        co_await call(&FileSystem::set_attributes, file.inode,
-                      AttributeChanges{.size = 0,
-                                       .modification_time = AttributeChanges::kCurrentTime,
-                                       .clear_privileges = (open_flags & FUSE_OPEN_KILL_SUIDGID) != 0});
+    const Result<Attributes> truncated = co_await call(
+        &FileSystem::set_attributes, file.inode,
+        AttributeChanges{
+            .size = 0, .modification_time = AttributeChanges::kCurrentTime, .has_write_access = true},
+        Credentials{.keeps_set_id_bits = (open_flags & FUSE_OPEN_KILL_SUIDGID) == 0});
     if (!truncated.ok()) request_tasks_.spawn(release_file(number));
     CO_ASSIGN_OR_RETURN(attributes, truncated);
   }
@@ -125,9 +126,10 @@ Task<Reply> Session::write_file(const Request& request) {
   const bool is_append =
       (call_flags & RWF_APPEND) != 0 || ((input.flags & O_APPEND) != 0 && (call_flags & kNoAppendFlag) == 0);
   const Buffer& data = request.write_data;
+  const Credentials caller = decode_credentials(request.header, false);
   CO_RETURN_IF_ERROR(co_await node_.run([=](FileSystem& file_system) -> Task<Status> {
     if ((input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0) {
-      CO_RETURN_IF_ERROR(co_await file_system.clear_privileges(file));
+      CO_RETURN_IF_ERROR(co_await file_system.clear_privileges(file, caller));
     }
     if (is_append) co_return (co_await file_system.append(file, data)).status();
     co_return co_await file_system.write(file, input.offset, data);
@@ -141,7 +143,9 @@ Task<Reply> Session::allocate_range(const Request& request) {
   constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
   // FALLOCATE and COPY_FILE_RANGE have no flag for a caller without CAP_FSETID.
-  if (request.header.uid != 0) CO_RETURN_IF_ERROR(co_await call(&FileSystem::clear_privileges, file));
+  if (request.header.uid != 0)
+    CO_RETURN_IF_ERROR(
+        co_await call(&FileSystem::clear_privileges, file, decode_credentials(request.header, false)));
   co_return make_empty_reply(
       co_await call(&FileSystem::allocate, file, Range{input.offset, input.offset + input.length},
                     (input.mode & kZeroingModes) != 0, (input.mode & FALLOC_FL_KEEP_SIZE) != 0));
@@ -161,7 +165,9 @@ Task<Reply> Session::copy_file_range(const Request& request) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle source, files_.find_handle(input.fh_in));
   CO_ASSIGN_OR_RETURN(const FileHandle target, files_.find_handle(input.fh_out));
-  if (request.header.uid != 0) CO_RETURN_IF_ERROR(co_await call(&FileSystem::clear_privileges, target));
+  if (request.header.uid != 0)
+    CO_RETURN_IF_ERROR(
+        co_await call(&FileSystem::clear_privileges, target, decode_credentials(request.header, false)));
   const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
   const uint64_t chunk_size = std::min(kCopyChunkSize, environment_.config.atomic_write_size);
   const TimePoint deadline = environment_.runtime.get_time() + kMaxCopyDuration;

@@ -60,10 +60,9 @@ Task<> Session::close_after_delay(uint64_t number) {
 }
 
 Task<Reply> Session::create_entry(const Request& request, std::string name, NewInode properties) {
-  properties.user_id = request.header.uid;
-  properties.group_id = request.header.gid;
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await call(&FileSystem::create, request.header.nodeid, name, properties));
+                      co_await call(&FileSystem::create, request.header.nodeid, name, properties,
+                                    decode_credentials(request.header)));
   co_return make_reply(encode_entry(attributes));
 }
 
@@ -71,14 +70,13 @@ Task<Reply> Session::create_and_open_file(const Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
   const InodeId directory = request.header.nodeid;
   const std::string name = request.get_string(sizeof(input));
-  const NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS),
-                            .user_id = request.header.uid,
-                            .group_id = request.header.gid};
+  const NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS)};
   const TimePoint deadline = environment_.runtime.get_time() + environment_.config.operation_timeout;
   // An iteration is repeated if another node removes the file meanwhile.
   while (environment_.runtime.get_time() < deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
-    Result<Attributes> attributes = co_await call(&FileSystem::create, directory, name, properties);
+    Result<Attributes> attributes =
+        co_await call(&FileSystem::create, directory, name, properties, decode_credentials(request.header));
     if (has_error(attributes.status(), EEXIST) && (input.flags & O_EXCL) == 0) {
       environment_.count_event("probe_create_found_existing_file");
       flags = input.flags;
@@ -104,7 +102,7 @@ Task<Reply> Session::link_entry(const Request& request) {
   const auto input = request.get_argument<fuse_link_in>();
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await call(&FileSystem::link, input.oldnodeid, request.header.nodeid,
-                                    request.get_string(sizeof(input))));
+                                    request.get_string(sizeof(input)), decode_credentials(request.header)));
   co_return make_reply(encode_entry(attributes));
 }
 
@@ -116,9 +114,9 @@ Task<Reply> Session::rename_entry(const Request& request, size_t argument_size) 
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;
   const std::string source_name = request.get_string(argument_size);
-  co_return make_empty_reply(co_await call(&FileSystem::rename, request.header.nodeid, source_name,
-                                           input.newdir,
-                                           request.get_string(argument_size + source_name.size() + 1), mode));
+  co_return make_empty_reply(co_await call(
+      &FileSystem::rename, request.header.nodeid, source_name, input.newdir,
+      request.get_string(argument_size + source_name.size() + 1), mode, decode_credentials(request.header)));
 }
 
 // The handle only keeps the inode alive after its removal.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include "fuse/conversions.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -151,9 +152,11 @@ Task<Reply> Session::handle_request(const Request& request) {
     case FUSE_LINK:
       co_return co_await link_entry(request);
     case FUSE_UNLINK:
-      co_return make_empty_reply(co_await call(&FileSystem::unlink, inode, request.get_string()));
+      co_return make_empty_reply(co_await call(&FileSystem::unlink, inode, request.get_string(),
+                                               decode_credentials(request.header)));
     case FUSE_RMDIR:
-      co_return make_empty_reply(co_await call(&FileSystem::remove_directory, inode, request.get_string()));
+      co_return make_empty_reply(co_await call(&FileSystem::remove_directory, inode, request.get_string(),
+                                               decode_credentials(request.header)));
     case FUSE_RENAME:
       co_return co_await rename_entry(request, sizeof(fuse_rename_in));
     case FUSE_RENAME2:

@@ -23,11 +23,10 @@ class NamespaceWorkload final : public Workload {
     const uint64_t choice = client.get_random_below(12);
     if (choice < 3) {
       const Tag tag = ++tag_count_ * 2 + client.get_random_below(2);
-      const NewInode properties{.mode = uint32_t(NamespaceModel::is_directory(tag) ? S_IFDIR : S_IFREG),
-                                .user_id = tag};
+      const NewInode properties{.mode = uint32_t(NamespaceModel::is_directory(tag) ? S_IFDIR : S_IFREG)};
       co_await modify(
           client, fmt::format("create {} {}", describe(path), tag),
-          [&](FileSystem& fs) { return fs.create(directory, name, properties); },
+          [&](FileSystem& fs) { return fs.create(directory, name, properties, {.user_id = tag}); },
           [=](NamespaceModel& model) { return model.add(path, tag, false); });
       co_await lookup(client, path);
     } else if (choice < 4 && !recent_files_.empty()) {

@@ -17,15 +17,16 @@ Status check_name(const std::string& name) {
 
 }  // namespace
 
-Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string name, NewInode properties) {
+Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string name, NewInode properties,
+                                                 Credentials caller) {
   proto::DirectoryChangeRequest request;
   proto::Inode& record = *request.mutable_create()->mutable_properties();
   record.set_mode(properties.mode);
-  record.set_user_id(properties.user_id);
-  record.set_group_id(properties.group_id);
+  record.set_user_id(caller.user_id);
+  record.set_group_id(caller.group_id);
   record.set_device(properties.device);
   record.set_symlink_target(std::move(properties.symlink_target));
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
   co_return co_await get_result_attributes(reply.created_inode(), record);
@@ -39,38 +40,46 @@ Task<Result<Attributes>> DirectoryClient::get_result_attributes(InodeId inode, p
   co_return attributes;
 }
 
-Task<Result<Attributes>> DirectoryClient::link(InodeId inode, InodeId directory, std::string name) {
+Task<Result<Attributes>> DirectoryClient::link(InodeId inode, InodeId directory, std::string name,
+                                               Credentials caller) {
   proto::DirectoryChangeRequest request;
   request.mutable_link()->set_inode(inode);
-  CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request)));
+  CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request), std::move(caller)));
   proto::Inode last_record;
   last_record.set_mode(inodes_.get(inode)->type);
   co_return co_await get_result_attributes(inode, last_record);
 }
 
-Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool is_directory) {
+Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool is_directory,
+                                     Credentials caller) {
   proto::DirectoryChangeRequest request;
   request.mutable_remove()->set_is_directory(is_directory);
-  co_return (co_await send_change(directory, std::move(name), std::move(request))).status();
+  co_return (co_await send_change(directory, std::move(name), std::move(request), std::move(caller)))
+      .status();
 }
 
 Task<Status> DirectoryClient::rename(InodeId source_directory, std::string source_name,
-                                     InodeId target_directory, std::string target_name, RenameMode mode) {
+                                     InodeId target_directory, std::string target_name, RenameMode mode,
+                                     Credentials caller) {
   CO_RETURN_IF_ERROR(check_name(target_name));
   proto::DirectoryChangeRequest request;
   request.mutable_rename()->set_target_directory(target_directory);
   request.mutable_rename()->set_target_name(std::move(target_name));
   request.mutable_rename()->set_mode(static_cast<uint32_t>(mode));
-  co_return (co_await send_change(source_directory, std::move(source_name), std::move(request))).status();
+  co_return (
+      co_await send_change(source_directory, std::move(source_name), std::move(request), std::move(caller)))
+      .status();
 }
 
-Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(
-    InodeId directory, std::string name, proto::DirectoryChangeRequest request) {
+Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,
+                                                                       proto::DirectoryChangeRequest request,
+                                                                       Credentials caller) {
   CO_RETURN_IF_ERROR(check_name(name));
   const TimePoint deadline = context_.get_deadline();
   const InodeReference inode = inodes_.get(directory);
   const Mutex::Permit lock = co_await inode->request_mutex.acquire();
   request.set_name(std::move(name));
+  *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
   request.set_takes_over(std::exchange(inode->should_take_over, false));
   if (request.takes_over()) inode->metanode = context_.membership.get_incarnation();

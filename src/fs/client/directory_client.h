@@ -11,16 +11,18 @@ class DirectoryClient {
   DirectoryClient(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata)
       : context_(context), inodes_(inodes), metadata_(metadata) {}
 
-  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties);
-  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name);
-  Task<Status> remove(InodeId directory, std::string name, bool is_directory);
+  Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties,
+                                  Credentials caller);
+  Task<Result<Attributes>> link(InodeId inode, InodeId directory, std::string name, Credentials caller);
+  Task<Status> remove(InodeId directory, std::string name, bool is_directory, Credentials caller);
   Task<Status> rename(InodeId source_directory, std::string source_name, InodeId target_directory,
-                      std::string target_name, RenameMode mode);
+                      std::string target_name, RenameMode mode, Credentials caller);
 
  private:
   Task<Result<Attributes>> get_result_attributes(InodeId inode, proto::Inode last_record);
   Task<Result<proto::DirectoryChangeReply>> send_change(InodeId directory, std::string name,
-                                                        proto::DirectoryChangeRequest request);
+                                                        proto::DirectoryChangeRequest request,
+                                                        Credentials caller);
 
   NodeContext context_;
   InodeCache& inodes_;

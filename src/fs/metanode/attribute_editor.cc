@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fs/authorization.h"
 #include "fs/metanode/block_map.h"
 
 namespace gyrefs {
@@ -9,18 +10,10 @@ namespace {
 
 constexpr size_t kMaxExtendedAttributeSize = 64 * kKiB;
 
-uint32_t remove_privileges(uint32_t mode) {
-  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
-}
-
-void apply_changes(proto::Inode& record, const AttributeChanges& changes, WallTime now) {
+void apply_size_and_times(proto::Inode& record, const AttributeChanges& changes, WallTime now) {
   const auto resolve_time = [&](WallTime time) {
     return time == AttributeChanges::kCurrentTime ? now : time;
   };
-  if (changes.clear_privileges) record.set_mode(remove_privileges(record.mode()));
-  if (changes.mode) record.set_mode((record.mode() & S_IFMT) | (*changes.mode & ALLPERMS));
-  if (changes.user_id) record.set_user_id(*changes.user_id);
-  if (changes.group_id) record.set_group_id(*changes.group_id);
   if (changes.size) {
     record.set_size(*changes.size);
     record_modification(record, now);
@@ -36,22 +29,33 @@ void apply_changes(proto::Inode& record, const AttributeChanges& changes, WallTi
   record_change(record, now);
 }
 
+// Returns `error` once the state of `inode` from which it follows is durable (I4).
+Task<Status> refuse_change(LockedInode& inode, Status error) {
+  co_await InodeOwner::unlock_durably(inode);
+  co_return error;
+}
+
 }  // namespace
 
-Task<Result<Attributes>> AttributeEditor::set_attributes(InodeId id, AttributeChanges changes) {
+Task<Result<Attributes>> AttributeEditor::set_attributes(InodeId id, AttributeChanges changes,
+                                                         Credentials caller) {
   if (changes.size > kMaxFileSize) co_return make_error(EFBIG);
-  CO_RETURN_IF_ERROR(co_await commit_attributes(id, changes));
+  CO_RETURN_IF_ERROR(co_await commit_attributes(id, changes, std::move(caller)));
   if (changes.size) co_await inodes_.invalidate_pages(id, {*changes.size, kInfinity});
   co_return co_await metadata_.get_attributes(id);
 }
 
-Task<Status> AttributeEditor::clear_privileges(InodeReference inode) {
+Task<Status> AttributeEditor::clear_privileges(InodeReference inode, Credentials caller) {
   CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await metadata_.get_mode(inode));
-  if (remove_privileges(mode) == mode) co_return Status();
-  co_return co_await commit_attributes(inode->id, {.clear_privileges = true});
+  if ((mode & (S_ISUID | S_ISGID)) == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(inode->id, false));
+  CO_ASSIGN_OR_RETURN(const uint32_t new_mode,
+                      compute_mode_after_write(caller, make_attributes(inode->id, record)));
+  if (new_mode == record.mode()) co_return Status();
+  co_return co_await commit_attributes(inode->id, {.is_write = true}, std::move(caller));
 }
 
-Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges changes) {
+Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges changes, Credentials caller) {
   const TimePoint deadline = context_.get_deadline();
   const InodeReference cached = inodes_.get(id);
   // A dirty write that is flushed later must undo neither a truncation nor an explicit time.
@@ -68,7 +72,11 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
   if (changes.size && !S_ISREG(inode.record.mode()))
     co_return make_error(S_ISDIR(inode.record.mode()) ? EISDIR : EINVAL);
-  apply_changes(inode.record, changes, context_.runtime.get_wall_time());
+  const Result<Permissions> permissions =
+      authorize_attribute_changes(caller, inode.get_attributes(), changes);
+  if (!permissions.ok()) co_return co_await refuse_change(inode, permissions.status());
+  set_permissions(inode.record, *permissions);
+  apply_size_and_times(inode.record, changes, context_.runtime.get_wall_time());
   InodeChange change;
   change.update(inode);
   if (changes.size) {
@@ -81,13 +89,15 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
 
 Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string name,
                                                      std::optional<std::string> value,
-                                                     ExtendedAttributeMode mode) {
+                                                     ExtendedAttributeMode mode, Credentials caller) {
   if (name.empty() || name.size() > kMaxNameLength) co_return make_error(ERANGE);
   if (value && value->size() > kMaxExtendedAttributeSize) co_return make_error(E2BIG);
   const TimePoint deadline = context_.get_deadline();
   if (value) CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
   CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  if (const Status status = check_extended_attribute_change(caller, inode.get_attributes()); !status.ok())
+    co_return co_await refuse_change(inode, status);
   const std::string key = make_key(KeyPrefix::kExtendedAttribute, name);
   CO_ASSIGN_OR_RETURN(const auto old_value, co_await inode.object->get(key));
   if (old_value && value && mode == ExtendedAttributeMode::kCreate) co_return make_error(EEXIST);

@@ -12,13 +12,13 @@ class AttributeEditor {
                   MetadataReader& metadata)
       : context_(context), inodes_(inodes), owner_(owner), flusher_(flusher), metadata_(metadata) {}
 
-  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
-  Task<Status> clear_privileges(InodeReference inode);
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes, Credentials caller);
+  Task<Status> clear_privileges(InodeReference inode, Credentials caller);
   Task<Status> set_extended_attribute(InodeId id, std::string name, std::optional<std::string> value,
-                                      ExtendedAttributeMode mode);
+                                      ExtendedAttributeMode mode, Credentials caller);
 
  private:
-  Task<Status> commit_attributes(InodeId id, AttributeChanges changes);
+  Task<Status> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
 
   NodeContext context_;
   InodeCache& inodes_;

@@ -1,7 +1,9 @@
 #include "fs/metanode/directory_editor.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include "fs/authorization.h"
 #include "fs/metanode/sender_state.h"
 
 namespace gyrefs {
@@ -14,10 +16,31 @@ constexpr uint32_t kPrefetchDistance = 4;
 constexpr uint32_t kMaxLinkCount = 65000;
 
 // Checks that `child` may lose its name to an operation on a directory (`expects_directory`) or on a file.
-Task<Status> check_removable(const LockedInode& child, bool expects_directory) {
-  if (S_ISDIR(child.record.mode()) != expects_directory)
-    co_return make_error(expects_directory ? ENOTDIR : EISDIR);
-  if (!expects_directory) co_return Status();
+Status check_removable(const Credentials& caller, const LockedInode& directory, const LockedInode& child,
+                       bool expects_directory) {
+  RETURN_IF_ERROR(check_entry_removal(caller, directory.get_attributes(), child.get_attributes()));
+  if (S_ISDIR(child.record.mode()) == expects_directory) return {};
+  return make_error(expects_directory ? ENOTDIR : EISDIR);
+}
+
+// `target` is null if the new name does not exist. The order of the checks is that of Linux.
+Status check_rename(const Credentials& caller, const LockedInode& source_directory, const LockedInode& source,
+                    const LockedInode& target_directory, const LockedInode* target, RenameMode mode) {
+  RETURN_IF_ERROR(check_entry_removal(caller, source_directory.get_attributes(), source.get_attributes()));
+  const LockedInode* exchanged = mode == RenameMode::kExchange ? target : nullptr;
+  const bool expects_directory = S_ISDIR((exchanged != nullptr ? exchanged : &source)->record.mode());
+  RETURN_IF_ERROR(target != nullptr ? check_removable(caller, target_directory, *target, expects_directory)
+                                    : check_entry_creation(caller, target_directory.get_attributes()));
+  // A move to another parent changes the entry "..".
+  for (const LockedInode* moved : {&source, exchanged}) {
+    if (moved != nullptr && S_ISDIR(moved->record.mode()) && &source_directory != &target_directory)
+      RETURN_IF_ERROR(check_access(caller, moved->get_attributes(), W_OK));
+  }
+  return {};
+}
+
+Task<Status> check_no_entries(const LockedInode& child) {
+  if (!S_ISDIR(child.record.mode())) co_return Status();
   CO_ASSIGN_OR_RETURN(const bool is_empty, co_await is_directory_empty(child));
   co_return is_empty ? Status() : make_error(ENOTEMPTY);
 }
@@ -49,6 +72,7 @@ struct DirectoryEditor::Attempt {
 
   Incarnation sender;
   const proto::DirectoryChangeRequest& request;
+  Credentials caller = parse_credentials(request.caller());
   TimePoint deadline;
   std::set<InodeId> required_ids;
   // Moves a directory to another parent. The ancestors, which include the directory itself, are then stable.
@@ -166,7 +190,8 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
 
   if (!attempt.require({entry->inode()})) co_return make_error(EAGAIN);
   LockedInode& child = attempt.locked.at(entry->inode());
-  CO_RETURN_IF_ERROR(co_await check_removable(child, request.remove().is_directory()));
+  CO_RETURN_IF_ERROR(check_removable(attempt.caller, directory, child, request.remove().is_directory()));
+  CO_RETURN_IF_ERROR(co_await check_no_entries(child));
   remove_entry(directory, attempt.change, request.name(), *entry, attempt.time);
   drop_link(child, attempt.change, attempt.time);
   co_return Status();
@@ -175,24 +200,27 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
 Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry& entry) {
   const proto::DirectoryChangeRequest& request = attempt.request;
   if (entry) co_return make_error(EEXIST);
-  CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   LockedInode& directory = attempt.get_directory();
   LockedInode& child = attempt.locked.at(request.has_link() ? request.link().inode() : attempt.new_id);
   proto::Inode& record = child.record;
+  if (request.has_link() && child.is_live())
+    CO_RETURN_IF_ERROR(check_link_source(attempt.caller, child.get_attributes()));
+  CO_RETURN_IF_ERROR(check_entry_creation(attempt.caller, directory.get_attributes()));
+  CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   if (request.has_link()) {
     if (!child.is_live() || record.link_count() == 0) co_return make_error(ENOENT);
     if (S_ISDIR(record.mode())) co_return make_error(EPERM);
     if (record.link_count() >= kMaxLinkCount) co_return make_error(EMLINK);
     record.set_link_count(record.link_count() + 1);
   } else {
+    CO_ASSIGN_OR_RETURN(const Permissions permissions,
+                        compute_new_permissions(attempt.caller, directory.get_attributes(),
+                                                request.create().properties().mode()));
     record = request.create().properties();
+    set_permissions(record, permissions);
     record.set_link_count(S_ISDIR(record.mode()) ? 2 : 1);
     record.set_access_time(attempt.time);
     record_modification(record, attempt.time, record.symlink_target().size());
-    if ((directory.record.mode() & S_ISGID) != 0) {
-      record.set_group_id(directory.record.group_id());
-      if (S_ISDIR(record.mode())) record.set_mode(record.mode() | S_ISGID);
-    }
   }
   add_entry(directory, attempt.change, request.name(), child, attempt.time);
   if (request.has_create()) *attempt.reply.mutable_created_record() = record;
@@ -220,11 +248,12 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   if (target && attempt.source_ancestors.contains(target->inode())) {
     co_return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
   }
-  if (target && mode != RenameMode::kExchange) {
-    CO_RETURN_IF_ERROR(co_await check_removable(attempt.locked.at(target->inode()), S_ISDIR(entry.type())));
-  }
-
+  CO_RETURN_IF_ERROR(check_rename(attempt.caller, source_directory, attempt.locked.at(entry.inode()),
+                                  target_directory, target ? &attempt.locked.at(target->inode()) : nullptr,
+                                  mode));
   const bool removes_entry = target && mode != RenameMode::kExchange;
+  if (removes_entry) CO_RETURN_IF_ERROR(co_await check_no_entries(attempt.locked.at(target->inode())));
+
   const bool lengthens_name = !target && rename.target_name().size() > attempt.request.name().size();
   if (!removes_entry && (lengthens_name || attempt.is_new_sender)) {
     CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));

@@ -20,6 +20,7 @@ struct InodeActivity {
 // Exclusive access to an inode of which this node is the metanode. The role cannot move while it exists.
 struct LockedInode {
   InodeId get_id() const { return cached->id; }
+  Attributes get_attributes() const { return make_attributes(get_id(), record); }
   bool is_live() const { return object->exists() && !record.is_deleted(); }
 
   // Returns the value of `key`, or nullopt.
