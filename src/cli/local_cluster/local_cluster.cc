@@ -9,7 +9,7 @@
 #include "cli/cluster_key.h"
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
-#include "cli/local_cluster/supervisor.h"
+#include "cli/local_cluster/process_launcher.h"
 #include "runtime/linux/linux_disk.h"
 
 namespace gyrefs {

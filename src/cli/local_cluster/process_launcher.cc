@@ -1,4 +1,4 @@
-#include "cli/local_cluster/supervisor.h"
+#include "cli/local_cluster/process_launcher.h"
 
 #include <absl/strings/str_join.h>
 #include <mntent.h>
