@@ -1,0 +1,68 @@
+#include "fuse/notifications.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "fs/types.h"
+#include "runtime/linux/event_loop.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+template <typename Body>
+void write_notification(int descriptor, fuse_notify_code code, Body body, iovec data = {}) {
+  fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + data.iov_len),
+                         .error = code};
+  const std::array<iovec, 3> vectors{{{&header, sizeof(header)}, {&body, sizeof(body)}, data}};
+  std::ignore = writev(descriptor, vectors.data(), vectors.size());
+}
+
+}  // namespace
+
+void write_invalidation(int descriptor, uint64_t node_id, Range range) {
+  // A length of 0 reaches to the end of the file.
+  const int64_t length = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length());
+  write_notification(descriptor, FUSE_NOTIFY_INVAL_INODE,
+                     fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(range.begin), length});
+}
+
+void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size) {
+  // The kernel raises its cached size before it copies the data, so a store of the last byte from a null
+  // pointer changes the size and no page. See journal/fuse-cached-size.md.
+  write_notification(descriptor, FUSE_NOTIFY_STORE,
+                     fuse_notify_store_out{.nodeid = node_id, .offset = size - 1, .size = 1}, {nullptr, 1});
+}
+
+Result<int> isolate_thread(int device_descriptor) {
+  // A signal handler would write to a descriptor that this thread does not have.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const int clone = close_range(device_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0
+                        ? open("/dev/fuse", O_RDWR | O_CLOEXEC)
+                        : -1;
+  uint32_t original = device_descriptor;
+  if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &original) != 0) {
+    return make_system_error(errno, "cannot clone the descriptor of /dev/fuse");
+  }
+  close_other_descriptors({clone});
+  return clone;
+}
+
+void close_other_descriptors(std::vector<int> retained_descriptors) {
+  std::ranges::sort(retained_descriptors);
+  int first = STDERR_FILENO + 1;
+  for (const int retained : retained_descriptors) {
+    if (first < retained) close_range(first, retained - 1, 0);
+    first = std::max(first, retained + 1);
+  }
+  close_range(first, ~0U, 0);
+}
+
+}  // namespace gyrefs::fuse
