@@ -15,13 +15,15 @@ void Scheduler::start_timer(Waiter& waiter) {
   if (position == timers_.begin()) on_deadline_changed();
 }
 
-void Scheduler::run_ready_waiters(TimePoint now) {
+IntrusiveList<Waiter> Scheduler::take_ready_waiters(TimePoint now) {
   while (!timers_.empty() && timers_.begin()->deadline <= now) {
     timers_.begin()->timed_out = true;
     schedule(*timers_.begin());
   }
-  IntrusiveList<Waiter> batch;
-  batch.swap(ready_);
+  return std::move(ready_);
+}
+
+void Scheduler::resume_waiters(IntrusiveList<Waiter> batch) {
   while (!batch.empty()) {
     const std::coroutine_handle<> handle = batch.front().handle;
     batch.pop_front();

@@ -40,9 +40,10 @@ class Scheduler {
   void start_timer(Waiter& waiter);
 
  protected:
-  // Resumes the waiters that are ready at `now`. Those that become ready meanwhile wait for the next call.
-  void run_ready_waiters(TimePoint now);
-  // Returns when run_ready_waiters next has work: TimePoint::min() for now, TimePoint::max() for never.
+  // Removes and returns the waiters that are ready at `now`.
+  IntrusiveList<Waiter> take_ready_waiters(TimePoint now);
+  static void resume_waiters(IntrusiveList<Waiter> batch);
+  // Returns when take_ready_waiters next has work: TimePoint::min() for now, TimePoint::max() for never.
   TimePoint get_next_deadline() const;
   // Called when get_next_deadline() may have decreased.
   virtual void on_deadline_changed() = 0;

@@ -75,6 +75,7 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_option("--seeds", seed_count, "Number of seeds");
   app.add_option("--jobs", job_count, "Number of concurrent runs");
   app.add_flag("!--no-faults", options.has_faults, "Inject no fault");
+  app.add_flag("--delays", options.has_delays, "Delay coroutines at random suspension points");
   app.add_option("--disable-guard", guard_name, "Disable a guard, and succeed once a seed detects that");
   app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");
   app.add_flag("--check-determinism", checks_determinism, "Run each seed twice");

@@ -77,6 +77,7 @@ class Scenario {
     for (SimulatedProcess* node : nodes_) node->start([this, node](Environment) { return run_node(*node); });
     wait_until([&] { return phase_ == Phase::kLoad; }, "the start");
 
+    if (options_.has_delays) simulator_.enable_random_delays();
     FaultInjector faults(simulator_, cluster_, nodes_);
     if (!options_.has_faults) faults.heal();
     if (options_.has_faults && simulator_.get_random_bool(0.15)) {
@@ -91,6 +92,7 @@ class Scenario {
       }
     }
     faults.heal();
+    simulator_.get_delay_options() = {};
     if (administrator_) {
       administrator_->stop();
       wait_until([&] { return administrator_->is_finished(); }, "the disk operation");

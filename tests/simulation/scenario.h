@@ -11,6 +11,7 @@ namespace gyrefs {
 struct ScenarioOptions {
   uint64_t seed = 1;
   bool has_faults = true;
+  bool has_delays = false;
   size_t forecast_node_count = 0;
 };
 

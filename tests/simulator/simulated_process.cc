@@ -17,6 +17,8 @@ constexpr Duration kMaxWorkerDelay = 200us;
 // Steps take no time, except that this many in succession take kBusyDelay, so a busy loop cannot stop time.
 constexpr uint64_t kMaxImmediateSteps = 1000;
 constexpr Duration kBusyDelay = 1ms;
+// The limit of a delay is DelayOptions::maximum_delay divided by one of this many powers of two.
+constexpr uint64_t kDelayScaleCount = 6;
 
 class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -190,13 +192,34 @@ void SimulatedProcess::on_deadline_changed() {
   next_step_ = simulator_.schedule_at(step_time, [this] { run_step(); });
 }
 
+void SimulatedProcess::delay_random_waiters(IntrusiveList<Waiter>& waiters) {
+  const DelayOptions& options = simulator_.get_delay_options();
+  for (auto entry = waiters.begin(); entry != waiters.end();) {
+    Waiter& waiter = *entry++;
+    // The start of a task is no suspension point: TaskGroup guarantees the order in which tasks start.
+    const bool is_task_start = waiter.scheduler == nullptr;
+    if (is_task_start || !simulator_.get_random_bool(options.probability)) continue;
+    // Cancellation removes the waiter from this list.
+    const auto delayed = std::make_shared<IntrusiveList<Waiter>>();
+    waiter.unlink();
+    delayed->push_back(waiter);
+    ++metrics_.get_counter("delayed_resumption_count");
+    const Duration limit = options.maximum_delay / (1 << simulator_.get_random_below(kDelayScaleCount));
+    simulator_.schedule_after(simulator_.get_random_duration(0ns, limit), [this, delayed] {
+      if (!delayed->empty()) schedule(delayed->front());
+    });
+  }
+}
+
 void SimulatedProcess::run_step() {
   next_step_.reset();
   if (is_crashed() || is_paused()) return;
   if (steps_until_pause_) --*steps_until_pause_;
   is_in_step_ = true;
   for (const auto& callback : std::exchange(callbacks_, {})) callback();
-  run_ready_waiters(get_time());
+  IntrusiveList<Waiter> waiters = take_ready_waiters(get_time());
+  delay_random_waiters(waiters);
+  resume_waiters(std::move(waiters));
   is_in_step_ = false;
   if (callbacks_.empty() && get_next_deadline() > get_time()) {
     immediate_step_count_ = 0;

@@ -73,6 +73,7 @@ class SimulatedProcess final : public Runtime, private Network {
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, Lane lane) override;
   void on_deadline_changed() override;
   void boot();
+  void delay_random_waiters(IntrusiveList<Waiter>& waiters);
   void run_step();
   void run_to_completion(Task<> task, Duration time_limit);
 

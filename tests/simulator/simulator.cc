@@ -12,6 +12,11 @@ Simulator::~Simulator() {
   discard_events();
 }
 
+void Simulator::enable_random_delays() {
+  constexpr std::array kChoices{DelayOptions{0.3, 1ms}, DelayOptions{0.03, 20ms}, DelayOptions{0.003, 1s}};
+  delay_options_ = kChoices[get_random_below(kChoices.size())];
+}
+
 SimulatedProcess& Simulator::add_process(std::string host) {
   return *processes_.emplace_back(std::make_unique<SimulatedProcess>(*this, std::move(host)));
 }

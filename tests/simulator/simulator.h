@@ -14,6 +14,14 @@
 
 namespace gyrefs {
 
+// Delays the resumption of single coroutines, while the rest of their process continues. This reorders the
+// steps within a process, which the latencies of the network and the disks cannot do.
+struct DelayOptions {
+  // Applies to each resumption of a suspended coroutine.
+  double probability = 0;
+  Duration maximum_delay{};
+};
+
 // Runs processes, a network and disks on one thread in virtual time. A run depends only on its seed.
 // The environment variable GYREFS_SIMULATOR_LOG (trace, debug, info, ...) enables the loggers.
 //
@@ -37,6 +45,10 @@ class Simulator : public EventQueue {
   // Shared by all processes. May be changed at any time.
   Config& get_config() { return config_; }
   SimulatedNetwork& get_network() { return network_; }
+  // May be changed at any time.
+  DelayOptions& get_delay_options() { return delay_options_; }
+  // Selects delays by the seed: frequent short ones, rare long ones, or a mean between the two.
+  void enable_random_delays();
 
   // The returned references are valid for the life of the Simulator.
   SimulatedProcess& add_process(std::string host);
@@ -66,6 +78,7 @@ class Simulator : public EventQueue {
 
  private:
   Config config_;
+  DelayOptions delay_options_;
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<SimulatedDisk>> disks_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;

@@ -82,7 +82,7 @@ void LinuxRuntime::run_to_completion(Task<> task) {
   while (true) {
     int round_count = 0;
     do {
-      run_ready_waiters(get_time());
+      resume_waiters(take_ready_waiters(get_time()));
     } while (get_next_deadline() == TimePoint::min() && ++round_count < kMaxRoundsPerTurn);
     state_->loop.run_deferred();
     if (group.is_empty()) return;
