@@ -1,32 +1,36 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <linux/fuse.h>
 
-#include <array>
-#include <optional>
-#include <string_view>
-
-#include "runtime/environment.h"
+#include "fuse/caller_thread.h"
+#include "fuse/user_thread_pool.h"
 
 namespace gyrefs::fuse {
 
-struct SystemCall {
-  // -1 outside a system call, and for a worker thread of io_uring.
-  int64_t number = -1;
-  std::array<uint64_t, 6> arguments{};
-};
-
-// Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a blocked thread.
-std::optional<SystemCall> parse_system_call(std::string_view text);
-
-// Finds out, through /proc, what the FUSE protocol does not tell about the thread that waits for a request.
-// That needs the permission to trace the thread.
+// Finds out what the FUSE protocol does not tell about the thread that waits for a request.
+// A request is answered only after the calls for it have returned. Event loop only.
 class CallerInspector {
  public:
-  explicit CallerInspector(const Environment& environment) : environment_(environment) {}
-  CallerInspector(const CallerInspector&) = delete;
-  CallerInspector& operator=(const CallerInspector&) = delete;
-  ~CallerInspector() { close_descriptors(); }
+  explicit CallerInspector(const Environment& environment)
+      : environment_(environment), threads_(environment) {}
+
+  // Returns inspect(const CallerThread&), a Result, computed on a thread of the request's user. `inspect`
+  // captures by value. Fails with ETIMEDOUT after Config::operation_timeout.
+  template <typename Inspect, typename Value = std::invoke_result_t<Inspect, const CallerThread&>>
+  Task<Value> inspect_caller(fuse_in_header header, Inspect inspect) {
+    const auto result = std::make_shared<std::optional<Value>>();
+    UserThreadPool::Function function = [result, inspect = std::move(inspect),
+                                         thread_id = header.pid](const std::atomic<bool>& is_cancelled) {
+      result->emplace(inspect(CallerThread(thread_id, is_cancelled)));
+    };
+    const TimePoint deadline = environment_.runtime.get_time() + environment_.config.operation_timeout;
+    if (!co_await threads_.run_function(header.uid, std::move(function), deadline)) {
+      environment_.count_event("caller_inspection_timeout_count");
+      co_return make_error(ETIMEDOUT, "the inspection of the calling thread timed out");
+    }
+    if (!(*result)->ok()) environment_.count_event("caller_inspection_failure_count");
+    co_return std::move(**result);
+  }
 
   // Returns nullopt if the call is unknown.
   Task<std::optional<SystemCall>> get_system_call(uint32_t thread_id);
@@ -34,13 +38,8 @@ class CallerInspector {
   Task<uint64_t> get_write_flags(uint32_t thread_id, uint64_t offset);
 
  private:
-  // Returns an empty string on failure.
-  std::string read_system_call_file(uint32_t thread_id);
-  void close_descriptors();
-
   Environment environment_;
-  // Opening the file costs several times more than reading it.
-  absl::flat_hash_map<uint32_t, int> descriptors_;
+  UserThreadPool threads_;
 };
 
 }  // namespace gyrefs::fuse

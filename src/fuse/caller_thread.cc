@@ -1,0 +1,123 @@
+#include "fuse/caller_thread.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr size_t kMaxCachedDescriptorCount = 128;
+constexpr Duration kMaxRunningRetryDelay = 10ms;
+// Bounds what one process_vm_readv copies after a cancellation.
+constexpr size_t kMaxMemoryReadSize = 16 * kMiB;
+
+// These functions bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
+// the calling thread has a private descriptor table.
+int open_proc_file(uint32_t thread_id, std::string_view name) {
+  const std::string path = absl::StrCat("/proc/", thread_id, "/", std::string(name));
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+void close_proc_file(int descriptor) { syscall(SYS_close, descriptor); }
+
+Result<std::string> read_proc_file(int descriptor, size_t offset) {
+  std::array<char, 4096> text;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const ssize_t size = syscall(SYS_pread64, descriptor, text.data(), text.size(), offset);
+  if (size < 0) return make_error(errno);
+  return std::string(text.data(), size);
+}
+
+}  // namespace
+
+std::optional<SystemCall> parse_system_call(std::string_view text) {
+  // The number, six arguments, the stack pointer and the program counter.
+  const std::vector<absl::string_view> fields =
+      absl::StrSplit(absl::string_view(text.data(), text.size()), ' ');
+  SystemCall call;
+  // The worker threads of io_uring have no stack pointer, and show the registers of their creator.
+  if (fields[0] == "-1" || (fields.size() == 9 && fields[7] == "0x0")) return call;
+  if (fields.size() != 9 || !absl::SimpleAtoi(fields[0], &call.number)) return {};
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    if (!absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index])) return {};
+  }
+  return call;
+}
+
+Result<std::string> CallerThread::read_file(std::string_view name) const {
+  if (is_cancelled_) return make_error(ECANCELED);
+  const int descriptor = open_proc_file(thread_id_, name);
+  if (descriptor < 0) return make_error(errno);
+  const absl::Cleanup close_file = [descriptor] { close_proc_file(descriptor); };
+  for (std::string text; !is_cancelled_;) {
+    ASSIGN_OR_RETURN(const std::string part, read_proc_file(descriptor, text.size()));
+    if (part.empty()) return text;
+    text += part;
+  }
+  return make_error(ECANCELED);
+}
+
+Result<SystemCall> CallerThread::get_system_call() const {
+  // The thread is still running if it was preempted between queuing its request and going to sleep.
+  for (Duration delay = 10us; !is_cancelled_; delay = std::min(2 * delay, kMaxRunningRetryDelay)) {
+    ASSIGN_OR_RETURN(const std::string text, read_system_call_file());
+    if (const std::optional<SystemCall> call = parse_system_call(text)) return *call;
+    if (!text.starts_with("running")) return make_error(EPROTO, "unknown format of /proc/TID/syscall");
+    std::this_thread::sleep_for(delay);
+  }
+  return make_error(ECANCELED);
+}
+
+Result<size_t> CallerThread::read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const {
+  std::vector<iovec> remainder(sources.begin(), sources.end());
+  size_t copied_size = 0;
+  for (size_t index = 0; index < remainder.size() && copied_size < target.size();) {
+    if (is_cancelled_) return make_error(ECANCELED);
+    const iovec local{target.data() + copied_size, std::min(target.size() - copied_size, kMaxMemoryReadSize)};
+    const ssize_t result = process_vm_readv(static_cast<pid_t>(thread_id_), &local, 1, &remainder[index],
+                                            std::min<size_t>(remainder.size() - index, IOV_MAX), 0);
+    if (result < 0 && errno == EFAULT) break;
+    if (result < 0) return make_error(errno);
+    size_t size = result;
+    copied_size += size;
+    for (; index < remainder.size() && remainder[index].iov_len <= size; ++index) {
+      size -= remainder[index].iov_len;
+    }
+    if (size > 0) {
+      remainder[index] = {static_cast<uint8_t*>(remainder[index].iov_base) + size,
+                          remainder[index].iov_len - size};
+    }
+  }
+  return copied_size;
+}
+
+Result<std::string> CallerThread::read_system_call_file() const {
+  // Opening the file costs several times more than reading it. The descriptors end with the calling thread.
+  thread_local absl::flat_hash_map<uint32_t, int> descriptors;
+  if (const auto entry = descriptors.find(thread_id_); entry != descriptors.end()) {
+    Result<std::string> text = read_proc_file(entry->second, 0);
+    if (text.ok()) return text;
+    // The thread may have ended, and another may have its id.
+    close_proc_file(descriptors.extract(entry).mapped());
+  }
+  if (descriptors.size() >= kMaxCachedDescriptorCount) {
+    for (const auto& [thread_id, descriptor] : std::exchange(descriptors, {})) close_proc_file(descriptor);
+  }
+  const int descriptor = open_proc_file(thread_id_, "syscall");
+  if (descriptor < 0) return make_error(errno);
+  descriptors[thread_id_] = descriptor;
+  return read_proc_file(descriptor, 0);
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+
+namespace gyrefs::fuse {
+
+struct SystemCall {
+  bool operator==(const SystemCall&) const = default;
+
+  // -1 outside a system call, and for a worker thread of io_uring.
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a blocked thread.
+std::optional<SystemCall> parse_system_call(std::string_view text);
+
+// Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
+// process likes, so only a function that CallerInspector runs has access to this class.
+//
+// Once `is_cancelled` is set, the request may have been answered and `thread_id` may name another program.
+// All methods then fail with ECANCELED.
+class CallerThread {
+ public:
+  CallerThread(uint32_t thread_id, const std::atomic<bool>& is_cancelled)
+      : thread_id_(thread_id), is_cancelled_(is_cancelled) {}
+
+  uint32_t get_id() const { return thread_id_; }
+  // Returns the content of /proc/TID/`name`.
+  Result<std::string> read_file(std::string_view name) const;
+  // Waits until the thread is blocked. This method and the next need the permission to trace the thread.
+  Result<SystemCall> get_system_call() const;
+  // Copies the concatenation of `sources` until `target` is full or an address is unreadable, and returns the
+  // byte count.
+  Result<size_t> read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const;
+
+  // Fails with EFAULT unless all `count` elements are readable.
+  template <typename Element>
+  Result<std::vector<Element>> read_array(uint64_t address, size_t count) const {
+    std::vector<Element> elements(count);
+    const std::span bytes(reinterpret_cast<uint8_t*>(elements.data()), count * sizeof(Element));
+    ASSIGN_OR_RETURN(const size_t size, read_memory(std::array{make_buffer(address, bytes.size())}, bytes));
+    if (size < bytes.size()) return make_error(EFAULT);
+    return elements;
+  }
+
+  static iovec make_buffer(uint64_t address, uint64_t size) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
+    return {reinterpret_cast<void*>(address), size};
+  }
+
+ private:
+  Result<std::string> read_system_call_file() const;
+
+  const uint32_t thread_id_;
+  const std::atomic<bool>& is_cancelled_;
+};
+
+}  // namespace gyrefs::fuse
