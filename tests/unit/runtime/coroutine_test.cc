@@ -120,6 +120,18 @@ TEST_F(CoroutineTest, CollectAllKeepsArgumentOrder) {
   EXPECT_EQ(simulator.get_time(), TimePoint(3s));
 }
 
+// Without a tail call for each transfer of control, as in some unoptimized builds, the stack overflows.
+TEST_F(CoroutineTest, TasksThatNeverSuspendNeedNoStackSpace) {
+  constexpr int kTaskCount = 1'000'000;
+  const auto return_one = []() -> Task<int> { co_return 1; };
+  const auto sum_results = [&]() -> Task<int> {
+    int sum = 0;
+    for (int index = 0; index < kTaskCount; ++index) sum += co_await return_one();
+    co_return sum;
+  };
+  EXPECT_EQ(simulator.run(sum_results()), kTaskCount);
+}
+
 TEST_F(CoroutineTest, TimeoutCancelsTask) {
   EXPECT_EQ(simulator.run(run_with_timeout(runtime, 2s, return_after(1s, 1))), 1);
   EXPECT_EQ(simulator.run(run_with_timeout(runtime, 2s, return_after(3s, 2))), std::nullopt);
