@@ -1,9 +1,13 @@
 #pragma once
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 
+#include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
+
+#include "base/types.h"
 
 namespace gyrefs {
 
@@ -11,6 +15,24 @@ namespace gyrefs {
 inline uint32_t compute_crc32c(const void* data, size_t size, uint32_t previous = 0) {
   return ~crc32_iscsi(static_cast<unsigned char*>(const_cast<void*>(data)), static_cast<int>(size),
                       ~previous);
+}
+
+// Returns the CRC-64 (ECMA) of `size` bytes, continuing from the CRC-64 `previous` of earlier bytes.
+inline uint64_t compute_crc64(const void* data, size_t size, uint64_t previous = 0) {
+  return crc64_ecma_refl(previous, static_cast<const unsigned char*>(data), size);
+}
+
+// A sector of file data ends with the little-endian CRC32C of its other bytes, which continues from a seed.
+constexpr size_t kSectorChecksumOffset = kSectorSize - sizeof(uint32_t);
+
+inline void write_sector_checksum(uint8_t* sector, uint32_t seed) {
+  boost::endian::store_little_u32(sector + kSectorChecksumOffset,
+                                  compute_crc32c(sector, kSectorChecksumOffset, seed));
+}
+
+inline bool has_valid_sector_checksum(const uint8_t* sector, uint32_t seed) {
+  return boost::endian::load_little_u32(sector + kSectorChecksumOffset) ==
+         compute_crc32c(sector, kSectorChecksumOffset, seed);
 }
 
 }  // namespace gyrefs

@@ -33,15 +33,17 @@ Task<Status> BlockClient::call_server(DiskId disk, const Request& request, CallO
       .status();
 }
 
-Task<Status> BlockClient::write_sectors(DiskId disk, uint64_t first_sector, Buffer data) {
+Task<Status> BlockClient::write_sectors(DiskId disk, uint64_t first_sector, Buffer data,
+                                        std::optional<uint32_t> checksum_seed) {
   proto::WriteSectorsRequest request;
   request.set_first_sector(first_sector);
   environment_.metrics.get_counter("disk_write_bytes") += data.size();
   // As for a small read, the control lane saves the hops between threads.
   constexpr uint64_t kMaxControlWriteSize = 32 * kKiB;
   const Lane lane = data.size() <= kMaxControlWriteSize ? Lane::kControl : Lane::kBulk;
-  co_return co_await run_until_first(environment_.runtime,
-                                     call_server(disk, request, {.lane = lane, .payload = {std::move(data)}}),
+  CallOptions options{.lane = lane, .payload = {std::move(data)}};
+  if (checksum_seed) options.payload_check = {PayloadCheck::Kind::kSectorChecksums, *checksum_seed};
+  co_return co_await run_until_first(environment_.runtime, call_server(disk, request, std::move(options)),
                                      wait_until_hung(disk));
 }
 

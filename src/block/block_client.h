@@ -16,8 +16,11 @@ class BlockClient {
   BlockClient(const Environment& environment, RpcClient& rpc);
 
   // Succeeds once `data` is durable. After a failure, the write may be in flight until drain_writes returns.
-  Task<Status> write_sectors(DiskId disk, uint64_t first_sector, Buffer data);
-  // `use_cache` allows an answer from the block server's read cache.
+  // Passing the `checksum_seed` with which all sectors of `data` are valid saves a pass over them.
+  Task<Status> write_sectors(DiskId disk, uint64_t first_sector, Buffer data,
+                             std::optional<uint32_t> checksum_seed = std::nullopt);
+  // `use_cache` allows an answer from the block server's read cache, which only the sectors' own checksums
+  // protect in transit. Without it, an invalid sector is invalid on the disk.
   Task<Result<Buffer>> read_sectors(DiskId disk, uint64_t first_sector, uint64_t sector_count,
                                     bool use_cache = true);
   // Returns once no earlier write of this client can reach `disk`. Waits for as long as the disk is down and

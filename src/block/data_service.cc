@@ -74,6 +74,7 @@ Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSec
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   if (request.use_cache()) {
     CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(range));
+    context.reply_payload_check = {PayloadCheck::Kind::kNone};
   } else {
     CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
     context.reply_payload = {std::move(sectors)};

@@ -22,6 +22,10 @@ ClientChannel::~ClientChannel() { close("the client has shut down"); }
 Task<> ClientChannel::run(std::unique_ptr<ClientChannel> channel) {
   channel->tasks_.spawn(channel->receive_frames());
   co_await channel->monitor_peer();
+  if (channel->connection_ == nullptr) co_return;
+  RpcClient& client = channel->client_;
+  client.connection_log_.add_receive_error(client.environment_, channel->key_.first.to_string(),
+                                           *channel->connection_);
 }
 
 void ClientChannel::start_call(PendingCall& call) {
@@ -43,7 +47,7 @@ Task<Status> ClientChannel::connect() {
   hello.set_incarnation(client_.incarnation_);
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
   if (get_error_number(status) == EACCES) {
-    client_.refusal_log_.add_refusal(
+    client_.connection_log_.add_refusal(
         environment,
         fmt::format("The handshake with {} failed: {}", address.to_string(), std::string(status.message())));
   }

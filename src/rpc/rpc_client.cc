@@ -23,7 +23,7 @@ Task<Result<std::string>> RpcClient::exchange_frames(Address address, std::strin
   if (tasks_.is_cancelled()) co_return make_error(ECONNRESET, "the client has shut down");
   if (address.port == 0) co_return make_error(ECONNRESET, "the peer has no address");
   PendingCall call;
-  call.frame = {std::move(header), std::move(options.payload)};
+  call.frame = {std::move(header), std::move(options.payload), options.payload_check};
   CO_RETURN_IF_ERROR(check_frame_size(call.frame));
   get_channel({std::move(address), options.lane}).start_call(call);
   const bool has_timeout = options.timeout != Duration::max();

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "rpc/refusal_log.h"
+#include "rpc/connection_log.h"
 #include "rpc/wire_format.h"
 #include "runtime/environment.h"
 #include "runtime/network.h"
@@ -21,6 +21,7 @@ struct CallOptions {
   Lane lane = Lane::kControl;
   Duration timeout = Duration::max();
   BufferList payload;
+  PayloadCheck payload_check{};
   // Receives the payload of the reply.
   Buffer* reply_payload = nullptr;
 };
@@ -28,10 +29,10 @@ struct CallOptions {
 // Calls other processes. A method is identified by the Protocol Buffers type of its request.
 //
 // Calls to one peer on one lane start their handlers in call order. A call is sent once and never retried.
-// It fails with ECONNRESET, in doubt, if the connection is refused or breaks, if the peer's event loop has
-// been silent for kPeerTimeout (keepalives run while calls are outstanding), or if the peer does not
-// serve the method or the incarnation; and with ETIMEDOUT after CallOptions::timeout. Otherwise it waits
-// for the handler, however long that takes, and returns its reply or its error with the errno value.
+// It fails with ECONNRESET, in doubt, if the connection is refused, breaks or carries a corrupt frame, if the
+// peer's event loop has been silent for kPeerTimeout (keepalives run while calls are outstanding), or if the
+// peer does not serve the method or the incarnation; and with ETIMEDOUT after CallOptions::timeout. Otherwise
+// it waits for the handler, however long that takes, and returns its reply or its error with the errno value.
 // Connections open on demand and close when idle. A call to the process's own server is allowed.
 class RpcClient {
  public:
@@ -80,7 +81,7 @@ class RpcClient {
   Incarnation incarnation_;
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
-  RefusalLog refusal_log_;
+  ConnectionLog connection_log_;
   // The channels that have not failed. Each is owned by its coroutine.
   std::map<ChannelKey, ClientChannel*> channels_;
   TaskGroup tasks_;

@@ -36,10 +36,15 @@ void RpcServer::set_incarnation(Incarnation incarnation, std::function<bool(Inca
 }
 
 Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
-  while (true) tasks_.spawn(serve_connection(co_await listener->accept()));
+  while (true) tasks_.spawn(run_connection(co_await listener->accept()));
 }
 
-Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
+Task<> RpcServer::run_connection(std::unique_ptr<Connection> connection) {
+  co_await serve_connection(connection.get());
+  connection_log_.add_receive_error(environment_, connection->get_peer_host(), *connection);
+}
+
+Task<> RpcServer::serve_connection(Connection* connection) {
   const auto client =
       co_await handshake_limiter_.run(connection->get_peer_host(), run_handshake(*connection));
   if (!client || !client->ok()) co_return;
@@ -49,10 +54,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
 
   ServerSession& session = **accepted;
   const absl::Cleanup detach_connection = [&] {
-    if (session.connection == connection.get()) session.connection = nullptr;
+    if (session.connection == connection) session.connection = nullptr;
   };
   while (std::optional<Frame> frame = co_await connection->receive()) {
-    if (session.connection != connection.get() && GYREFS_GUARD(superseded_connection)) {
+    if (session.connection != connection && GYREFS_GUARD(superseded_connection)) {
       environment_.count_event("probe_rpc_superseded_frame");
       break;
     }
@@ -64,9 +69,9 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
 Task<Result<AuthenticatedClient>> RpcServer::run_handshake(Connection& connection) {
   auto client = co_await authenticate_client(environment_, connection, address_);
   if (get_error_number(client.status()) == EACCES) {
-    refusal_log_.add_refusal(environment_,
-                             fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
-                                         std::string(client.status().message())));
+    connection_log_.add_refusal(environment_,
+                                fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
+                                            std::string(client.status().message())));
     send_refusal(connection, client.status());
     // The client closes the connection when it has read the refusal.
     co_await connection.receive();

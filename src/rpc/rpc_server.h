@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "rpc/refusal_log.h"
+#include "rpc/connection_log.h"
 #include "rpc/wire_format.h"
 #include "runtime/environment.h"
 #include "runtime/handshake_limiter.h"
@@ -23,6 +23,7 @@ struct CallContext {
   Incarnation caller = kNoIncarnation;
   Buffer payload;
   BufferList reply_payload;
+  PayloadCheck reply_payload_check{};
 };
 
 // The listening socket of a process. It outlives its services.
@@ -54,7 +55,9 @@ class RpcServer {
   RpcServer(const Environment& environment, Address address);
 
   Task<> accept_connections(std::unique_ptr<Listener> listener);
-  Task<> serve_connection(std::unique_ptr<Connection> connection);
+  // Serves `connection`, and logs the error that ends it.
+  Task<> run_connection(std::unique_ptr<Connection> connection);
+  Task<> serve_connection(Connection* connection);
   // Sends and logs a refusal.
   Task<Result<AuthenticatedClient>> run_handshake(Connection& connection);
   // Returns the session that `connection` now belongs to.
@@ -71,7 +74,7 @@ class RpcServer {
   // A session exists while it has a connection or a running call.
   std::map<SessionKey, std::weak_ptr<ServerSession>> sessions_;
   HandshakeLimiter handshake_limiter_;
-  RefusalLog refusal_log_;
+  ConnectionLog connection_log_;
   TaskGroup tasks_;
 };
 

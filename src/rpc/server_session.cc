@@ -25,7 +25,8 @@ Task<> ServerCall::run_handler(std::unique_ptr<ServerCall> call, Task<Result<std
   // The temporary ends before `call`, whose context the handler refers to.
   Result<std::string> header = co_await Task<Result<std::string>>(std::move(handler));
   if (!header.ok()) co_return call->send_error(header.status());
-  Frame frame{*std::move(header), std::move(call->context_.reply_payload)};
+  Frame frame{*std::move(header), std::move(call->context_.reply_payload),
+              call->context_.reply_payload_check};
   const Status status = check_frame_size(frame);
   status.ok() ? call->send_reply(std::move(frame)) : call->send_error(status);
 }

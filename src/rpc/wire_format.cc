@@ -1,11 +1,12 @@
 #include "rpc/wire_format.h"
 
 #include <fmt/core.h>
-#include <isa-l/crc64.h>
 
 #include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+
+#include "base/checksum.h"
 
 namespace gyrefs {
 namespace {
@@ -71,7 +72,7 @@ Status check_frame_size(const Frame& frame) {
 
 uint64_t hash_type_name(const google::protobuf::MessageLite& message) {
   const std::string name = message.GetTypeName();
-  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(name.data()), name.size());
+  return compute_crc64(name.data(), name.size());
 }
 
 }  // namespace gyrefs

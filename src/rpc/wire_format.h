@@ -9,7 +9,7 @@
 
 namespace gyrefs {
 
-constexpr uint32_t kProtocolVersion = 2;
+constexpr uint32_t kProtocolVersion = 3;
 
 enum class FrameType : uint8_t {
   kHello = 1,       // Body: RpcHello.

@@ -17,6 +17,22 @@ enum class Lane : uint8_t {
   kBulk,     // Served by worker threads, for throughput.
 };
 
+// Selects how corruption of a payload in transit is detected, so that no byte is checksummed twice.
+struct PayloadCheck {
+  enum class Kind : uint8_t {
+    // The checksum of the frame covers the payload.
+    kFrameChecksum,
+    // Each buffer is whole sectors that satisfy has_valid_sector_checksum with `sector_seed`. The receiving
+    // connection verifies that, and the checksum of the frame covers only the sectors' checksums.
+    kSectorChecksums,
+    // The payload may arrive corrupted. Its consumer verifies it.
+    kNone,
+  };
+
+  Kind kind = Kind::kFrameChecksum;
+  uint32_t sector_seed = 0;
+};
+
 struct Frame {
   // The limit for the header, and for the payload. A larger frame breaks the connection.
   static constexpr size_t kMaxPartSize = 64 * kMiB;
@@ -24,9 +40,11 @@ struct Frame {
   std::string header;
   // A received frame has at most one buffer, from Buffer::allocate.
   BufferList payload{};
+  PayloadCheck payload_check{};
 };
 
-// A reliable, ordered stream of frames. Destruction closes it.
+// A reliable, ordered stream of frames. Destruction closes it. A corrupt frame is not delivered, and breaks
+// the connection.
 class Connection {
  public:
   virtual ~Connection() = default;
@@ -35,6 +53,9 @@ class Connection {
   virtual void send(Frame frame) = 0;
   // Returns the next frame, or nullopt once the connection is broken. One caller at a time.
   virtual Task<std::optional<Frame>> receive() = 0;
+  // Once receive has returned nullopt: EBADMSG for a corrupt frame, another error for other bytes that were
+  // rejected, and OK if the connection broke or was closed.
+  virtual Status get_receive_error() const { return {}; }
   // Lowers or restores Frame::kMaxPartSize for the frames that arrive from now on; none is read before the
   // first receive. A transport within one address space has no untrusted peer, and ignores it.
   virtual void limit_frame_size(size_t /*max_part_size*/) {}

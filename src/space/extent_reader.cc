@@ -1,9 +1,11 @@
 #include "space/extent_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
 #include "space/filler_payload.h"
 #include "space/hedged_read.h"
+#include "space/row_repairer.h"
 
 namespace gyrefs {
 namespace {
@@ -39,7 +41,9 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
         co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
     permit.reset();
     if (!result.data.is_empty() && (!GYREFS_GUARD(filler) || !contains_filler(result.data))) {
-      if (result.has_invalid_sector) report_corruption(extent);
+      if (result.invalid_shards.any()) {
+        report_corruption(extent, layout, is_first_attempt ? result.invalid_shards : ShardSet());
+      }
       co_return result.data;
     }
     environment_.count_event("probe_space_read_retried");
@@ -48,9 +52,9 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
     // The extent is live in this layout, so the bytes that look like filler are file data.
     if (!result.data.is_empty() && current_layout == layout) co_return result.data;
-    loss_count = result.is_lost && current_layout == layout ? loss_count + 1 : 0;
+    loss_count = !is_first_attempt && result.is_lost && current_layout == layout ? loss_count + 1 : 0;
     if (loss_count == kLossConfirmationCount) {
-      report_corruption(extent);
+      report_corruption(extent, layout, {});
       co_return make_error(EIO, absl::StrCat("too few valid shards for ", extent.length, " bytes at offset ",
                                              extent.offset, " of region ", extent.region));
     }
@@ -59,20 +63,41 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
   }
 }
 
-void ExtentReader::report_corruption(const Extent& extent) {
+void ExtentReader::report_corruption(const Extent& extent, const RegionLayout& layout,
+                                     ShardSet unconfirmed_shards) {
   environment_.count_event("probe_space_invalid_sector_read");
   if (unsent_report_count_ == kMaxUnsentReportCount) return;
   ++unsent_report_count_;
-  tasks_.spawn(send_corruption_report(extent));
+  tasks_.spawn(send_corruption_report(extent, layout, unconfirmed_shards));
 }
 
-Task<> ExtentReader::send_corruption_report(Extent extent) {
+Task<bool> ExtentReader::are_shards_valid(RegionLayout layout, Range rows, ShardSet shards) {
+  RowBatch batch{layout, rows, BufferList(layout.shards.size())};
+  co_await read_shards(environment_.runtime, blocks_, batch, shards);
+  if (batch.get_present_shards() != shards) co_return false;
+  const auto invalid_rows = co_await run_codec(environment_.runtime, get_total_size(batch.shards),
+                                               [batch] { return find_invalid_rows(batch); });
+  co_return std::ranges::all_of(invalid_rows, &RangeSet::is_empty);
+}
+
+Task<> ExtentReader::send_corruption_report(Extent extent, RegionLayout layout, ShardSet unconfirmed_shards) {
+  const absl::Cleanup finish_report = [this] { --unsent_report_count_; };
+  if (unconfirmed_shards.any() &&
+      co_await are_shards_valid(layout, layout.get_rows(get_byte_range(extent)), unconfirmed_shards)) {
+    for (size_t index = 0; index < layout.shards.size(); ++index) {
+      if (!unconfirmed_shards[index]) continue;
+      transient_errors_.add_error(
+          environment_, fmt::format("A sector from disk {} was invalid, but is valid on the disk: it was "
+                                    "corrupted in transit, or has just been repaired",
+                                    layout.shards[index].disk));
+    }
+    co_return;
+  }
   proto::SpaceCorruptionRequest request;
   *request.mutable_extent() = encode_extent(extent);
   co_await manager_.call(std::move(request));
   // The sector also looks invalid if its shard has moved.
   (co_await layouts_.fetch(extent)).IgnoreError();
-  --unsent_report_count_;
 }
 
 }  // namespace gyrefs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/rate_limited_log.h"
 #include "space/disk_health.h"
 #include "space/layout_cache.h"
 
@@ -17,8 +18,12 @@ class ExtentReader {
   Task<Result<Buffer>> read_sectors(Extent extent);
 
  private:
-  void report_corruption(const Extent& extent);
-  Task<> send_corruption_report(Extent extent);
+  // `unconfirmed_shards` were invalid in a reply without a payload checksum. They are read again first, and
+  // nothing is reported if they are valid on their disks.
+  void report_corruption(const Extent& extent, const RegionLayout& layout, ShardSet unconfirmed_shards);
+  Task<> send_corruption_report(Extent extent, RegionLayout layout, ShardSet unconfirmed_shards);
+  // Returns true if `rows` of all `shards` are readable and valid on the disks.
+  Task<bool> are_shards_valid(RegionLayout layout, Range rows, ShardSet shards);
 
   Environment environment_;
   SpaceClient& manager_;
@@ -27,6 +32,7 @@ class ExtentReader {
   LayoutCache& layouts_;
   Semaphore bytes_in_flight_{64 * kMiB};
   size_t unsent_report_count_ = 0;
+  RateLimitedLog transient_errors_{"transient_sector_errors", "transient sector errors"};
   TaskGroup tasks_;
 };
 

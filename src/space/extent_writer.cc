@@ -99,8 +99,8 @@ Task<> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range r
   const Shard& shard = region.layout.shards[shard_index];
   const TimePoint start_time = environment_.runtime.get_time();
   absl::Cleanup record_doubt = [&] { region.rows_in_doubt[shard_index].insert(rows); };
-  const Status status =
-      co_await blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin, std::move(sectors));
+  const Status status = co_await blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin,
+                                                       std::move(sectors), region.layout.checksum_seed);
   if (!status.ok()) {
     health_.record_write_failure(shard.disk);
     pool_.retire_regions_on(shard.disk);

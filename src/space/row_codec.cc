@@ -13,8 +13,7 @@ namespace {
 constexpr size_t kRegionOffset = kSectorPayloadSize;
 constexpr size_t kRowOffset = kRegionOffset + 8;
 constexpr size_t kShardOffset = kRowOffset + 3;
-constexpr size_t kChecksumOffset = kShardOffset + 1;
-static_assert(kChecksumOffset + 4 == kSectorSize);
+static_assert(kShardOffset + 1 == kSectorChecksumOffset);
 
 // The sectors of one row, indexed by shard.
 using RowSectors = std::array<uint8_t*, kMaxShardCount>;
@@ -36,8 +35,7 @@ void write_trailers(const RegionLayout& layout, uint64_t row, const RowSectors& 
     boost::endian::store_little_u64(sector + kRegionOffset, layout.id);
     boost::endian::store_little_u24(sector + kRowOffset, row);
     sector[kShardOffset] = shard;
-    boost::endian::store_little_u32(sector + kChecksumOffset,
-                                    compute_crc32c(sector, kChecksumOffset, layout.checksum_seed));
+    write_sector_checksum(sector, layout.checksum_seed);
   }
 }
 
@@ -48,9 +46,7 @@ ShardSet verify_sectors(const RegionLayout& layout, uint64_t row, const RowSecto
     const uint8_t* sector = sectors[shard];
     shards[shard] = shards[shard] && boost::endian::load_little_u64(sector + kRegionOffset) == layout.id &&
                     boost::endian::load_little_u24(sector + kRowOffset) == row &&
-                    sector[kShardOffset] == shard &&
-                    boost::endian::load_little_u32(sector + kChecksumOffset) ==
-                        compute_crc32c(sector, kChecksumOffset, layout.checksum_seed);
+                    sector[kShardOffset] == shard && has_valid_sector_checksum(sector, layout.checksum_seed);
   }
   return shards;
 }
@@ -143,7 +139,7 @@ DecodedBytes decode_rows(const RowBatch& batch, Range bytes) {
     }
     if (valid == needed) continue;
     valid |= verify_sectors(layout, row, inputs, present & ~needed);
-    result.has_invalid_sector |= valid != present;
+    result.invalid_shards |= present & ~valid;
     if (valid.count() >= layout.data_shard_count) {
       reconstructor.reconstruct(valid, inputs, needed & ~valid, outputs);
     } else {

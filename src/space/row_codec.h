@@ -28,8 +28,8 @@ ShardSet get_data_shards(const RegionLayout& layout, Range bytes);
 struct DecodedBytes {
   // Empty if a row has too few valid sectors.
   Buffer data;
-  // A present sector failed verification.
-  bool has_invalid_sector = false;
+  // The present shards in which a sector failed verification.
+  ShardSet invalid_shards{};
   // A row has too few valid sectors even if all absent ones are valid.
   bool is_lost = false;
 };

@@ -4,7 +4,7 @@
 #include "rpc/handshake.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
-#include "runtime/linux/frame_codec.h"
+#include "simulator/frame_bytes.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs {
@@ -21,17 +21,24 @@ struct CountingService {
 
 // Checks that the frames do not depend on how the stream is split, and that they respect the limit.
 std::list<Frame> decode_stream(FuzzInput& input) {
-  const std::string text = input.consume_string();
+  // Random bytes would not pass the first checksum.
+  std::vector<Frame> sent_frames(input.consume_count(4));
+  for (Frame& frame : sent_frames) {
+    frame = {input.consume_string(), {Buffer::copy_from(input.consume_string())}};
+    if (input.ConsumeBool()) frame.payload_check = {PayloadCheck::Kind::kNone};
+  }
+  const std::vector<uint8_t> encoded = encode_frames(std::move(sent_frames));
+  const std::string text = input.damage(std::string(encoded.begin(), encoded.end()));
   const std::vector<uint8_t> stream(text.begin(), text.end());
   std::array<FrameDecoder, 2> decoders;
   for (FrameDecoder& decoder : decoders) decoder.set_max_part_size(kMaxHandshakeFrameSize);
   std::list<Frame> frames;
   std::list<Frame> split_frames;
-  const bool is_valid = decoders[0].copy_from(stream, frames);
+  const bool is_valid = decoders[0].copy_from(stream, frames).ok();
   bool is_split_valid = true;
   for (std::span rest(stream); is_split_valid && !rest.empty();) {
     const size_t size = std::min(rest.size(), 1 + input.consume_count(255));
-    is_split_valid = decoders[1].copy_from(rest.first(size), split_frames);
+    is_split_valid = decoders[1].copy_from(rest.first(size), split_frames).ok();
     rest = rest.subspan(size);
   }
   GYREFS_CHECK(is_valid == is_split_valid);

@@ -31,6 +31,7 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   NetworkOptions& network = simulator.get_network().get_options();
   if (simulator.get_random_bool(0.3)) network.long_delay_probability = 0.002;
   if (simulator.get_random_bool(0.3)) network.reset_probability = 0.002;
+  if (simulator.get_random_bool(0.3)) network.bit_flip_probability = 0.002;
   if (simulator.get_random_bool(0.3)) network.refusal_probability = 0.05;
   for (const auto& process : simulator.get_processes()) {
     process->set_clock_drift((static_cast<double>(simulator.get_random_below(201)) - 100) / 10000);

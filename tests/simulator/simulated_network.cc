@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <list>
 
+#include "base/check.h"
+#include "simulator/frame_bytes.h"
+
 namespace gyrefs {
 
 // The receiving side of one direction of a connection.
@@ -25,6 +28,8 @@ struct SimulatedNetwork::Socket {
   // The end of the stream is in flight or has arrived.
   bool is_end_sent = false;
   bool is_end_received = false;
+  // The decoder's error, if a corrupt frame ends the stream.
+  Status error;
   // Its Connection is destroyed, or its process has crashed.
   bool is_closed = false;
 };
@@ -40,15 +45,19 @@ class SimulatedNetwork::SocketConnection final : public Connection, public ListH
 
   void send(Frame frame) override {
     if (socket_->is_closed) return;
-    if (const size_t size = get_total_size(frame.payload); size == 0) {
-      frame.payload.clear();
-    } else {
-      frame.payload = {frame.payload.size() == 1 ? Buffer::copy_from(frame.payload[0].get_view())
-                                                 : concatenate_buffers(frame.payload)};
+    const bool is_remote = &socket_->process != &peer_->process;
+    const double bit_flip_probability = network_.options_.bit_flip_probability;
+    const bool flips_bit =
+        is_remote && bit_flip_probability > 0 && network_.events_.get_random_bool(bit_flip_probability);
+    if (!flips_bit && frame.payload.empty()) {
+      network_.transmit(peer_, std::move(frame));
+    } else if (Result<Frame> decoded = network_.transcode_frame(std::move(frame), flips_bit); decoded.ok()) {
+      network_.transmit(peer_, *std::move(decoded));
+    } else if (!peer_->is_end_sent) {
+      peer_->error = decoded.status();
+      network_.transmit(peer_, std::nullopt);
     }
-    network_.transmit(peer_, std::move(frame));
-    if (&socket_->process != &peer_->process &&
-        network_.events_.get_random_bool(network_.options_.reset_probability)) {
+    if (is_remote && network_.events_.get_random_bool(network_.options_.reset_probability)) {
       reset();
     }
   }
@@ -63,6 +72,7 @@ class SimulatedNetwork::SocketConnection final : public Connection, public ListH
     co_return std::move(frame);
   }
 
+  Status get_receive_error() const override { return socket_->is_end_received ? socket_->error : Status(); }
   std::string get_peer_host() const override { return socket_->peer_process.get_host(); }
 
   void close() {
@@ -195,6 +205,17 @@ bool SimulatedNetwork::is_blocked(const std::string& source, const std::string& 
 
 Duration SimulatedNetwork::get_latency() {
   return events_.get_random_duration(options_.minimum_latency, options_.maximum_latency);
+}
+
+Result<Frame> SimulatedNetwork::transcode_frame(Frame frame, bool flips_bit) {
+  std::vector<uint8_t> bytes = encode_frames({std::move(frame)});
+  if (flips_bit) bytes[events_.get_random_below(bytes.size())] ^= 1 << events_.get_random_below(8);
+  std::list<Frame> frames;
+  const Status status = FrameDecoder().copy_from(bytes, frames);
+  // An intact frame is accepted, and the decoder does not wait for further bytes after a corrupt one.
+  GYREFS_CHECK(status.ok() ? frames.size() == 1 : flips_bit);
+  RETURN_IF_ERROR(status);
+  return std::move(frames.front());
 }
 
 void SimulatedNetwork::transmit(const std::shared_ptr<Socket>& receiver, std::optional<Frame> frame) {

@@ -17,6 +17,8 @@ struct NetworkOptions {
   double long_delay_probability = 0;
   Duration maximum_long_delay = 2s;
   double reset_probability = 0;
+  // One bit of the encoded frame changes. The real decoder decides whether the frame is delivered.
+  double bit_flip_probability = 0;
   // Applies to each connection attempt.
   double refusal_probability = 0;
 };
@@ -55,6 +57,8 @@ class SimulatedNetwork {
 
   bool is_blocked(const std::string& source, const std::string& destination) const;
   Duration get_latency();
+  // Passes `frame` through the encoder and the decoder of real connections, optionally with a flipped bit.
+  Result<Frame> transcode_frame(Frame frame, bool flips_bit);
   // nullopt ends the stream.
   void transmit(const std::shared_ptr<Socket>& receiver, std::optional<Frame> frame);
   void schedule_delivery(const std::shared_ptr<Socket>& receiver, Duration minimum_delay);

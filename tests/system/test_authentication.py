@@ -13,8 +13,11 @@ from harness import KIB, MIB, get_error_message, list_mount_points, run_concurre
 
 pytestmark = pytest.mark.sanitizer
 
-CONTROL_PREAMBLE = b"\0GYR"
-BULK_PREAMBLE = b"\1GYR"
+CONTROL_PREAMBLE = b"GYct"
+BULK_PREAMBLE = b"GYBK"
+VERSION_2_PREAMBLE = b"\0GYR"
+CRC32C_POLYNOMIAL = 0x82F63B78
+CRC64_POLYNOMIAL = 0xC96C5795D7870F42
 # Below the handshake timeout of 10 s, which closes every unauthenticated connection.
 REFUSAL_TIMEOUT = 8
 
@@ -64,8 +67,26 @@ def send_until_refused(address, data):
     return reply
 
 
-def encode_frame(header):
-    return struct.pack("<II", len(header), 0) + header
+def compute_crc(data, polynomial, bit_count, seed=0):
+    """Returns a reflected CRC with an inverted initial and final value."""
+    mask = 2**bit_count - 1
+    value = seed ^ mask
+    for byte in data:
+        value ^= byte
+        for _ in range(8):
+            value = (value >> 1) ^ (polynomial if value & 1 else 0)
+    return value ^ mask
+
+
+def encode_descriptor(header_size, payload_size, frame_checksum=0, frame_index=0):
+    fields = struct.pack("<IIBIQ", header_size, payload_size, 0, 0, frame_checksum)
+    return fields + struct.pack("<I", compute_crc(fields, CRC32C_POLYNOMIAL, 32, seed=frame_index))
+
+
+def encode_two_frames(header):
+    """The frame after a refusal ends the connection."""
+    checksum = compute_crc(header, CRC64_POLYNOMIAL, 64)
+    return b"".join(encode_descriptor(len(header), 0, checksum, index) + header for index in range(2))
 
 
 def test_format_creates_a_private_key_and_never_replaces_it(cluster, tmp_path):
@@ -128,21 +149,22 @@ def test_wrong_credentials_and_typos(cluster, make_cluster, tmp_path):
 def test_garbage_oversized_frames_and_other_versions(cluster):
     garbage = random.Random(2).randbytes(MIB)
     # A frame prefix of type 1, and a hello with protocol_version 99.
-    newer_hello = encode_frame(struct.pack("<QQIHB", 0, 0, 0, 0, 1) + bytes([8, 99]))
+    newer_hello = encode_two_frames(struct.pack("<QQIHB", 0, 0, 0, 0, 1) + bytes([8, 99]))
 
     def check_refusals():
         for address in list_server_addresses(cluster):
             assert send_until_refused(address, b"GET / HTTP/1.1\r\n\r\n") == b""
+            assert send_until_refused(address, VERSION_2_PREAMBLE) == b""
             for preamble in (CONTROL_PREAMBLE, BULK_PREAMBLE):
                 assert send_until_refused(address, preamble + garbage) == b""
                 for sizes in ((4 * KIB + 1, 0), (0, 4 * KIB + 1), (64 * MIB, 64 * MIB), (2**32 - 1, 0)):
-                    assert send_until_refused(address, preamble + struct.pack("<II", *sizes)) == b""
-                # The frame after a refusal ends the connection.
-                assert b"malformed" in send_until_refused(address, preamble + encode_frame(garbage[:100]) * 2)
-                assert b"protocol version 99" in send_until_refused(address, preamble + newer_hello * 2)
+                    assert send_until_refused(address, preamble + encode_descriptor(*sizes)) == b""
+                assert b"malformed" in send_until_refused(address, preamble + encode_two_frames(garbage[:100]))
+                assert b"protocol version 99" in send_until_refused(address, preamble + newer_hello)
 
     run_under_load(cluster, check_refusals)
     assert cluster.read_logs()["block-server-0"].count("the client has protocol version 99") in (1, 2)
+    assert cluster.read_logs()["block-server-0"].count("the client has protocol version 2 or older") in (1, 2)
 
 
 def test_idle_connections_expire_and_do_not_keep_a_node_out(cluster):

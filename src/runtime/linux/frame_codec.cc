@@ -1,17 +1,52 @@
 #include "runtime/linux/frame_codec.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/checksum.h"
+
 namespace gyrefs {
+namespace {
+
+uint32_t compute_descriptor_checksum(const FrameDescriptor& descriptor, uint32_t frame_index) {
+  return compute_crc32c(&descriptor, offsetof(FrameDescriptor, descriptor_checksum), frame_index);
+}
+
+uint64_t compute_frame_checksum(const Frame& frame) {
+  uint64_t checksum = compute_crc64(frame.header.data(), frame.header.size());
+  for (const Buffer& buffer : frame.payload) {
+    if (frame.payload_check.kind == PayloadCheck::Kind::kFrameChecksum) {
+      checksum = compute_crc64(buffer.data(), buffer.size(), checksum);
+    } else if (frame.payload_check.kind == PayloadCheck::Kind::kSectorChecksums) {
+      GYREFS_CHECK(buffer.size() % kSectorSize == 0);
+      // One loop of independent loads lets the cache misses overlap.
+      std::vector<uint32_t> sector_checksums(buffer.size() / kSectorSize);
+      for (size_t index = 0; uint32_t& sector_checksum : sector_checksums) {
+        std::memcpy(&sector_checksum, buffer.data() + index++ * kSectorSize + kSectorChecksumOffset,
+                    sizeof sector_checksum);
+      }
+      checksum = compute_crc64(sector_checksums.data(), std::span(sector_checksums).size_bytes(), checksum);
+    }
+  }
+  return checksum;
+}
+
+}  // namespace
 
 size_t get_encoded_size(const Frame& frame) {
-  return sizeof(FrameSizes) + frame.header.size() + get_total_size(frame.payload);
+  return sizeof(FrameDescriptor) + frame.header.size() + get_total_size(frame.payload);
 }
 
 void FrameEncoder::add_frame(Frame frame) {
-  const FrameSizes sizes{static_cast<uint32_t>(frame.header.size()),
-                         static_cast<uint32_t>(get_total_size(frame.payload))};
-  entries_.push_back({sizes, std::move(frame)});
+  FrameDescriptor descriptor{.header_size = static_cast<uint32_t>(frame.header.size()),
+                             .payload_size = static_cast<uint32_t>(get_total_size(frame.payload)),
+                             .payload_check_kind = frame.payload_check.kind,
+                             .sector_seed = frame.payload_check.sector_seed,
+                             .frame_checksum = compute_frame_checksum(frame)};
+  descriptor.descriptor_checksum = compute_descriptor_checksum(descriptor, frame_count_++);
+  entries_.push_back({descriptor, std::move(frame)});
 }
 
 SendVectors FrameEncoder::fill_vectors(std::span<iovec> storage) {
@@ -32,7 +67,7 @@ SendVectors FrameEncoder::fill_vectors(std::span<iovec> storage) {
     return !is_zero_copy;
   };
   for (Entry& entry : entries_) {
-    if (!add_bytes(&entry.sizes, sizeof entry.sizes, false) ||
+    if (!add_bytes(&entry.descriptor, sizeof entry.descriptor, false) ||
         !add_bytes(entry.frame.header.data(), entry.frame.header.size(), false)) {
       return result;
     }
@@ -55,41 +90,76 @@ void FrameEncoder::consume(size_t byte_count) {
 }
 
 std::span<uint8_t> FrameDecoder::get_target() {
-  std::span<uint8_t> part(reinterpret_cast<uint8_t*>(&sizes_), sizeof sizes_);
+  std::span<uint8_t> part(reinterpret_cast<uint8_t*>(&descriptor_), sizeof descriptor_);
   if (part_ == Part::kHeader) part = {reinterpret_cast<uint8_t*>(frame_.header.data()), frame_.header.size()};
   if (part_ == Part::kPayload) part = {frame_.payload.front().data(), frame_.payload.front().size()};
   return part.subspan(filled_size_);
 }
 
-bool FrameDecoder::advance(size_t byte_count, std::list<Frame>& frames) {
+Status FrameDecoder::advance(size_t byte_count, std::list<Frame>& frames) {
   filled_size_ += byte_count;
-  if (!get_target().empty()) return true;
-  filled_size_ = 0;
-  if (part_ == Part::kSizes && std::max(sizes_.header_size, sizes_.payload_size) > max_part_size_) {
-    return false;
+  if (part_ == Part::kPayload && frame_.payload_check.kind == PayloadCheck::Kind::kSectorChecksums) {
+    RETURN_IF_ERROR(verify_sectors(byte_count));
   }
-  if (part_ == Part::kSizes && sizes_.header_size > 0) {
+  if (!get_target().empty()) return {};
+  filled_size_ = 0;
+  if (part_ == Part::kDescriptor) {
+    RETURN_IF_ERROR(verify_descriptor());
+    frame_.payload_check = {descriptor_.payload_check_kind, descriptor_.sector_seed};
+  }
+  if (part_ == Part::kDescriptor && descriptor_.header_size > 0) {
     part_ = Part::kHeader;
-    frame_.header.resize(sizes_.header_size);
-  } else if (part_ != Part::kPayload && sizes_.payload_size > 0) {
+    frame_.header.resize(descriptor_.header_size);
+  } else if (part_ != Part::kPayload && descriptor_.payload_size > 0) {
     part_ = Part::kPayload;
-    frame_.payload = {Buffer::allocate(sizes_.payload_size)};
+    frame_.payload = {Buffer::allocate(descriptor_.payload_size)};
+  } else if (compute_frame_checksum(frame_) != descriptor_.frame_checksum) {
+    return make_error(EBADMSG, "the checksum of a frame is wrong");
   } else {
-    part_ = Part::kSizes;
+    part_ = Part::kDescriptor;
+    ++frame_count_;
     frames.push_back(std::exchange(frame_, {}));
   }
-  return true;
+  return {};
 }
 
-bool FrameDecoder::copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames) {
+Status FrameDecoder::copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames) {
   while (!bytes.empty()) {
     const std::span<uint8_t> target = get_target();
     const size_t size = std::min(target.size(), bytes.size());
     std::copy_n(bytes.data(), size, target.data());
     bytes = bytes.subspan(size);
-    if (!advance(size, frames)) return false;
+    RETURN_IF_ERROR(advance(size, frames));
   }
-  return true;
+  return {};
+}
+
+Status FrameDecoder::verify_descriptor() const {
+  if (compute_descriptor_checksum(descriptor_, frame_count_) != descriptor_.descriptor_checksum) {
+    return make_error(EBADMSG, "the checksum of a frame descriptor is wrong");
+  }
+  if (const size_t size = std::max(descriptor_.header_size, descriptor_.payload_size);
+      size > max_part_size_) {
+    return make_error(EMSGSIZE, fmt::format("a frame part of {} bytes exceeds the limit of {} bytes", size,
+                                            max_part_size_));
+  }
+  const PayloadCheck::Kind kind = descriptor_.payload_check_kind;
+  if (kind > PayloadCheck::Kind::kNone ||
+      (kind == PayloadCheck::Kind::kSectorChecksums && descriptor_.payload_size % kSectorSize != 0)) {
+    return make_error(EBADMSG, "the payload check of a frame is invalid");
+  }
+  return {};
+}
+
+Status FrameDecoder::verify_sectors(size_t byte_count) const {
+  for (size_t index = (filled_size_ - byte_count) / kSectorSize; index < filled_size_ / kSectorSize;
+       ++index) {
+    if (!has_valid_sector_checksum(frame_.payload.front().data() + index * kSectorSize,
+                                   frame_.payload_check.sector_seed)) {
+      return make_error(EBADMSG, "the checksum of a sector in a frame is wrong");
+    }
+  }
+  return {};
 }
 
 }  // namespace gyrefs

@@ -10,12 +10,20 @@
 #include "runtime/linux/socket_send.h"
 #include "runtime/network.h"
 
-// A frame on a byte stream is FrameSizes, the header, and the payload.
+// A frame on a byte stream is a FrameDescriptor, the header, and the payload.
 namespace gyrefs {
 
-struct FrameSizes {
+struct FrameDescriptor {
   boost::endian::little_uint32_t header_size;
   boost::endian::little_uint32_t payload_size;
+  PayloadCheck::Kind payload_check_kind;
+  boost::endian::little_uint32_t sector_seed;
+  // The CRC-64 of the header and of the payload bytes that payload_check_kind selects. A CRC32C would have
+  // the same value for all contents that end with their own CRC32C.
+  boost::endian::little_uint64_t frame_checksum;
+  // The CRC32C of the other fields, so that the sizes are verified before they are used. Its seed is the
+  // frame's index in the stream, which exposes a missing or repeated frame.
+  boost::endian::little_uint32_t descriptor_checksum;
 };
 
 // Returns the number of bytes of `frame` on the stream.
@@ -24,6 +32,7 @@ size_t get_encoded_size(const Frame& frame);
 // Turns frames into iovecs, without copying their bytes.
 class FrameEncoder {
  public:
+  // Computes the checksums.
   void add_frame(Frame frame);
   bool is_empty() const { return entries_.empty(); }
   // Fills `storage` with the next unsent bytes, up to the start or the end of a large zero-copy buffer.
@@ -32,13 +41,14 @@ class FrameEncoder {
 
  private:
   struct Entry {
-    FrameSizes sizes;
+    FrameDescriptor descriptor;
     Frame frame;
   };
 
   std::list<Entry> entries_;
   // Within the first entry.
   size_t sent_size_ = 0;
+  uint32_t frame_count_ = 0;
 };
 
 // Assembles frames. The caller writes into get_target() and calls advance, or calls copy_from.
@@ -46,19 +56,25 @@ class FrameDecoder {
  public:
   // The unfilled rest of the current part of a frame. Never empty.
   std::span<uint8_t> get_target();
-  // These two append complete frames to `frames`. They return false if a size exceeds the limit.
-  bool advance(size_t byte_count, std::list<Frame>& frames);
-  bool copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames);
+  // These two append verified frames to `frames`. They fail with EBADMSG if a checksum is wrong, and with
+  // EMSGSIZE if a size exceeds the limit. The decoder is unusable after that.
+  Status advance(size_t byte_count, std::list<Frame>& frames);
+  Status copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames);
   void set_max_part_size(size_t size) { max_part_size_ = size; }
-  bool is_inside_frame() const { return part_ != Part::kSizes; }
+  bool is_inside_frame() const { return part_ != Part::kDescriptor; }
 
  private:
-  enum class Part : uint8_t { kSizes, kHeader, kPayload };
+  enum class Part : uint8_t { kDescriptor, kHeader, kPayload };
+
+  Status verify_descriptor() const;
+  // Verifies the sectors that the last `byte_count` bytes have completed, while they are in the CPU cache.
+  Status verify_sectors(size_t byte_count) const;
 
   size_t max_part_size_ = Frame::kMaxPartSize;
-  Part part_ = Part::kSizes;
+  Part part_ = Part::kDescriptor;
   size_t filled_size_ = 0;
-  FrameSizes sizes_{};
+  uint32_t frame_count_ = 0;
+  FrameDescriptor descriptor_{};
   Frame frame_;
 };
 

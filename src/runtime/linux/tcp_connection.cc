@@ -95,6 +95,11 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
     }
   }
 
+  Status get_receive_error() {
+    const std::lock_guard lock(mutex_);
+    return is_end_received_ ? decode_error_ : Status();
+  }
+
   void limit_frame_size(size_t max_part_size) { max_part_size_ = max_part_size; }
 
   // Wakes the reader and the writer, which then end.
@@ -113,14 +118,16 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   void write_frames() {
     for (int call_count = 0;; ++call_count) {
+      std::list<Frame> frames;
       {
         const std::lock_guard lock(mutex_);
-        for (Frame& frame : send_queue_) encoder_.add_frame(std::move(frame));
-        send_queue_.clear();
-        has_writer_ = !encoder_.is_empty();
+        frames.swap(send_queue_);
+        has_writer_ = !frames.empty() || !encoder_.is_empty();
         if (!has_writer_) return;
-        if (call_count == kMaxCallsPerTurn) break;
       }
+      // The event loop must not wait for mutex_ while checksums are computed.
+      for (Frame& frame : frames) encoder_.add_frame(std::move(frame));
+      if (call_count == kMaxCallsPerTurn) break;
       std::array<iovec, 256> vectors;
       const ssize_t size = send_vectors(socket_, encoder_.fill_vectors(vectors));
       if (size < 0 && errno != EAGAIN && errno != EINTR) return shut_down();
@@ -144,8 +151,10 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
       const size_t direct_size = std::min(size, target.size());
       std::list<Frame> frames;
       decoder_.set_max_part_size(max_part_size_);
-      const bool is_open = size > 0 && decoder_.advance(direct_size, frames) &&
-                           decoder_.copy_from({staging.data(), size - direct_size}, frames) && !is_shut_down_;
+      decode_error_ = decoder_.advance(direct_size, frames);
+      if (decode_error_.ok())
+        decode_error_ = decoder_.copy_from({staging.data(), size - direct_size}, frames);
+      const bool is_open = size > 0 && decode_error_.ok() && !is_shut_down_;
       if (!is_open) shut_down();
       if ((!is_open || !frames.empty()) && !publish_frames(std::move(frames), is_open)) return;
       if (size < target.size() + staging_size && !decoder_.is_inside_frame()) break;
@@ -186,6 +195,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Owned by the writer and by the reader.
   FrameEncoder encoder_;
   FrameDecoder decoder_;
+  // Constant once is_end_received_ is set.
+  Status decode_error_;
 
   // Guards the remaining members.
   std::mutex mutex_;
@@ -210,6 +221,7 @@ class TcpConnection final : public Connection {
 
   void send(Frame frame) override { stream_->send(std::move(frame)); }
   Task<std::optional<Frame>> receive() override { return stream_->receive(); }
+  Status get_receive_error() const override { return stream_->get_receive_error(); }
   void limit_frame_size(size_t max_part_size) override { stream_->limit_frame_size(max_part_size); }
   std::string get_peer_host() const override { return peer_host_; }
 

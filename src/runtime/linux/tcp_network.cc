@@ -19,7 +19,28 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 // The wait after accept fails, for example for lack of descriptors.
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-Preamble get_preamble(Lane lane) { return {static_cast<char>(lane), 'G', 'Y', 'R'}; }
+// They differ in 8 bits, so a corrupt preamble selects no lane.
+Preamble get_preamble(Lane lane) {
+  return lane == Lane::kControl ? Preamble{'G', 'Y', 'c', 't'} : Preamble{'G', 'Y', 'B', 'K'};
+}
+
+// Reports a wrong preamble to the owner of the listener.
+class RejectedConnection final : public Connection {
+ public:
+  explicit RejectedConnection(std::string peer_host) : peer_host_(std::move(peer_host)) {}
+
+  void send(Frame /*frame*/) override {}
+  Task<std::optional<Frame>> receive() override { co_return std::nullopt; }
+  Status get_receive_error() const override {
+    return make_error(EPROTO,
+                      "the preamble is wrong: the client has protocol version 2 or older, is not "
+                      "GyreFS, or its bytes were corrupted");
+  }
+  std::string get_peer_host() const override { return peer_host_; }
+
+ private:
+  std::string peer_host_;
+};
 
 Result<Descriptor> open_socket(asio::io_context& context, const Endpoint& endpoint) {
   const int socket = ::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
@@ -57,7 +78,8 @@ Task<Result<Descriptor>> open_connected_socket(asio::io_context& context, Endpoi
   co_return std::move(socket);
 }
 
-Task<std::optional<Lane>> read_preamble(Descriptor& socket) {
+// Returns nullopt if the stream ends first.
+Task<std::optional<Preamble>> read_preamble(Descriptor& socket) {
   Preamble preamble{};
   for (size_t offset = 0; offset < preamble.size();) {
     co_await wait_until_ready(socket, Descriptor::wait_read);
@@ -65,10 +87,7 @@ Task<std::optional<Lane>> read_preamble(Descriptor& socket) {
     if (size == 0 || (size < 0 && errno != EAGAIN)) co_return std::nullopt;
     offset += std::max<ssize_t>(size, 0);
   }
-  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
-    if (preamble == get_preamble(lane)) co_return lane;
-  }
-  co_return std::nullopt;
+  co_return preamble;
 }
 
 // Returns no endpoint if the host name is unknown.
@@ -138,8 +157,13 @@ class TcpNetwork::TcpListener final : public Listener {
   }
 
   Task<> assign_lane(Descriptor socket, std::string host) {
-    const auto lane = co_await preamble_limiter_.run(host, read_preamble(socket));
-    if (lane && *lane) add_connection(create_tcp_connection(network_.loop_, socket.release(), **lane, host));
+    const auto preamble = co_await preamble_limiter_.run(host, read_preamble(socket));
+    if (!preamble || !*preamble) co_return;
+    for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+      if (**preamble != get_preamble(lane)) continue;
+      co_return add_connection(create_tcp_connection(network_.loop_, socket.release(), lane, host));
+    }
+    add_connection(std::make_unique<RejectedConnection>(host));
   }
 
   TcpNetwork& network_;

@@ -38,6 +38,24 @@ TEST_F(AppendRelayTest, RelayedAppendReturnsItsOffset) {
   EXPECT_EQ(relay_.read_file(inode_), contents_ + "record");
 }
 
+TEST_F(AppendRelayTest, BitFlipsChangeNoRelayedAppend) {
+  std::string expected = contents_;
+  simulator_.get_network().get_options().bit_flip_probability = 0.02;
+  for (int index = 0; index < 200; ++index) {
+    const std::string record = std::to_string(index) + std::string(1000, 'r');
+    const auto offset = start_append(sender_, record);
+    wait_until([&] { return offset->has_value(); });
+    EXPECT_EQ((*offset)->value(), expected.size());
+    expected += record;
+    // After a failure, the sender avoids the relay for one lease period.
+    simulator_.run_for(200ms);
+  }
+  simulator_.get_network().get_options() = {};
+  EXPECT_GT(simulator_.get_counter_total("relayed_append_count"), 20);
+  EXPECT_GT(simulator_.get_counter_total("probe_append_relay_failed"), 0);
+  EXPECT_TRUE(relay_.read_file(inode_) == expected);
+}
+
 TEST_F(AppendRelayTest, PausedRelayDelaysOneAppendAndItsLateDuplicateHasNoEffect) {
   relay_.get_process().pause();
   const auto first = start_append(sender_, "first ");

@@ -72,7 +72,7 @@ class HandshakeTest : public testing::Test {
 TEST_F(HandshakeTest, RefusesOtherKey) {
   client.config.cluster_key.back() ^= 1;
   expect_logged_refusal("different cluster keys");
-  simulator.run_for(RefusalLog::kInterval);
+  simulator.run_for(RateLimitedLog::kInterval);
   EXPECT_ERROR(ECONNRESET, run_call());
   EXPECT_THAT(server.log->last_formatted().at(1), HasSubstr("19 more refused connections"));
   client.config = server.config;
@@ -89,7 +89,7 @@ TEST_F(HandshakeTest, RefusesOtherVersionsAndBoundsTheLog) {
     EXPECT_THAT(exchange_frames(*connect(), encode_hello(version, address)).refusal_reason(),
                 HasSubstr(fmt::format("protocol version {}, but", version)));
   }
-  EXPECT_EQ(server.log->last_formatted().size(), RefusalLog::kMaxMessageCount);
+  EXPECT_EQ(server.log->last_formatted().size(), RateLimitedLog::kMaxMessageCount);
 }
 
 TEST_F(HandshakeTest, RefusesHelloForOtherServer) {

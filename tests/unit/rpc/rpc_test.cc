@@ -181,6 +181,30 @@ TEST(RpcDrainTest, NewConnectionSupersedesHeldFrames) {
   EXPECT_GT(detection_count, 0);
 }
 
+TEST_P(RpcLaneTest, CorruptFramesFailCallsAtOnceAndReachNoHandler) {
+  const std::string text(100, 't');
+  const Buffer payload = Buffer::copy_from(std::string(100, 'p'));
+  network.get_options().bit_flip_probability = 0.1;
+  uint64_t failure_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    Buffer reply_payload;
+    const auto result = run_call(
+        text, {}, {.lane = GetParam(), .timeout = 1s, .payload = {payload}, .reply_payload = &reply_payload});
+    if (result.ok()) {
+      EXPECT_EQ(*result, text);
+      EXPECT_EQ(reply_payload.get_view(), payload.get_view());
+    } else {
+      EXPECT_ERROR(ECONNRESET, result);
+      ++failure_count;
+    }
+  }
+  simulator.run_for(1ms);
+  EXPECT_THAT(history.started, testing::Each(text));
+  EXPECT_GT(failure_count, 100);
+  EXPECT_EQ(simulator.get_counter_total("rpc_corrupt_frames"), failure_count);
+  EXPECT_EQ(simulator.get_counter_total("rpc_refused_connections"), 0);
+}
+
 TEST(RpcOrderTest, HandlersStartOnceAndInOrderUnderFaults) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     RpcFixture fixture(seed);

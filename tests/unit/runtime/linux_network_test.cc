@@ -43,14 +43,14 @@ TEST(FrameCodecTest, ToleratesAnySplitOfTheStream) {
     iovec vector{};
     ASSERT_EQ(encoder.fill_vectors({&vector, 1}).vectors.size(), 1);
     const size_t size = 1 + generator() % vector.iov_len;
-    ASSERT_TRUE(decoder.copy_from({static_cast<uint8_t*>(vector.iov_base), size}, frames));
+    ASSERT_OK(decoder.copy_from({static_cast<uint8_t*>(vector.iov_base), size}, frames));
     encoder.consume(size);
   }
   ASSERT_EQ(frames.size(), kFrameCount);
   for (uint64_t index = 0; const Frame& frame : frames) {
     EXPECT_TRUE(are_frames_equal(frame, make_frame(index++, 300)));
   }
-  EXPECT_FALSE(decoder.copy_from(std::vector<uint8_t>(sizeof(FrameSizes), 0xFF), frames));
+  EXPECT_ERROR(EBADMSG, decoder.copy_from(std::vector<uint8_t>(sizeof(FrameDescriptor), 0xFF), frames));
 }
 
 enum class Transport : uint8_t { kControlLane, kBulkLane, kLocal };

@@ -35,7 +35,7 @@ TEST_P(RowCodecTest, DecodesWithoutAnyParityCountShards) {
     }
     const DecodedBytes decoded = decode_rows(batch, get_all_bytes(batch));
     EXPECT_EQ(matches_data(decoded), absent.count() <= parity_count_) << "absent shards " << mask;
-    EXPECT_FALSE(decoded.has_invalid_sector);
+    EXPECT_TRUE(decoded.invalid_shards.none());
     EXPECT_FALSE(decoded.is_lost);
   }
 }

@@ -1,14 +1,14 @@
-#include "rpc/refusal_log.h"
+#include "runtime/rate_limited_log.h"
 
 namespace gyrefs {
 
-void RefusalLog::add_refusal(const Environment& environment, const std::string& message) {
-  environment.count_event("rpc_refused_connections");
+void RateLimitedLog::add_error(const Environment& environment, const std::string& message) {
+  environment.count_event(counter_name_);
   if (const TimePoint now = environment.runtime.get_time(); now >= interval_end_) {
     if (suppressed_count_ > 0) {
-      environment.logger.error("{} more refused connections were not logged", suppressed_count_);
+      environment.logger.error("{} more {} were not logged", suppressed_count_, description_);
     }
-    *this = {};
+    *this = {counter_name_, description_};
     interval_end_ = now + kInterval;
   }
   if (logged_messages_.size() < kMaxMessageCount && logged_messages_.insert(message).second) {
