@@ -13,6 +13,9 @@ inline Duration add_drift_margin(Duration duration) {
   return GYREFS_GUARD(drift_margin) ? duration + duration / 16 : duration;
 }
 
+// Returns a time that has passed on every other clock once `duration` has passed on this one.
+constexpr Duration subtract_drift_margin(Duration duration) { return duration - duration / 16; }
+
 // One kind of lease.
 struct LeasePeriod {
   Duration duration;
@@ -30,6 +33,7 @@ struct LeaseTiming {
       : node{config.lease_duration, config.lease_duration / 5},
         disk{config.lease_duration / 2, config.lease_duration / 14},
         leader{config.lease_duration / 3, config.lease_duration / 18},
+        request(config.lease_duration / 3),
         disk_down_timeout(config.lease_duration * 3 / 10),
         probe_timeout(config.lease_duration / 5),
         retry_interval(config.lease_duration / 100) {}
@@ -41,6 +45,8 @@ struct LeaseTiming {
   LeasePeriod disk;
   // The cluster manager's votes, and the upper bound of the lease of each manager member.
   LeasePeriod leader;
+  // A metanode may apply a change without the sender's confirmation for this long after it was sent.
+  Duration request;
   // DiskState::is_up is cleared after this time without a renewal.
   Duration disk_down_timeout;
   Duration probe_timeout;

@@ -72,6 +72,8 @@ Task<> Node::run_incarnations() {
       const auto membership = co_await join_cluster(environment, server_, name_, role_);
       const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
       const absl::Cleanup end_incarnation = [&] {
+        last_request_lease_end_ =
+            std::max(last_request_lease_end_, instance->get_context().request_leases.get_last_lease_end());
         instance_ = nullptr;
         tasks.cancel();
       };
@@ -103,9 +105,15 @@ Task<bool> Node::wait_for_instance(TimePoint deadline) {
 
 Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
   const auto completion = std::make_shared<Completion>();
+  task.set_call_deadline(deadline);
   instance_->get_context().tasks->spawn(run_to_completion(std::move(task), {completion.get(), {completion}}));
   co_await completion->ended.wait_until(deadline);
   co_return completion->is_finished;
+}
+
+Task<> Node::wait_for_request_leases(TimePoint deadline) {
+  if (GYREFS_GUARD(expelled_request_lease))
+    co_await environment_.runtime.sleep_until(std::min(deadline, last_request_lease_end_));
 }
 
 FileSystem& Node::get_file_system() { return *instance_; }

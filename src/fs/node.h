@@ -27,20 +27,23 @@ class Node {
   Task<> shut_down();
 
   // Runs operation(FileSystem&), which returns Task<Status> or Task<Result<T>>, in the current incarnation,
-  // and returns its result once the lease is confirmed (I7). Fails with EIO if the incarnation ends first, or
-  // after Config::operation_timeout unless `has_timeout` is false; the operation is then in doubt.
+  // and returns its result once the lease is confirmed (I7). Fails with EIO at `deadline`, or if the
+  // incarnation ends first. A change has then taken effect already, or never does (I14).
   // `operation` may be a lambda coroutine. It may outlive the call, so it captures by value.
   template <typename Operation>
-  std::invoke_result_t<Operation, FileSystem&> run(Operation operation, bool has_timeout = true) {
+  std::invoke_result_t<Operation, FileSystem&> run(Operation operation, TimePoint deadline) {
     using Value = typename std::invoke_result_t<Operation, FileSystem&>::Value;
-    const TimePoint deadline = has_timeout
-                                   ? environment_.runtime.get_time() + environment_.config.operation_timeout
-                                   : TimePoint::max();
     if (!co_await wait_for_instance(deadline)) co_return make_error(EIO, "the node is not a cluster member");
     const auto result = std::make_shared<std::optional<Value>>();
-    const bool is_finished = co_await run_in_instance(execute(std::move(operation), result), deadline);
-    if (!is_finished) co_return make_error(EIO, "the operation timed out, or the node was expelled");
-    co_return std::move(**result);
+    if (co_await run_in_instance(execute(std::move(operation), result), deadline))
+      co_return std::move(**result);
+    co_await wait_for_request_leases(deadline);
+    co_return make_error(EIO, "the operation timed out, or the node was expelled");
+  }
+  // The deadline is Config::operation_timeout from now.
+  template <typename Operation>
+  std::invoke_result_t<Operation, FileSystem&> run(Operation operation) {
+    return run(std::move(operation), environment_.runtime.get_time() + environment_.config.operation_timeout);
   }
 
  private:
@@ -54,6 +57,8 @@ class Node {
   Task<bool> wait_for_instance(TimePoint deadline);
   // Returns true if `task` finishes before the deadline and the end of the incarnation.
   Task<bool> run_in_instance(Task<> task, TimePoint deadline);
+  // Waits until no metanode accepts a request of an earlier incarnation, or until `deadline`.
+  Task<> wait_for_request_leases(TimePoint deadline);
   FileSystem& get_file_system();
   Task<> confirm_lease();
 
@@ -65,6 +70,8 @@ class Node {
   PageCacheListener* listener_ = nullptr;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
+  // Of the incarnations that have ended.
+  TimePoint last_request_lease_end_ = TimePoint::min();
   bool is_shut_down_ = false;
   TaskGroup tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include "block/versioned_store.h"
 #include "cluster/membership.h"
+#include "fs/request_leases.h"
 #include "space/extent_store.h"
 #include "token/token_client.h"
 
@@ -20,14 +21,15 @@ struct NodeContext : Environment {
   VersionedStore& blocks;
   ExtentStore& extents;
   TokenClient& tokens;
+  RequestLeases& request_leases;
 
-  // Returns the last time at which an operation that starts now may begin its change. It precedes the timeout
-  // of Node::run, so that a call that failed while it waited for a token has no effect later.
-  TimePoint get_deadline() const { return runtime.get_time() + config.operation_timeout * 9 / 10; }
-  Status check_deadline(TimePoint deadline) const {
-    return !GYREFS_GUARD(late_effect) || runtime.get_time() <= deadline
-               ? Status()
-               : make_error(EIO, "operation timed out");
+  // Fails once the deadline of Node::run has passed. A change calls it while it holds the pins and locks that
+  // order it, and keeps every observer waiting from then until it is durable (I14).
+  Task<Status> check_deadline() const {
+    const TimePoint deadline = co_await GetCallDeadline();
+    if (runtime.get_time() < deadline || !GYREFS_GUARD(call_deadline)) co_return Status();
+    count_event("probe_late_operation_refused");
+    co_return make_error(EIO, "the operation timed out");
   }
   bool has_metadata_space(MetadataUse use) const {
     return !(use == MetadataUse::kGrowth ? blocks.is_nearly_full() : blocks.is_full());

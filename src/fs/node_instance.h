@@ -66,6 +66,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   TokenClient tokens_;
   LockClient locks_;
   ObjectStore objects_;
+  RequestLeases request_leases_;
   NodeContext context_;
 
   InodeCache inodes_;

@@ -82,7 +82,8 @@ Task<> Session::release_file(uint64_t number) {
   short_reads_.erase(number);
   if (!files_.is_open(file->inode)) pages_.forget_pages(file->inode);
   for (const OpenFileTable::LockOwner& owner : owners) (co_await release_locks(*file, owner)).IgnoreError();
-  (co_await node_.run([file = *file](FileSystem& file_system) { return file_system.close(file); }, false))
+  (co_await node_.run([file = *file](FileSystem& file_system) { return file_system.close(file); },
+                      TimePoint::max()))
       .IgnoreError();
 }
 

@@ -70,8 +70,10 @@ Task<Status> Session::wait_for_lock(uint64_t unique, FileHandle file, FileLock l
   const auto request_lock = [=](FileSystem& file_system) {
     return file_system.set_lock(file, lock, cancellation.get());
   };
-  co_return co_await run_until_first(environment_.runtime, node_.run(request_lock, has_deadline),
-                                     fail_after_cancellation(environment_, cancellation));
+  co_return co_await run_until_first(
+      environment_.runtime,
+      has_deadline ? node_.run(request_lock) : node_.run(request_lock, TimePoint::max()),
+      fail_after_cancellation(environment_, cancellation));
 }
 
 Task<Status> Session::release_locks(FileHandle file, OpenFileTable::LockOwner owner) {

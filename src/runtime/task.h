@@ -3,7 +3,11 @@
 #include <coroutine>
 #include <exception>
 #include <optional>
+#include <type_traits>
 #include <utility>
+
+#include "base/check.h"
+#include "base/types.h"
 
 namespace gyrefs {
 
@@ -25,6 +29,7 @@ struct PromiseBase {
 
   Runtime* runtime = nullptr;
   std::coroutine_handle<> caller;
+  std::optional<TimePoint> call_deadline;
 };
 
 template <typename T>
@@ -70,9 +75,16 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  // Sets the result of GetCallDeadline in this Task and in those that it awaits, but not in those that it
+  // spawns. It starts no timer.
+  void set_call_deadline(TimePoint deadline) { handle_.promise().call_deadline = deadline; }
+
   bool await_ready() const noexcept { return false; }
   template <typename Promise>
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) noexcept {
+    if constexpr (std::is_base_of_v<internal::PromiseBase, Promise>) {
+      if (caller.promise().call_deadline) handle_.promise().call_deadline = caller.promise().call_deadline;
+    }
     handle_.promise().caller = caller;
     handle_.promise().runtime = caller.promise().runtime;
     return handle_;
@@ -83,6 +95,22 @@ class [[nodiscard]] Task {
   explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
 
   std::coroutine_handle<promise_type> handle_;
+};
+
+// co_await yields the deadline of Task::set_call_deadline, which must exist. It does not suspend.
+class GetCallDeadline {
+ public:
+  bool await_ready() const noexcept { return false; }
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> caller) noexcept {
+    GYREFS_CHECK(caller.promise().call_deadline.has_value());
+    deadline_ = *caller.promise().call_deadline;
+    return false;
+  }
+  TimePoint await_resume() const noexcept { return deadline_; }
+
+ private:
+  TimePoint deadline_;
 };
 
 }  // namespace gyrefs

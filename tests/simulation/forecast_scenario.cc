@@ -56,7 +56,7 @@ class ForecastScenario {
   Task<> run_node(SimulatedProcess& process, size_t rank) {
     const auto server = create_server(process);
     Node node(process.get_environment(), *server, process.get_host());
-    record_failure(co_await node.run([&](FileSystem& fs) { return run_rank(fs, rank); }, false));
+    record_failure(co_await node.run([&](FileSystem& fs) { return run_rank(fs, rank); }, TimePoint::max()));
     ++verified_count_;
     co_await wait_forever();
   }

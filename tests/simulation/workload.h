@@ -23,7 +23,7 @@ struct Client {
           if (on_start) on_start(incarnation);
           return operation(file_system);
         },
-        false);
+        TimePoint::max());
     if (get_error_number(get_status(result)) == EIO && incarnation == current_incarnation &&
         !absl::StrContains(get_status(result).message(), "was removed") &&
         !absl::StrContains(get_status(result).message(), "was opened before")) {
@@ -44,7 +44,8 @@ struct Client {
     if (file.incarnation != current_incarnation) co_return;
     const FileHandle closed = std::exchange(file, {});
     // A node that rejoins meanwhile has no such handle any more.
-    (co_await node.run([closed](FileSystem& file_system) { return file_system.close(closed); }, false))
+    (co_await node.run([closed](FileSystem& file_system) { return file_system.close(closed); },
+                       TimePoint::max()))
         .IgnoreError();
   }
 

@@ -75,20 +75,26 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
                                                                        proto::DirectoryChangeRequest request,
                                                                        Credentials caller) {
   CO_RETURN_IF_ERROR(check_name(name));
-  const TimePoint deadline = context_.get_deadline();
   const InodeReference inode = inodes_.get(directory);
   const Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+  RequestLeases::Request leased_request(context_.request_leases, co_await GetCallDeadline());
+  bool has_attempt_in_doubt = false;
   request.set_name(std::move(name));
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
   request.set_takes_over(std::exchange(inode->should_take_over, false));
   if (request.takes_over()) inode->metanode = context_.membership.get_incarnation();
+  co_await context_.request_leases.sample_clock(inode->metanode);
   const auto prepare_attempt = [&](proto::DirectoryChangeRequest& attempt, bool is_in_doubt) {
     attempt.set_is_retry(is_in_doubt);
-    attempt.set_timeout_nanoseconds((deadline - context_.runtime.get_time()).count());
+    has_attempt_in_doubt = is_in_doubt;
+    *attempt.mutable_lease() = leased_request.grant_lease(inode->metanode);
   };
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call_metanode<proto::DirectoryChangeReply>(
-                                      context_, *inode, std::move(request), prepare_attempt));
+  auto result = co_await call_metanode<proto::DirectoryChangeReply>(context_, *inode, std::move(request),
+                                                                    prepare_attempt);
+  if (!result.ok() && has_attempt_in_doubt) co_await leased_request.revoke();
+  CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   inode->should_take_over = reply.should_take_over();
   if (reply.error_number() != 0) co_return make_error(reply.error_number());
   co_return reply;

@@ -7,7 +7,6 @@ namespace gyrefs {
 Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data) {
   if (data.is_empty()) co_return Status();
   if (offset > kMaxFileSize || data.size() > kMaxFileSize - offset) co_return make_error(EFBIG);
-  const TimePoint deadline = context_.get_deadline();
   const Range range{offset, offset + data.size()};
   const TokenKey key = inode->get_key(TokenKind::kData);
   co_await log_.wait_for_space();
@@ -17,7 +16,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
     tasks_.spawn(prefetch_token(inode, range));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
-  Result<TokenPin> pin = co_await pin_for_logging(key, range, MetadataUse::kGrowth, deadline);
+  Result<TokenPin> pin = co_await pin_for_logging(key, range, MetadataUse::kGrowth);
   if (!pin.ok()) {
     discard_payload(mappings);
     co_return pin.status();
@@ -34,6 +33,10 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
   const Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  if (const Status status = co_await context_.check_deadline(); !status.ok()) {
+    discard_payload(mappings);
+    co_return status;
+  }
   proto::AppendRequest request;
   request.set_sequence(++last_append_sequence_);
   serialize_mappings(mappings, *request.mutable_mappings());
@@ -51,10 +54,11 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   }
   bool has_attempt_in_doubt = false;
   const auto reply = co_await append_router_.send_append(*inode, std::move(request), has_attempt_in_doubt);
+  const int error_number = get_error_number(reply.status());
   if (!extents.empty()) {
-    // ESTALE and EFBIG hold for every attempt. EIO, for unreadable metadata, holds only for the last one.
-    const int error_number = get_error_number(reply.status());
-    if (error_number == ESTALE || error_number == EFBIG ||
+    // These errors hold for every attempt, except for EIO (unreadable metadata), which holds for the last
+    // one.
+    if (error_number == ESTALE || error_number == EFBIG || error_number == ECANCELED ||
         (error_number == EIO && (!GYREFS_GUARD(append_in_doubt) || !has_attempt_in_doubt))) {
       co_await context_.extents.free(extents);
     } else if (!reply.ok()) {
@@ -64,21 +68,20 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
     }
     log_.retire(position);
   }
+  if (error_number == ECANCELED) co_return make_error(EIO, "the append timed out");
   if (!reply.ok()) co_return reply.status();
   context_.count_event("write_count");
   co_return reply->offset();
 }
 
 Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
-  const TimePoint deadline = context_.get_deadline();
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
-    CO_ASSIGN_OR_RETURN(const TokenPin pin,
-                        co_await pin_for_logging(inode->get_key(TokenKind::kData), remainder,
-                                                 MetadataUse::kDeallocation, deadline));
+    CO_ASSIGN_OR_RETURN(const TokenPin pin, co_await pin_for_logging(inode->get_key(TokenKind::kData),
+                                                                     remainder, MetadataUse::kDeallocation));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
-    CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
     const Range step{remainder.begin, map.end()};
     remainder.begin = step.end;
     // Only the mapped part is logged: a cached hole must lie below the size.
@@ -96,9 +99,8 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(const TokenPin pin,
-                      co_await pin_for_logging(inode->get_key(TokenKind::kData), last_byte,
-                                               MetadataUse::kGrowth, context_.get_deadline()));
+  CO_ASSIGN_OR_RETURN(const TokenPin pin, co_await pin_for_logging(inode->get_key(TokenKind::kData),
+                                                                   last_byte, MetadataUse::kGrowth));
   co_await log_write(inode, last_byte, {}, size, context_.runtime.get_wall_time());
   co_return Status();
 }
@@ -118,13 +120,12 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_return Status();
 }
 
-Task<Result<TokenPin>> FileWriter::pin_for_logging(TokenKey key, Range range, MetadataUse use,
-                                                   TimePoint deadline) {
+Task<Result<TokenPin>> FileWriter::pin_for_logging(TokenKey key, Range range, MetadataUse use) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(use));
     co_await log_.wait_for_space();
     TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-    CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
     // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
     if (!log_.is_full() && context_.has_metadata_space(use)) co_return pin;
   }

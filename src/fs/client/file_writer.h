@@ -26,8 +26,9 @@ class FileWriter {
   Task<Status> move_inline_data(InodeReference inode, Range range);
 
  private:
-  // Returns a write pin on `range` at a time at which the log and the metadata areas have space.
-  Task<Result<TokenPin>> pin_for_logging(TokenKey key, Range range, MetadataUse use, TimePoint deadline);
+  // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
+  // has not timed out.
+  Task<Result<TokenPin>> pin_for_logging(TokenKey key, Range range, MetadataUse use);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   void discard_payload(const std::vector<Mapping>& mappings);
   // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.

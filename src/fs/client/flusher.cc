@@ -135,6 +135,9 @@ Task<Result<proto::DirtyState>> Flusher::report_dirty_state(const proto::DirtySt
                                                             CallContext&) {
   const InodeReference inode = inodes_.find(request.inode());
   if (inode != nullptr && request.flush_first()) co_await flush(inode);
+  // A write that is not durable yet may have timed out, and must not appear after this answer (I14).
+  if (inode != nullptr && !inode->dirty.is_empty() && GYREFS_GUARD(dirty_state_durability))
+    co_await log_.wait_until_durable(inode->dirty.get_writes().back().record.sequence());
   const proto::DirtyState state = inode == nullptr ? proto::DirtyState() : get_dirty_state(*inode);
   if (GYREFS_GUARD(dirty_state_lease)) co_await context_.membership.wait_for_lease();
   co_return state;

@@ -8,7 +8,6 @@ constexpr uint64_t kMaxClosedMappingBytes = 4 * kKiB;
 }  // namespace
 
 Task<Result<FileHandle>> OpenFiles::open(InodeId id) {
-  const TimePoint deadline = context_.get_deadline();
   const InodeReference inode = inodes_.get(id);
   const Mutex::Permit lock = co_await inode->open_mutex.acquire();
   Status status;
@@ -17,7 +16,9 @@ Task<Result<FileHandle>> OpenFiles::open(InodeId id) {
     status = (co_await metadata_.get_record(id, false)).status();
   }
   ++inode->open_count;
-  status.Update(context_.check_deadline(deadline));
+  // A handle that is created after the call has failed would never be closed.
+  co_await context_.membership.wait_for_lease();
+  status.Update(co_await context_.check_deadline());
   if (!status.ok()) {
     drop_reference(inode);
     co_return status;

@@ -62,6 +62,10 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
   co_return Status();
 }
 
+Task<> Appender::check_lease(Append& append) {
+  append.lease_status = co_await context_.request_leases.check_lease(append.sender, append.request->lease());
+}
+
 Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, const Batch& batch) {
   std::map<Incarnation, proto::SenderState> senders;
   std::vector<Mapping> mappings;
@@ -70,7 +74,17 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   for (const auto& group : batch) {
     for (Append& append : *group) appends.push_back(&append);
   }
+  std::vector<Task<>> confirmations;
   for (Append* append : appends) {
+    if (!context_.request_leases.is_unexpired(append->request->lease()))
+      confirmations.push_back(check_lease(*append));
+  }
+  if (!confirmations.empty()) co_await run_all(context_.runtime, std::move(confirmations));
+  for (Append* append : appends) {
+    if (get_error_number(append->lease_status) == ECONNRESET) {
+      append->reply = append->lease_status;
+      continue;
+    }
     if (!senders.contains(append->sender)) {
       CO_ASSIGN_OR_RETURN(senders[append->sender],
                           co_await load_sender_state(context_, inode, change, append->sender));
@@ -85,7 +99,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
       for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
       sender.set_request_sequence(append->request->sequence());
       sender.set_result(size);
-      sender.set_error_number(length > kMaxFileSize - size ? EFBIG : 0);
+      sender.set_error_number(length > kMaxFileSize - size ? EFBIG : get_error_number(append->lease_status));
       store_sender_state(inode, change, append->sender, sender);
       for (const proto::FileMapping& message : append->request->mappings()) {
         if (sender.error_number() != 0) break;

@@ -22,12 +22,14 @@ class Appender {
     Incarnation sender = kNoIncarnation;
     const proto::AppendRequest* request = nullptr;
     Result<proto::AppendReply> reply = proto::AppendReply();
+    Status lease_status = Status();
   };
   // The appends of one message.
   using Group = std::vector<Append>;
   using Batch = RequestBatcher<Group>::Batch;
 
   Task<Status> commit_batch(InodeId id, const Batch& batch);
+  Task<> check_lease(Append& append);
   Task<Status> add_appends(LockedInode& inode, InodeChange& change, const Batch& batch);
 
   NodeContext context_;

@@ -56,7 +56,6 @@ Task<Status> AttributeEditor::clear_privileges(InodeReference inode, Credentials
 }
 
 Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges changes, Credentials caller) {
-  const TimePoint deadline = context_.get_deadline();
   const InodeReference cached = inodes_.get(id);
   // A dirty write that is flushed later must undo neither a truncation nor an explicit time.
   const bool sets_explicit_time =
@@ -69,7 +68,7 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   }
 
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
-  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  CO_RETURN_IF_ERROR(co_await context_.check_deadline());
   if (changes.size && !S_ISREG(inode.record.mode()))
     co_return make_error(S_ISDIR(inode.record.mode()) ? EISDIR : EINVAL);
   const Result<Permissions> permissions =
@@ -92,10 +91,9 @@ Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string nam
                                                      ExtendedAttributeMode mode, Credentials caller) {
   if (name.empty() || name.size() > kMaxNameLength) co_return make_error(ERANGE);
   if (value && value->size() > kMaxExtendedAttributeSize) co_return make_error(E2BIG);
-  const TimePoint deadline = context_.get_deadline();
   if (value) CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
-  CO_RETURN_IF_ERROR(context_.check_deadline(deadline));
+  CO_RETURN_IF_ERROR(co_await context_.check_deadline());
   if (const Status status = check_extended_attribute_change(caller, inode.get_attributes()); !status.ok())
     co_return co_await refuse_change(inode, status);
   const std::string key = make_key(KeyPrefix::kExtendedAttribute, name);

@@ -73,7 +73,6 @@ struct DirectoryEditor::Attempt {
   Incarnation sender;
   const proto::DirectoryChangeRequest& request;
   Credentials caller = parse_credentials(request.caller());
-  TimePoint deadline;
   std::set<InodeId> required_ids;
   // Moves a directory to another parent. The ancestors, which include the directory itself, are then stable.
   bool needs_rename_token = false;
@@ -95,9 +94,7 @@ struct DirectoryEditor::Attempt {
 
 Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     Incarnation sender, const proto::DirectoryChangeRequest& request) {
-  Attempt attempt{.sender = sender,
-                  .request = request,
-                  .deadline = context_.runtime.get_time() + Duration(request.timeout_nanoseconds())};
+  Attempt attempt{.sender = sender, .request = request};
   if (!request.takes_over()) {
     CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
     const auto entry = co_await find_entry(directory, request.name());
@@ -139,14 +136,16 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
 
   Status status = make_error(ENOENT);
   if (directory.is_live()) {
+    const Status lease_status = co_await context_.request_leases.check_lease(attempt.sender, request.lease());
+    if (get_error_number(lease_status) == ECONNRESET) co_return lease_status;
     CO_ASSIGN_OR_RETURN(auto sender,
                         co_await load_sender_state(context_, directory, attempt.change, attempt.sender));
     CO_RETURN_IF_ERROR(check_sender(context_, attempt.sender));
     if (request.sequence() > sender.request_sequence()) {
       attempt.time = context_.runtime.get_wall_time();
       attempt.is_new_sender = sender.request_sequence() == 0;
-      status = context_.check_deadline(attempt.deadline);
-      if (status.ok()) status = co_await add_change(attempt);
+      status = make_error(EIO);
+      if (lease_status.ok()) status = co_await add_change(attempt);
       if (get_error_number(status) == EAGAIN) co_return false;
       sender.set_request_sequence(request.sequence());
       sender.set_result(attempt.new_id);

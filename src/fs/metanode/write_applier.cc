@@ -63,8 +63,11 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
   proto::SenderState& sender = merged.senders[writer];
   for (const proto::WriteRecord& record : update.request->records()) {
     const bool is_append = record.kind() == proto::WriteRecord::APPEND;
+    // The sender may have died before it freed the extents of an append that was refused.
+    const bool is_refused = GYREFS_GUARD(refused_append_replay) && is_append &&
+                            record.sequence() == sender.request_sequence() && sender.error_number() != 0;
     if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
-        GYREFS_GUARD(write_sequence)) {
+        !is_refused && GYREFS_GUARD(write_sequence)) {
       context_.count_event("probe_duplicate_write_record");
       continue;
     }

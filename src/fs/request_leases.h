@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/lease_timing.h"
+#include "cluster/membership.h"
+#include "proto/fs.pb.h"
+
+namespace gyrefs {
+
+// Keeps a change that is sent to a metanode from taking effect after its call has failed (I14).
+//
+// Each attempt carries a lease, which ends at a time on the metanode's clock, before the deadline of the call
+// and at most LeaseTiming::request after it is sent. The metanode checks it while it holds the locks that
+// order the change. If the lease has ended, it keeps the locks and asks the sender whether the call is still
+// in progress (journal/late-effects.md).
+class RequestLeases {
+ public:
+  // The sender's state of one change. The metanode is told that it is in progress until its deadline or its
+  // destruction.
+  class Request {
+   public:
+    Request(RequestLeases& leases, TimePoint deadline);
+    Request(const Request&) = delete;
+    Request& operator=(const Request&) = delete;
+    ~Request() { leases_.deadlines_.erase(id_); }
+
+    // Returns the lease for an attempt that is sent to `metanode` now.
+    proto::RequestLease grant_lease(Incarnation metanode);
+    // Returns once no attempt can begin to take effect. Precedes a failure that is not final for all
+    // attempts.
+    Task<> revoke();
+
+   private:
+    RequestLeases& leases_;
+    const uint64_t id_;
+    const TimePoint deadline_;
+    TimePoint lease_end_ = TimePoint::min();
+  };
+
+  RequestLeases(const Environment& environment, Membership& membership, RpcServer& server);
+
+  // Reads the clock of `metanode` unless a recent sample exists. Without one, a lease has ended on arrival.
+  Task<> sample_clock(Incarnation metanode);
+  // Returns the time at which every lease that was granted so far has ended.
+  TimePoint get_last_lease_end() const { return last_lease_end_; }
+
+  // For the metanode, which keeps its locks from before the call until the change is applied. Fails with
+  // ECANCELED if the sender's call has failed, and with ECONNRESET if the sender does not answer.
+  Task<Status> check_lease(Incarnation sender, const proto::RequestLease& lease);
+  // Returns true if check_lease would succeed without a message.
+  bool is_unexpired(const proto::RequestLease& lease) const;
+
+ private:
+  // The clock of a member showed `remote_time` at `local_time` or earlier.
+  struct ClockSample {
+    TimePoint remote_time;
+    TimePoint local_time;
+  };
+
+  int64_t read_clock() const { return environment_.runtime.get_time().time_since_epoch().count(); }
+  void store_sample(Incarnation member, int64_t clock);
+
+  Task<Result<proto::ReadClockReply>> report_clock(const proto::ReadClockRequest& request, CallContext& call);
+  Task<Result<proto::ConfirmChangeReply>> confirm_change(const proto::ConfirmChangeRequest& request,
+                                                         CallContext& call);
+
+  Environment environment_;
+  Membership& membership_;
+  std::map<Incarnation, ClockSample> clock_samples_;
+  // By request id.
+  std::map<uint64_t, TimePoint> deadlines_;
+  uint64_t last_request_id_ = 0;
+  TimePoint last_lease_end_ = TimePoint::min();
+  RpcService service_;
+};
+
+}  // namespace gyrefs
