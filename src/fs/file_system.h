@@ -13,16 +13,22 @@ namespace gyrefs {
 
 struct FileInspection;
 
-// Is told when pages that the kernel may have cached become outdated.
-class PageCacheListener {
+// Is told when what the kernel may have cached becomes outdated.
+class KernelCacheListener {
  public:
-  virtual ~PageCacheListener() = default;
+  virtual ~KernelCacheListener() = default;
 
   // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
   // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
   // The incarnation has ended, with all its tokens.
   virtual void invalidate_all_pages() = 0;
+  // This node has changed the size of a file that it has open for reading. The operation that did so has not
+  // returned yet, and its caller informs the kernel.
+  virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
+  // A file that this node has open for reading has had `size` in `generation`. Returns once the kernel has
+  // that size or a newer one. Waits for no operation other than read_without_token.
+  virtual Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
 };
 
 // The file system operations of one incarnation, reached through Node::run. Failures carry errno values.
@@ -60,7 +66,7 @@ class FileSystem {
                                               Credentials caller = {}) = 0;
 
   // Keeps a regular file alive, even if it is unlinked, until close.
-  virtual Task<Result<FileHandle>> open(InodeId inode) = 0;
+  virtual Task<Result<FileHandle>> open(InodeId inode, OpenMode mode = OpenMode::kReadable) = 0;
   virtual Task<Status> close(FileHandle file) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;

@@ -27,7 +27,10 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .allocated_bytes = std::min(record.allocated_bytes(), record.size()),
           .access_time = record.access_time(),
           .modification_time = record.modification_time(),
-          .change_time = record.change_time()};
+          .change_time = record.change_time(),
+          .generation = record.generation(),
+          .permission_version = record.permission_version(),
+          .parent = record.parent()};
 }
 
 void set_permissions(proto::Inode& record, Permissions permissions) {

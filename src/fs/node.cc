@@ -40,9 +40,9 @@ Node::Node(const Environment& environment, RpcServer& server, std::string name, 
   tasks_.spawn(run_incarnations());
 }
 
-void Node::set_page_cache_listener(PageCacheListener* listener) {
+void Node::set_kernel_cache_listener(KernelCacheListener* listener) {
   listener_ = listener;
-  if (instance_ != nullptr) instance_->get_inodes().set_page_cache_listener(listener);
+  if (instance_ != nullptr) instance_->get_inodes().set_kernel_cache_listener(listener);
 }
 
 Task<> Node::wait_until_ready() {
@@ -78,7 +78,7 @@ Task<> Node::run_incarnations() {
         tasks.cancel();
       };
       instance_ = instance.get();
-      set_page_cache_listener(listener_);
+      set_kernel_cache_listener(listener_);
       instance_changed_.notify_all();
       if (service_) tasks.spawn(service_(*instance));
       co_await membership->wait_until_expelled();

@@ -20,7 +20,7 @@ class Node {
   Node(const Environment& environment, RpcServer& server, std::string name,
        MemberRole role = MemberRole::kNode, Service service = nullptr);
 
-  void set_page_cache_listener(PageCacheListener* listener);
+  void set_kernel_cache_listener(KernelCacheListener* listener);
   // Waits until the node has joined and the root directory exists.
   Task<> wait_until_ready();
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.
@@ -67,7 +67,7 @@ class Node {
   std::string name_;
   MemberRole role_;
   Service service_;
-  PageCacheListener* listener_ = nullptr;
+  KernelCacheListener* listener_ = nullptr;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
   // Of the incarnations that have ended.

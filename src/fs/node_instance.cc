@@ -135,7 +135,7 @@ Task<Status> NodeInstance::set_extended_attribute(InodeId inode, std::string nam
                                             std::move(caller));
 }
 
-Task<Result<FileHandle>> NodeInstance::open(InodeId inode) { return files_.open(inode); }
+Task<Result<FileHandle>> NodeInstance::open(InodeId inode, OpenMode /*mode*/) { return files_.open(inode); }
 
 Task<Status> NodeInstance::close(FileHandle file) { co_return files_.close(file); }
 

@@ -41,7 +41,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) override;
   Task<Status> set_extended_attribute(InodeId inode, std::string name, std::optional<std::string> value,
                                       ExtendedAttributeMode mode, Credentials caller) override;
-  Task<Result<FileHandle>> open(InodeId inode) override;
+  Task<Result<FileHandle>> open(InodeId inode, OpenMode mode) override;
   Task<Status> close(FileHandle file) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;

@@ -24,6 +24,12 @@ struct Attributes {
   WallTime access_time = 0;
   WallTime modification_time = 0;
   WallTime change_time = 0;
+  // Counts the changes that can lower the size or the modification time.
+  uint64_t generation = 0;
+  // Counts the changes of the mode, the owner and the group.
+  uint64_t permission_version = 0;
+  // Of a directory.
+  InodeId parent = 0;
 };
 
 struct AttributeChanges {
@@ -68,6 +74,8 @@ struct FileHandle {
   uint64_t id = 0;
 };
 
+// The kernel of a node that has a file open for reading is told its size: KernelCacheListener::update_size.
+enum class OpenMode : uint8_t { kReadable, kUnreadable };
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
 enum class SeekTarget : uint8_t { kData, kHole };

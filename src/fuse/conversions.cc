@@ -42,8 +42,8 @@ fuse_attr_out encode_attributes(const Attributes& attributes) {
   return {.attr = output};
 }
 
-fuse_entry_out encode_entry(const Attributes& attributes) {
-  return {.nodeid = attributes.inode, .attr = encode_attributes(attributes).attr};
+fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes) {
+  return {.nodeid = node_id, .attr = encode_attributes(attributes).attr};
 }
 
 std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size) {

@@ -10,7 +10,7 @@ namespace gyrefs::fuse {
 
 // All cache timeouts are zero.
 fuse_attr_out encode_attributes(const Attributes& attributes);
-fuse_entry_out encode_entry(const Attributes& attributes);
+fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes);
 // Encodes as many of `entries` as fit into `max_size` bytes.
 std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size);
 fuse_lk_out encode_lock(const std::optional<FileLock>& lock);

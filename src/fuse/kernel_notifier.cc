@@ -11,9 +11,9 @@ namespace {
 
 void write_notifications(int descriptor, const Notification& notification) {
   for (const Range range : notification.outdated_ranges)
-    write_invalidation(descriptor, notification.inode, range);
+    write_invalidation(descriptor, notification.node_id, range);
   if (notification.minimum_size > 0)
-    write_minimum_size(descriptor, notification.inode, notification.minimum_size);
+    write_minimum_size(descriptor, notification.node_id, notification.minimum_size);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "fuse/mount_point.h"
 #include "fuse/request_reader.h"
 #include "fuse/session.h"
+#include "fuse/short_read_tracker.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs {
@@ -14,9 +15,8 @@ namespace fuse {
 namespace {
 
 // Without the lock flags, locks would silently be local to one node.
-constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_ATOMIC_O_TRUNC |
-                                    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS |
-                                    FUSE_FLOCK_LOCKS;
+constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
+                                    FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
 // Bounds the RELEASE requests in progress, which are the only background requests.
 constexpr uint16_t kMaxBackgroundCount = 1024;
 
@@ -61,10 +61,10 @@ class KernelMount : public Mount {
   KernelMount(Runtime& runtime, Node& node, std::unique_ptr<MountPoint> mount_point,
               std::unique_ptr<Server> server)
       : runtime_(runtime), node_(node), mount_point_(std::move(mount_point)), server_(std::move(server)) {
-    node_.set_page_cache_listener(&server_->pages);
+    node_.set_kernel_cache_listener(&server_->session.get_cache_listener());
   }
   ~KernelMount() override {
-    if (server_ != nullptr) node_.set_page_cache_listener(nullptr);
+    if (server_ != nullptr) node_.set_kernel_cache_listener(nullptr);
   }
 
   Task<> wait_until_unmounted() override {
@@ -79,7 +79,7 @@ class KernelMount : public Mount {
       return true;
     });
     co_await server_->session.shut_down();
-    node_.set_page_cache_listener(nullptr);
+    node_.set_kernel_cache_listener(nullptr);
     co_await server_->pages.wait_until_idle();
     server_.reset();
   }

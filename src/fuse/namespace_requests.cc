@@ -1,16 +1,14 @@
+#include "fuse/namespace_requests.h"
+
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdio>
 
 #include "fuse/conversions.h"
-#include "fuse/session.h"
 
 namespace gyrefs::fuse {
 namespace {
-
-// How long a file stays alive for the requests that follow its lookup.
-constexpr Duration kRetentionDuration = 2s;
 
 // True if `user_id` may open the file with `flags` whatever the groups and capabilities of the caller.
 bool is_permitted_to_owner(const Attributes& attributes, uint32_t user_id, uint32_t flags) {
@@ -23,64 +21,101 @@ bool has_error(const Status& status, int error_number) { return get_error_number
 
 }  // namespace
 
-Task<Reply> Session::look_up_entry(const Request& request) {
-  const InodeId directory = request.header.nodeid;
-  CO_ASSIGN_OR_RETURN(Attributes attributes,
-                      co_await call(&FileSystem::lookup, directory, request.get_string()));
-  const auto retry = retained_lookup_counts_.find(request.header.pid);
-  if (retry != retained_lookup_counts_.end() && S_ISREG(attributes.mode)) {
-    if (--retry->second == 0) retained_lookup_counts_.erase(retry);
-    CO_ASSIGN_OR_RETURN(attributes, co_await look_up_and_retain(directory, request.get_string()));
+Task<Reply> NamespaceRequests::look_up_entry(const Request& request) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await context_.call(request, &FileSystem::lookup,
+                                                                    request.inode, request.get_string()));
+  int& retained_lookup_count = context_.threads.get_state(request).retained_lookup_count;
+  if (retained_lookup_count > 0 && S_ISREG(attributes.mode)) {
+    --retained_lookup_count;
+    CO_ASSIGN_OR_RETURN(attributes, co_await look_up_and_retain(request));
   }
-  co_return make_reply(encode_entry(attributes));
+  const NodeReference node = add_lookup(request, attributes);
+  node->size.record_reply(node->size.get_size());
+  co_return make_reply(encode_entry(node->id, node->get_attributes()));
+}
+
+// The kernel skips a rename whose source and target have one id. They would if another node renamed the
+// source to the target between the two lookups, so the target gets an id of its own.
+NodeReference NamespaceRequests::add_lookup(const Request& request, const Attributes& attributes) {
+  const Location location{request.header.nodeid, request.get_string()};
+  ThreadState& thread = context_.threads.get_state(request);
+  const NodeReference current = context_.nodes.find_current_node(attributes.inode);
+  // The threads of another PID namespace all have the id 0, so each of their lookups may be such a target.
+  const bool may_be_rename_target =
+      current != nullptr && (request.header.pid == 0 ? current->location != location
+                                                     : current->id == thread.get_rename_source(location));
+  if (may_be_rename_target) context_.count_event("probe_rename_target_is_source");
+  if (may_be_rename_target && request.header.pid == 0) current->is_superseded = true;
+  NodeReference node = may_be_rename_target && request.header.pid != 0
+                           ? context_.nodes.add_private_lookup(attributes, location)
+                           : context_.nodes.add_lookup(attributes, location);
+  thread.record_lookup(location, node->id);
+  return node;
 }
 
 // Another node can replace a file between its LOOKUP and its OPEN. The kernel retries after ESTALE, but only
 // once, so the file of the second attempt must stay alive.
-Task<Result<Attributes>> Session::look_up_and_retain(InodeId directory, std::string name) {
-  environment_.count_event("probe_lookup_after_stale_inode");
+Task<Result<Attributes>> NamespaceRequests::look_up_and_retain(const Request& request) {
+  context_.count_event("probe_lookup_after_stale_inode");
+  const InodeId directory = request.inode;
+  const std::string name = request.get_string();
   const auto handle = std::make_shared<std::optional<FileHandle>>();
-  Result<Attributes> result = co_await node_.run([=](FileSystem& file_system) -> Task<Result<Attributes>> {
-    while (true) {
-      CO_ASSIGN_OR_RETURN(Attributes attributes, co_await file_system.lookup(directory, name));
-      if (!S_ISREG(attributes.mode)) co_return attributes;
-      const Result<FileHandle> file = co_await file_system.open(attributes.inode);
-      if (has_error(file.status(), ESTALE)) continue;
-      CO_ASSIGN_OR_RETURN(*handle, file);
-      co_return attributes;
-    }
-  });
-  if (*handle) background_tasks_.spawn(close_after_delay(files_.add_file({**handle})));
+  Result<Attributes> result =
+      co_await context_.run(request, [=](FileSystem& file_system) -> Task<Result<Attributes>> {
+        while (true) {
+          CO_ASSIGN_OR_RETURN(Attributes attributes, co_await file_system.lookup(directory, name));
+          if (!S_ISREG(attributes.mode)) co_return attributes;
+          const Result<FileHandle> file = co_await file_system.open(attributes.inode, OpenMode::kUnreadable);
+          if (has_error(file.status(), ESTALE)) continue;
+          CO_ASSIGN_OR_RETURN(*handle, file);
+          co_return attributes;
+        }
+      });
+  if (*handle) opens_.retain_file(**handle);
   co_return result;
 }
 
-Task<> Session::close_after_delay(uint64_t number) {
-  co_await environment_.runtime.sleep_for(kRetentionDuration);
-  co_await release_file(number);
-}
-
-Task<Reply> Session::create_entry(const Request& request, std::string name, NewInode properties) {
+Task<Reply> NamespaceRequests::create_entry(const Request& request) {
+  std::string name;
+  NewInode properties;
+  if (request.header.opcode == FUSE_MKNOD) {
+    const auto input = request.get_argument<fuse_mknod_in>();
+    name = request.get_string(sizeof(input));
+    properties = {.mode = input.mode, .device = input.rdev};
+  } else if (request.header.opcode == FUSE_MKDIR) {
+    const auto input = request.get_argument<fuse_mkdir_in>();
+    name = request.get_string(sizeof(input));
+    properties = {.mode = S_IFDIR | (input.mode & ALLPERMS)};
+  } else {
+    name = request.get_string();
+    properties = {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = request.get_string(name.size() + 1)};
+  }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await call(&FileSystem::create, request.header.nodeid, name, properties,
-                                    decode_credentials(request.header)));
-  co_return make_reply(encode_entry(attributes));
+                      co_await context_.call(request, &FileSystem::create, request.inode, name, properties,
+                                             decode_credentials(request.header)));
+  co_return make_created_entry_reply(request, attributes, name);
 }
 
-Task<Reply> Session::create_and_open_file(const Request& request) {
+Reply NamespaceRequests::make_created_entry_reply(const Request& request, const Attributes& attributes,
+                                                  std::string name) {
+  const NodeReference node = context_.nodes.add_lookup(attributes, {request.header.nodeid, std::move(name)});
+  return make_reply(encode_entry(node->id, context_.cache.begin_unconditional_reply(request, *node)));
+}
+
+Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
-  const InodeId directory = request.header.nodeid;
+  const InodeId directory = request.inode;
   const std::string name = request.get_string(sizeof(input));
   const NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS)};
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.config.operation_timeout;
   // An iteration is repeated if another node removes the file meanwhile.
-  while (environment_.runtime.get_time() < deadline) {
+  while (context_.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
-    Result<Attributes> attributes =
-        co_await call(&FileSystem::create, directory, name, properties, decode_credentials(request.header));
+    Result<Attributes> attributes = co_await context_.call(request, &FileSystem::create, directory, name,
+                                                           properties, decode_credentials(request.header));
     if (has_error(attributes.status(), EEXIST) && (input.flags & O_EXCL) == 0) {
-      environment_.count_event("probe_create_found_existing_file");
+      context_.count_event("probe_create_found_existing_file");
       flags = input.flags;
-      attributes = co_await call(&FileSystem::lookup, directory, name);
+      attributes = co_await context_.call(request, &FileSystem::lookup, directory, name);
       if (has_error(attributes.status(), ENOENT)) continue;
       // The kernel checks no permission on a file that it takes to be new. After ESTALE it resolves the path
       // again, and opens the existing file with all checks.
@@ -89,54 +124,73 @@ Task<Reply> Session::create_and_open_file(const Request& request) {
         co_return make_error(ESTALE);
       }
     }
-    if (!attributes.ok()) co_return attributes.status();
-    const Result<fuse_open_out> file = co_await open_file(*attributes, flags, input.open_flags);
-    if (has_error(file.status(), ESTALE)) continue;
-    if (!file.ok()) co_return file.status();
-    co_return make_reply(encode_entry(*attributes), *file);
+    if (attributes.ok() && (flags & O_TRUNC) != 0) {
+      const AttributeChanges truncation{
+          .size = 0, .modification_time = AttributeChanges::kCurrentTime, .has_write_access = true};
+      attributes = co_await context_.call(
+          request, &FileSystem::set_attributes, attributes->inode, truncation,
+          decode_credentials(request.header, (input.open_flags & FUSE_OPEN_KILL_SUIDGID) == 0));
+      if (has_error(attributes.status(), ESTALE)) continue;
+      if (attributes.ok())
+        co_await context_.cache.update_size(attributes->inode, attributes->generation, attributes->size);
+    }
+    CO_RETURN_IF_ERROR(attributes);
+    const NodeReference node = context_.nodes.add_lookup(*attributes, {request.header.nodeid, name});
+    const Result<fuse_open_out> file = co_await opens_.open_file(request, node, flags);
+    if (file.ok()) {
+      co_return make_reply(encode_entry(node->id, context_.cache.begin_unconditional_reply(request, *node)),
+                           *file);
+    }
+    context_.nodes.forget_lookups(node->id, 1);
+    if (!has_error(file.status(), ESTALE)) co_return file.status();
   }
   co_return make_error(EIO);
 }
 
-Task<Reply> Session::link_entry(const Request& request) {
+Task<Reply> NamespaceRequests::link_entry(const Request& request) {
   const auto input = request.get_argument<fuse_link_in>();
+  const std::string name = request.get_string(sizeof(input));
+  const InodeId inode = context_.nodes.find_node(input.oldnodeid)->attributes.inode;
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await call(&FileSystem::link, input.oldnodeid, request.header.nodeid,
-                                    request.get_string(sizeof(input)), decode_credentials(request.header)));
-  co_return make_reply(encode_entry(attributes));
+                      co_await context_.call(request, &FileSystem::link, inode, request.inode, name,
+                                             decode_credentials(request.header)));
+  co_return make_created_entry_reply(request, attributes, name);
 }
 
-Task<Reply> Session::rename_entry(const Request& request, size_t argument_size) {
+Task<Reply> NamespaceRequests::remove_entry(const Request& request) {
+  const auto remove =
+      request.header.opcode == FUSE_RMDIR ? &FileSystem::remove_directory : &FileSystem::unlink;
+  co_return make_empty_reply(co_await context_.call(request, remove, request.inode, request.get_string(),
+                                                    decode_credentials(request.header)));
+}
+
+Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   const auto input = request.get_argument<fuse_rename2_in>();
+  const size_t argument_size = request.header.opcode == FUSE_RENAME2 ? sizeof(input) : sizeof(fuse_rename_in);
   const uint32_t flags = argument_size == sizeof(input) ? input.flags : 0;
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) co_return make_error(EINVAL);
   const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;
   const std::string source_name = request.get_string(argument_size);
-  co_return make_empty_reply(co_await call(
-      &FileSystem::rename, request.header.nodeid, source_name, input.newdir,
+  co_return make_empty_reply(co_await context_.call(
+      request, &FileSystem::rename, request.inode, source_name,
+      context_.nodes.find_node(input.newdir)->attributes.inode,
       request.get_string(argument_size + source_name.size() + 1), mode, decode_credentials(request.header)));
 }
 
-// The handle only keeps the inode alive after its removal.
-Task<Reply> Session::open_directory(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const FileHandle directory, co_await call(&FileSystem::open, request.header.nodeid));
-  co_return make_reply(fuse_open_out{.fh = files_.add_file({directory})});
-}
-
-Task<Reply> Session::read_directory(const Request& request) {
+Task<Reply> NamespaceRequests::read_directory(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const size_t max_count = input.size / FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1);
   CO_ASSIGN_OR_RETURN(
       const std::vector<DirectoryEntry> entries,
-      co_await call(&FileSystem::read_directory, request.header.nodeid, input.offset, max_count));
+      co_await context_.call(request, &FileSystem::read_directory, request.inode, input.offset, max_count));
   co_return BufferList{Buffer::copy_from(encode_directory_entries(entries, input.size))};
 }
 
-Task<Reply> Session::read_symlink(const Request& request) {
+Task<Reply> NamespaceRequests::read_symlink(const Request& request) {
   CO_ASSIGN_OR_RETURN(const std::string target,
-                      co_await call(&FileSystem::read_symlink, request.header.nodeid));
+                      co_await context_.call(request, &FileSystem::read_symlink, request.inode));
   co_return BufferList{Buffer::copy_from(target)};
 }
 

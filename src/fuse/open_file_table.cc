@@ -4,6 +4,7 @@ namespace gyrefs::fuse {
 
 uint64_t OpenFileTable::add_file(OpenFile file) {
   ++inodes_[file.handle.inode].file_count;
+  if (file.read_node != nullptr) ++file.read_node->reader_count;
   files_.emplace(next_number_, file);
   return next_number_++;
 }
@@ -11,6 +12,7 @@ uint64_t OpenFileTable::add_file(OpenFile file) {
 std::vector<OpenFileTable::LockOwner> OpenFileTable::remove_file(uint64_t number) {
   const auto file = files_.extract(number);
   if (file.empty()) return {};
+  if (file.mapped().read_node != nullptr) --file.mapped().read_node->reader_count;
   const auto inode = inodes_.find(file.mapped().handle.inode);
   std::vector<LockOwner> owners;
   std::erase_if(inode->second.file_by_lock_owner, [&](const auto& entry) {

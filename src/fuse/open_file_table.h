@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fs/file_system.h"
+#include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
 
@@ -15,7 +16,8 @@ class OpenFileTable {
 
   struct OpenFile {
     FileHandle handle;
-    bool is_read_only = false;
+    // The node through which the file is read, or null if it is not open for reading.
+    NodeReference read_node;
   };
 
   uint64_t add_file(OpenFile file);

@@ -49,11 +49,13 @@ void PageCacheTracker::invalidate_all_pages() {
   for (auto& [inode, state] : states_) mark_outdated(inode, state, kWholeRange);
 }
 
-Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, Range range, ReadFunction read) {
+Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
+                                                      ReadFunction read) {
   const StateReference state = acquire_state(inode);
   PendingRead pending;
   pending.range = range;
   state->reads.push_back(pending);
+  state->node_ids.insert(node_id);
   const absl::Cleanup end_read = [&state] { state->changed.notify_all(); };
 
   while (!pending.is_settling && (state->has_outdated_pages() || state->invalidation_call_count > 0)) {
@@ -78,10 +80,11 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, Range range
   co_return *std::move(result);
 }
 
-Task<> PageCacheTracker::raise_cached_size(InodeId inode, uint64_t size) {
+Task<> PageCacheTracker::raise_cached_size(InodeId inode, NodeId node_id, uint64_t size) {
   if (size == 0) co_return;
   const StateReference state = acquire_state(inode);
-  state->minimum_size = std::max(state->minimum_size, size);
+  uint64_t& minimum_size = state->minimum_sizes[node_id];
+  minimum_size = std::max(minimum_size, size);
   const uint64_t required_count = state->started_notification_count + 1;
   start_notifications(inode, *state);
   while (state->finished_notification_count < required_count) co_await state->changed.wait();
@@ -111,25 +114,31 @@ void PageCacheTracker::mark_outdated(InodeId inode, InodeState& state, Range ran
 void PageCacheTracker::start_notifications(InodeId inode, InodeState& state) {
   if (state.has_notification_task || tasks_.is_cancelled()) return;
   state.has_notification_task = true;
-  tasks_.spawn(run_notifications(inode, acquire_state(inode)));
+  tasks_.spawn(run_notifications(acquire_state(inode)));
 }
 
-Task<> PageCacheTracker::run_notifications(InodeId inode, StateReference state) {
-  while (!state->outdated.is_empty() || state->minimum_size > 0) {
+Task<> PageCacheTracker::run_notifications(StateReference state) {
+  while (!state->outdated.is_empty() || !state->minimum_sizes.empty()) {
     for (const Range range : state->outdated.get_ranges()) state->settle_reads(range);
     while (std::ranges::any_of(state->reads, &PendingRead::is_settling)) co_await state->changed.wait();
 
-    Notification notification{inode, std::exchange(state->outdated, {}).get_ranges(),
-                              std::exchange(state->minimum_size, 0)};
-    for (const Range range : notification.outdated_ranges) state->cached.erase(range);
-    state->is_invalidating = !notification.outdated_ranges.empty();
+    const std::vector<Range> ranges = std::exchange(state->outdated, {}).get_ranges();
+    for (const Range range : ranges) state->cached.erase(range);
+    state->is_invalidating = !ranges.empty();
+    std::map<NodeId, Notification> notifications;
+    if (state->is_invalidating) {
+      for (const NodeId node_id : state->node_ids) notifications[node_id].outdated_ranges = ranges;
+    }
+    for (const auto& [node_id, size] : std::exchange(state->minimum_sizes, {})) {
+      notifications[node_id].minimum_size = size;
+    }
     if (state->is_invalidating) environment_.count_event("page_invalidation_count");
     ++state->started_notification_count;
 
     std::optional<bool> is_sent;
     Condition sent;
     TaskGroup sender(environment_.runtime);
-    sender.spawn(internal::store_result(send_notification(std::move(notification)), is_sent, &sent));
+    sender.spawn(internal::store_result(send_notifications(std::move(notifications)), is_sent, &sent));
     while (!is_sent) {
       co_await sent.wait_until(environment_.runtime.get_time() + kSettleDelay);
       // Read-ahead locks pages beyond its current READ, so any pending READ may be the obstacle.
@@ -142,8 +151,11 @@ Task<> PageCacheTracker::run_notifications(InodeId inode, StateReference state) 
   state->has_notification_task = false;
 }
 
-Task<bool> PageCacheTracker::send_notification(Notification notification) {
-  co_await notify_(std::move(notification));
+Task<bool> PageCacheTracker::send_notifications(std::map<NodeId, Notification> notifications) {
+  for (auto& [node_id, notification] : notifications) {
+    notification.node_id = node_id;
+    co_await notify_(std::move(notification));
+  }
   co_return true;
 }
 

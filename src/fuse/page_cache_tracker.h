@@ -2,17 +2,19 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/range_set.h"
 #include "fs/file_system.h"
+#include "fuse/node_table.h"
 #include "runtime/environment.h"
 
 namespace gyrefs::fuse {
 
-// Changes to the kernel's cache of one inode.
+// Changes to the kernel's cache of one node id.
 struct Notification {
-  InodeId inode = 0;
+  NodeId node_id = 0;
   std::vector<Range> outdated_ranges;
   // The cached size is raised to this value.
   uint64_t minimum_size = 0;
@@ -23,20 +25,21 @@ struct Notification {
 // A notification waits for the pages that a READ has locked, and that READ may wait for the token whose
 // revocation sent the notification. Such a READ is settled: it is answered without a token, and its pages are
 // invalidated in turn. Other READs of the inode are delayed until the invalidation has ended.
-class PageCacheTracker : public PageCacheListener {
+class PageCacheTracker {
  public:
   using NotifyFunction = std::function<Task<>(Notification)>;
   using ReadFunction = std::function<Task<Result<BufferList>>(bool use_token)>;
 
   PageCacheTracker(const Environment& environment, NotifyFunction notify);
 
-  Task<> invalidate_pages(InodeId inode, Range range) override;
-  void invalidate_all_pages() override;
+  // As in KernelCacheListener, for every node id of `inode`.
+  Task<> invalidate_pages(InodeId inode, Range range);
+  void invalidate_all_pages();
 
   // Serves a READ that fills the pages of `range`.
-  Task<Result<BufferList>> read_pages(InodeId inode, Range range, ReadFunction read);
+  Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   // Returns once the kernel's cached size is at least `size`.
-  Task<> raise_cached_size(InodeId inode, uint64_t size);
+  Task<> raise_cached_size(InodeId inode, NodeId node_id, uint64_t size);
   // For the last close of `inode`: the next open drops its pages.
   void forget_pages(InodeId inode);
   // Waits until no call and no notification is in progress.
@@ -54,9 +57,11 @@ class PageCacheTracker : public PageCacheListener {
 
     // A superset of the pages that the kernel holds, apart from those of `reads` and `outdated`.
     RangeSet cached;
-    // What the next notification will carry.
+    // The ids that may have pages.
+    std::set<NodeId> node_ids;
+    // What the next notifications will carry.
     RangeSet outdated;
-    uint64_t minimum_size = 0;
+    std::map<NodeId, uint64_t> minimum_sizes;
     IntrusiveList<PendingRead> reads;
 
     bool has_notification_task = false;
@@ -80,8 +85,8 @@ class PageCacheTracker : public PageCacheListener {
   StateReference acquire_state(InodeId inode);
   void mark_outdated(InodeId inode, InodeState& state, Range range);
   void start_notifications(InodeId inode, InodeState& state);
-  Task<> run_notifications(InodeId inode, StateReference state);
-  Task<bool> send_notification(Notification notification);
+  Task<> run_notifications(StateReference state);
+  Task<bool> send_notifications(std::map<NodeId, Notification> notifications);
 
   Environment environment_;
   NotifyFunction notify_;

@@ -8,15 +8,18 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/types.h"
 
 namespace gyrefs::fuse {
+
+struct KernelNode;
 
 // One message from the kernel. The accessors never read beyond it: missing bytes count as zero.
 struct Request {
   template <typename Argument>
-  Argument get_argument() const {
+  Argument get_argument(size_t offset = 0) const {
     Argument argument{};
-    std::memcpy(&argument, arguments.data(), std::min(sizeof(argument), arguments.size()));
+    arguments.copy(reinterpret_cast<char*>(&argument), sizeof(argument), std::min(offset, arguments.size()));
     return argument;
   }
   // Returns the bytes of `arguments` from `offset` on.
@@ -30,7 +33,14 @@ struct Request {
   // What follows the header, except for the data of a WRITE.
   std::string arguments;
   Buffer write_data;
-  // The previous request of the same thread read security.capability of the same inode.
+
+  // Session sets the other members before it calls a handler.
+  // The node of header.nodeid, and its inode.
+  std::shared_ptr<KernelNode> node;
+  InodeId inode = 0;
+  // The request fails with EIO at this time.
+  TimePoint deadline = TimePoint::max();
+  // The previous request of the same thread read security.capability of the same node id.
   bool follows_capability_check = false;
 };
 

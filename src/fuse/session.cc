@@ -1,9 +1,7 @@
 #include "fuse/session.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/stat.h>
 
-#include "fuse/conversions.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -13,8 +11,6 @@ constexpr Duration kFailFastPeriod = 500ms;
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
 constexpr Duration kShutdownStepTimeout = 5s;
-// Bounds the tables whose keys are thread ids. Entries of ended threads are never removed otherwise.
-constexpr size_t kMaxTrackedThreadCount = 16384;
 // The retry of a path looks its last component up at most this often.
 constexpr int kRetainedLookupCount = 3;
 
@@ -23,37 +19,57 @@ constexpr int kRetainedLookupCount = 3;
 Session::Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
                  PageCacheTracker& pages)
     : environment_(environment),
-      node_(node),
       device_(std::move(device)),
-      pages_(pages),
       callers_(environment),
-      read_latency_(environment.metrics.get_histogram("read_latency")),
-      write_latency_(environment.metrics.get_histogram("write_latency")),
-      metadata_latency_(environment.metrics.get_histogram("metadata_latency")),
+      cache_(environment, nodes_, threads_, pages),
       background_tasks_(environment.tasks),
+      context_{
+          environment.with_tasks(background_tasks_), node, nodes_, threads_, files_, pages, cache_, callers_},
+      locks_(context_),
+      opens_(context_, locks_),
+      names_(context_, opens_),
+      attributes_(context_),
+      data_(context_),
       request_tasks_(environment.tasks) {}
 
 void Session::dispatch_request(Request request) {
-  const uint32_t opcode = request.header.opcode;
-  // Node ids are inode ids, so there are no lookup counts to maintain.
-  if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return;
-  if (opcode == FUSE_INTERRUPT) {
-    interrupt_request(request.get_argument<fuse_interrupt_in>().unique);
-  } else if (is_shutting_down_) {
-    device_->send_reply(request.header.unique, make_error(ENOTCONN)).IgnoreError();
-  } else {
-    request.follows_capability_check = track_capability_check(request);
-    request_tasks_.spawn(serve_request(std::move(request)));
+  const fuse_in_header& header = request.header;
+  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) return forget_lookups(request);
+  if (header.opcode == FUSE_INTERRUPT) {
+    return locks_.interrupt_request(request.get_argument<fuse_interrupt_in>().unique);
+  }
+  // A request that concerns no inode has the node id 0.
+  request.node = nodes_.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
+  if (is_shutting_down_ || request.node == nullptr) {
+    return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
+        .IgnoreError();
+  }
+  const TimePoint now = environment_.runtime.get_time();
+  request.inode = request.node->attributes.inode;
+  request.deadline = now + environment_.config.operation_timeout;
+  threads_.begin_request(request, now);
+  request_tasks_.spawn(serve_request(std::move(request)));
+}
+
+void Session::forget_lookups(const Request& request) {
+  if (request.header.opcode == FUSE_FORGET) {
+    nodes_.forget_lookups(request.header.nodeid, request.get_argument<fuse_forget_in>().nlookup);
+    return;
+  }
+  for (size_t index = 0; index < request.get_argument<fuse_batch_forget_in>().count; ++index) {
+    const auto entry =
+        request.get_argument<fuse_forget_one>(sizeof(fuse_batch_forget_in) + index * sizeof(fuse_forget_one));
+    nodes_.forget_lookups(entry.nodeid, entry.nlookup);
   }
 }
 
 Task<> Session::shut_down() {
   is_shutting_down_ = true;
   background_tasks_.cancel();
-  for (const auto& [unique, cancellation] : lock_waits_) cancellation->set();
+  locks_.shut_down();
   co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
-  pages_.invalidate_all_pages();
-  for (const auto& [number, file] : files_.get_files()) request_tasks_.spawn(release_file(number));
+  cache_.invalidate_all_pages();
+  for (const auto& [number, file] : files_.get_files()) request_tasks_.spawn(opens_.release_file(number));
   co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
   request_tasks_.cancel();
 }
@@ -61,16 +77,6 @@ Task<> Session::shut_down() {
 Task<bool> Session::wait_for_requests() {
   co_await request_tasks_.join();
   co_return true;
-}
-
-bool Session::track_capability_check(const Request& request) {
-  const auto previous = capability_checks_.extract(request.header.pid);
-  if (request.header.opcode == FUSE_GETXATTR &&
-      request.get_string(sizeof(fuse_getxattr_in)) == "security.capability") {
-    if (capability_checks_.size() >= kMaxTrackedThreadCount) capability_checks_.clear();
-    capability_checks_[request.header.pid] = request.header.nodeid;
-  }
-  return !previous.empty() && previous.mapped() == request.header.nodeid;
 }
 
 Task<> Session::serve_request(Request request) {
@@ -82,27 +88,27 @@ Task<> Session::serve_request(Request request) {
   };
   const bool releases_state =
       header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR || header.opcode == FUSE_FLUSH;
-  Reply reply = !releases_state && has_recent_timeout(header.nodeid) ? make_error(EIO)
+  Reply reply = !releases_state && has_recent_timeout(request.inode) ? make_error(EIO)
                                                                      : co_await handle_request(request);
   std::move(fail_request).Cancel();
   // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
-  const bool ignores_handle =
-      header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR || header.opcode == FUSE_READDIR;
-  if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(header.nodeid))
+  const bool ignores_handle = header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR ||
+                              header.opcode == FUSE_READDIR || header.opcode == FUSE_GETXATTR ||
+                              header.opcode == FUSE_SETXATTR || header.opcode == FUSE_LISTXATTR ||
+                              header.opcode == FUSE_REMOVEXATTR;
+  if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(request.inode))
     reply = make_error(EIO);
   const TimePoint now = environment_.runtime.get_time();
-  if (!reply.ok() && get_error_number(reply.status()) == EIO &&
-      now - start_time >= environment_.config.operation_timeout) {
+  if (!reply.ok() && get_error_number(reply.status()) == EIO && now >= request.deadline) {
     std::erase_if(timeout_times_, [&](const auto& entry) { return now > entry.second + kFailFastPeriod; });
-    timeout_times_[header.nodeid] = now;
+    timeout_times_[request.inode] = now;
   }
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.write_data.size();
   if (!reply.ok() && get_error_number(reply.status()) == EIO) ++io_error_count_;
   if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
-    if (retained_lookup_counts_.size() >= kMaxTrackedThreadCount) retained_lookup_counts_.clear();
-    retained_lookup_counts_[header.pid] = kRetainedLookupCount;
+    threads_.get_state(request).retained_lookup_count = kRetainedLookupCount;
   }
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
     environment_.runtime.post_to_worker([device = device_, unique = header.unique, reply = std::move(reply)] {
@@ -126,93 +132,80 @@ bool Session::has_recent_timeout(InodeId inode) const {
   return entry != timeout_times_.end() && environment_.runtime.get_time() <= entry->second + kFailFastPeriod;
 }
 
-Task<Reply> Session::handle_request(const Request& request) {
-  const InodeId inode = request.header.nodeid;
+Task<Reply> Session::handle_request(Request& request) {
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
-      co_return co_await look_up_entry(request);
-    case FUSE_MKNOD: {
-      const auto input = request.get_argument<fuse_mknod_in>();
-      co_return co_await create_entry(request, request.get_string(sizeof(input)),
-                                      {.mode = input.mode, .device = input.rdev});
-    }
-    case FUSE_MKDIR: {
-      const auto input = request.get_argument<fuse_mkdir_in>();
-      co_return co_await create_entry(request, request.get_string(sizeof(input)),
-                                      {.mode = S_IFDIR | (input.mode & ALLPERMS)});
-    }
-    case FUSE_SYMLINK: {
-      const std::string name = request.get_string();
-      co_return co_await create_entry(
-          request, name,
-          {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = request.get_string(name.size() + 1)});
-    }
+      co_return co_await names_.look_up_entry(request);
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+      co_return co_await names_.create_entry(request);
     case FUSE_CREATE:
-      co_return co_await create_and_open_file(request);
+      co_return co_await names_.create_and_open_file(request);
     case FUSE_LINK:
-      co_return co_await link_entry(request);
+      co_return co_await names_.link_entry(request);
     case FUSE_UNLINK:
-      co_return make_empty_reply(co_await call(&FileSystem::unlink, inode, request.get_string(),
-                                               decode_credentials(request.header)));
     case FUSE_RMDIR:
-      co_return make_empty_reply(co_await call(&FileSystem::remove_directory, inode, request.get_string(),
-                                               decode_credentials(request.header)));
+      co_return co_await names_.remove_entry(request);
     case FUSE_RENAME:
-      co_return co_await rename_entry(request, sizeof(fuse_rename_in));
     case FUSE_RENAME2:
-      co_return co_await rename_entry(request, sizeof(fuse_rename2_in));
+      co_return co_await names_.rename_entry(request);
     case FUSE_READDIR:
-      co_return co_await read_directory(request);
+      co_return co_await names_.read_directory(request);
     case FUSE_READLINK:
-      co_return co_await read_symlink(request);
-    case FUSE_OPENDIR:
-      co_return co_await open_directory(request);
+      co_return co_await names_.read_symlink(request);
     case FUSE_FSYNCDIR:  // Namespace operations are durable on return.
     case FUSE_DESTROY:
       co_return make_reply();
 
     case FUSE_GETATTR:
-      co_return co_await get_attributes(request);
+      co_return co_await attributes_.get_attributes(request);
     case FUSE_SETATTR:
-      co_return co_await set_attributes(request);
+      co_return co_await attributes_.set_attributes(request);
     case FUSE_GETXATTR:
-      co_return co_await get_extended_attribute(request);
+      co_return co_await attributes_.get_extended_attribute(request);
     case FUSE_LISTXATTR:
-      co_return co_await list_extended_attributes(request);
+      co_return co_await attributes_.list_extended_attributes(request);
     case FUSE_SETXATTR:
     case FUSE_REMOVEXATTR:
-      co_return co_await set_extended_attribute(request);
+      co_return co_await attributes_.set_extended_attribute(request);
     case FUSE_STATFS:
-      co_return co_await get_space_usage();
+      co_return co_await attributes_.get_space_usage(request);
 
     case FUSE_OPEN:
-      co_return co_await open_existing_file(request);
+      co_return co_await opens_.open_existing_file(request);
+    case FUSE_OPENDIR:
+      co_return co_await opens_.open_directory(request);
     case FUSE_FLUSH:
-      co_return co_await flush_file(request);
+      co_return co_await opens_.flush_file(request);
     case FUSE_FSYNC:
-      co_return co_await synchronize_file(request);
+      co_return co_await opens_.synchronize_file(request);
     case FUSE_RELEASE:
-    case FUSE_RELEASEDIR:
-      co_await release_file(request.get_argument<fuse_release_in>().fh);
+    case FUSE_RELEASEDIR: {
+      const uint64_t number = request.get_argument<fuse_release_in>().fh;
+      data_.forget_file(number);
+      co_await opens_.release_file(number);
       co_return make_reply();
+    }
+
     case FUSE_READ:
-      co_return co_await read_file(request);
+      co_return co_await data_.read_file(request);
     case FUSE_WRITE:
-      co_return co_await write_file(request);
+      co_return co_await data_.write_file(request);
     case FUSE_FALLOCATE:
-      co_return co_await allocate_range(request);
+      co_return co_await data_.allocate_range(request);
     case FUSE_LSEEK:
-      co_return co_await seek_file(request);
+      co_return co_await data_.seek_file(request);
     case FUSE_COPY_FILE_RANGE:
-      co_return co_await copy_file_range(request);
+      co_return co_await data_.copy_file_range(request);
     case FUSE_IOCTL:
       co_return make_error(ENOTTY);
 
     case FUSE_GETLK:
-      co_return co_await test_lock(request);
+      co_return co_await locks_.test_lock(request);
     case FUSE_SETLK:
     case FUSE_SETLKW:
-      co_return co_await set_lock(request);
+      co_return co_await locks_.set_lock(request);
     default:
       co_return make_error(ENOSYS);
   }

@@ -89,14 +89,14 @@ class InodeCache {
   // Evicts every inode that is not in use.
   Task<> evict_all();
 
-  void set_page_cache_listener(PageCacheListener* listener) { listener_ = listener; }
+  void set_kernel_cache_listener(KernelCacheListener* listener) { listener_ = listener; }
   Task<> invalidate_pages(InodeId id, Range range);
 
  private:
   Task<> evict(InodeId id);
 
   NodeContext context_;
-  PageCacheListener* listener_ = nullptr;
+  KernelCacheListener* listener_ = nullptr;
   std::map<InodeId, InodeReference> inodes_;
   // Least recently used first. Excludes the entries that await eviction.
   IntrusiveList<CachedInode> recency_order_;

@@ -74,7 +74,10 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   const Result<Permissions> permissions =
       authorize_attribute_changes(caller, inode.get_attributes(), changes);
   if (!permissions.ok()) co_return co_await refuse_change(inode, permissions.status());
-  set_permissions(inode.record, *permissions);
+  if (*permissions != Permissions{inode.record.mode(), inode.record.user_id(), inode.record.group_id()}) {
+    set_permissions(inode.record, *permissions);
+    inode.record.set_permission_version(inode.record.permission_version() + 1);
+  }
   apply_size_and_times(inode.record, changes, context_.runtime.get_wall_time());
   InodeChange change;
   change.update(inode);

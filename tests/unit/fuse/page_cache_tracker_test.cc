@@ -13,6 +13,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr InodeId kInode = 7;
+constexpr NodeId kNodeId = 2;
 constexpr size_t kPageCount = 4;
 
 Range get_page_range(size_t index) { return {index * kSectorSize, (index + 1) * kSectorSize}; }
@@ -27,8 +28,8 @@ class CacheModel {
     const Mutex::Permit lock = co_await page.lock.acquire();
     if (page.version) co_return;
     co_await sleep_randomly();
-    const Result<BufferList> result =
-        co_await tracker.read_pages(kInode, get_page_range(index), std::bind_front(&CacheModel::read, this));
+    const Result<BufferList> result = co_await tracker.read_pages(kInode, kNodeId, get_page_range(index),
+                                                                  std::bind_front(&CacheModel::read, this));
     page.version = result->front().size();
   }
 
@@ -128,7 +129,7 @@ TEST(PageCacheTrackerTest, RaisesSizeWhileReadOfLastPageWaitsForToken) {
     TaskGroup reader(model.simulator.get_driver());
     reader.spawn(model.fault_page(0));
     co_await model.simulator.sleep_for(1s);
-    co_await model.tracker.raise_cached_size(kInode, 100);
+    co_await model.tracker.raise_cached_size(kInode, kNodeId, 100);
     EXPECT_EQ(model.cached_size, 100);
     co_await model.tracker.wait_until_idle();
     EXPECT_EQ(model.pages[0].version, std::nullopt);

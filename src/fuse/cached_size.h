@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/synchronization.h"
+
+namespace gyrefs::fuse {
+
+// A reply that changes the cached size when its thread runs next, whatever the kernel has learned meanwhile.
+struct UnappliedReply : ListHook {
+  uint32_t thread_id = 0;
+  // The reply replaces the size. Otherwise it can only raise it.
+  bool replaces_size = false;
+};
+
+// The newest known size of a file, and the bounds of the size that the kernel has cached for one node id.
+class CachedSize {
+ public:
+  uint64_t get_generation() const { return generation_; }
+  uint64_t get_size() const { return size_; }
+  uint64_t get_lower_bound() const { return lower_bound_; }
+  uint64_t get_upper_bound() const { return upper_bound_; }
+  bool may_be_too_low() const { return lower_bound_ < size_; }
+  bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
+
+  // The file has had `size` in `generation`. Ignores what is older than the known size.
+  void record_size(uint64_t generation, uint64_t size) {
+    if (generation < generation_) return;
+    predates_truncation_ |= generation > generation_ && size < upper_bound_;
+    size_ = generation > generation_ ? size : std::max(size_, size);
+    generation_ = generation;
+  }
+  // A reply carries `size`. The kernel may apply or drop it.
+  void record_reply(uint64_t size) {
+    lower_bound_ = std::min(lower_bound_, size);
+    upper_bound_ = std::max(upper_bound_, size);
+  }
+  // The kernel will raise its size to `end`, for a change that began in `generation`.
+  void record_extension(uint64_t generation, uint64_t end) {
+    predates_truncation_ |= generation < generation_;
+    upper_bound_ = std::max(upper_bound_, end);
+  }
+  // The kernel's size is at least `size`.
+  void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
+  // The kernel's size is `size`, and no earlier reply can change it.
+  void record_cached_size(uint64_t size) {
+    lower_bound_ = upper_bound_ = size;
+    predates_truncation_ = false;
+  }
+  // The file ends below the upper bound.
+  void record_truncation() { predates_truncation_ = true; }
+
+  IntrusiveList<UnappliedReply> unapplied_replies;
+
+ private:
+  uint64_t generation_ = 0;
+  uint64_t size_ = 0;
+  uint64_t lower_bound_ = 0;
+  uint64_t upper_bound_ = 0;
+  // The upper bound may stem from an earlier generation. Otherwise it exceeds size_ only by local writes.
+  bool predates_truncation_ = false;
+};
+
+}  // namespace gyrefs::fuse

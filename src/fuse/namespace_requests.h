@@ -1,0 +1,32 @@
+#pragma once
+
+#include "fuse/open_requests.h"
+
+namespace gyrefs::fuse {
+
+// Serves the requests that read or change directories and symbolic links.
+class NamespaceRequests {
+ public:
+  NamespaceRequests(const SessionContext& context, OpenRequests& opens) : context_(context), opens_(opens) {}
+
+  Task<Reply> look_up_entry(const Request& request);
+  // MKNOD, MKDIR and SYMLINK.
+  Task<Reply> create_entry(const Request& request);
+  Task<Reply> create_and_open_file(const Request& request);
+  Task<Reply> link_entry(const Request& request);
+  // UNLINK and RMDIR.
+  Task<Reply> remove_entry(const Request& request);
+  Task<Reply> rename_entry(const Request& request);
+  Task<Reply> read_directory(const Request& request);
+  Task<Reply> read_symlink(const Request& request);
+
+ private:
+  Task<Result<Attributes>> look_up_and_retain(const Request& request);
+  NodeReference add_lookup(const Request& request, const Attributes& attributes);
+  Reply make_created_entry_reply(const Request& request, const Attributes& attributes, std::string name);
+
+  SessionContext context_;
+  OpenRequests& opens_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+
+#include "fs/types.h"
+#include "fuse/cached_size.h"
+
+namespace gyrefs::fuse {
+
+using NodeId = uint64_t;
+
+// The position of a directory entry in the kernel's cache.
+struct Location {
+  NodeId parent = 0;
+  std::string name;
+
+  bool operator==(const Location&) const = default;
+};
+
+// One inode object of the kernel: a view of a file system inode, from its first lookup until FORGET.
+struct KernelNode {
+  // Merges `latest`, which may be older than what the node has.
+  void record_attributes(const Attributes& latest);
+  // Returns the newest known attributes.
+  Attributes get_attributes() const;
+  bool is_newer_than(const Attributes& other) const {
+    return attributes.permission_version > other.permission_version ||
+           size.get_generation() > other.generation;
+  }
+
+  NodeId id = 0;
+  // The size and the generation are those of `size`.
+  Attributes attributes;
+  CachedSize size;
+  // For a directory, the entry that the kernel has. For other types, the entry of the latest lookup.
+  Location location;
+  uint64_t lookup_count = 0;
+  // Lookups return another id for the inode.
+  bool is_superseded = false;
+  // The kernel may still have a mode or an owner that precedes `attributes`.
+  bool has_outdated_permissions = false;
+  // The number of SETATTR requests in progress. Their replies replace all that the kernel has.
+  size_t pending_change_count = 0;
+  // The number of open files that permit reading.
+  size_t reader_count = 0;
+  // Held while the kernel's copy of the attributes is corrected.
+  Mutex update_mutex;
+};
+
+using NodeReference = std::shared_ptr<KernelNode>;
+
+// The node ids that the kernel holds.
+//
+// The kernel drops a reply with attributes if another request of that id ends meanwhile, and then decides
+// from its old copy. A new id has no old copy, so a lookup returns one after a file's permissions have
+// changed elsewhere, or it has shrunk. Directories, FIFOs and sockets keep their id: a second kernel inode
+// would lose the mounts and working directories below the first, or its pipe.
+class NodeTable {
+ public:
+  using NodeList = absl::InlinedVector<NodeReference, 1>;
+
+  NodeTable();
+
+  // Returns null for an unknown id.
+  NodeReference find_node(NodeId id) const;
+  // Returns the node that lookups of `inode` get, or null.
+  NodeReference find_current_node(InodeId inode) const;
+  NodeList get_nodes(InodeId inode) const;
+  size_t get_node_count() const { return nodes_.size(); }
+
+  // Counts a lookup for a reply that names the inode of `attributes` at `location`, and returns its node.
+  NodeReference add_lookup(const Attributes& attributes, Location location);
+  // Like add_lookup, with an id that no other lookup gets.
+  NodeReference add_private_lookup(const Attributes& attributes, Location location);
+  // Returns the node if that has removed it.
+  NodeReference forget_lookups(NodeId id, uint64_t count);
+
+ private:
+  NodeReference add_node(const Attributes& attributes, Location location);
+
+  NodeId next_id_;
+  absl::flat_hash_map<NodeId, NodeReference> nodes_;
+  absl::flat_hash_map<InodeId, NodeList> nodes_by_inode_;
+};
+
+}  // namespace gyrefs::fuse

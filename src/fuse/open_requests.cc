@@ -1,0 +1,110 @@
+#include "fuse/open_requests.h"
+
+#include <fcntl.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr Duration kRetentionDuration = 2s;
+constexpr Duration kSizeRefreshInterval = 1s;
+
+}  // namespace
+
+Task<Reply> OpenRequests::open_existing_file(const Request& request) {
+  CO_ASSIGN_OR_RETURN(const fuse_open_out output,
+                      co_await open_file(request, request.node, request.get_argument<fuse_open_in>().flags));
+  co_return make_reply(output);
+}
+
+Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, NodeReference node,
+                                                    uint32_t flags) {
+  const InodeId inode = node->attributes.inode;
+  const bool is_readable = (flags & O_ACCMODE) != O_WRONLY;
+  const OpenMode mode = is_readable ? OpenMode::kReadable : OpenMode::kUnreadable;
+  CO_ASSIGN_OR_RETURN(const FileHandle file, co_await context_.call(request, &FileSystem::open, inode, mode));
+  const uint64_t number = context_.files.add_file({file, is_readable ? node : nullptr});
+  if (is_readable) {
+    // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
+    const Result<Attributes> attributes = co_await context_.call(request, &FileSystem::get_attributes, inode);
+    if (!attributes.ok()) tasks_.spawn(release_file(number));
+    CO_RETURN_IF_ERROR(attributes);
+    node->record_attributes(*attributes);
+    // The reply to CREATE carries the size.
+    if (request.header.opcode == FUSE_OPEN) co_await context_.cache.synchronize_size(node);
+    if (!std::exchange(is_refreshing_sizes_, true)) tasks_.spawn(refresh_cached_sizes());
+  }
+  // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.
+  co_return fuse_open_out{.fh = number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
+}
+
+// Asynchronous reads and sendfile stop at the cached size without a request.
+Task<> OpenRequests::refresh_cached_sizes() {
+  std::set<InodeId> inodes;
+  do {
+    co_await context_.runtime.sleep_for(kSizeRefreshInterval);
+    inodes.clear();
+    for (const auto& [number, file] : context_.files.get_files()) {
+      if (file.read_node != nullptr) inodes.insert(file.handle.inode);
+    }
+    if (inodes.empty()) is_refreshing_sizes_ = false;
+    for (const InodeId inode : inodes) {
+      const Result<Attributes> attributes = co_await context_.node.run(
+          [inode](FileSystem& file_system) { return file_system.get_attributes(inode); });
+      if (attributes.ok())
+        co_await context_.cache.update_size(inode, attributes->generation, attributes->size);
+    }
+  } while (!inodes.empty());
+}
+
+// The handle only keeps the inode alive after its removal.
+Task<Reply> OpenRequests::open_directory(const Request& request) {
+  CO_ASSIGN_OR_RETURN(
+      const FileHandle directory,
+      co_await context_.call(request, &FileSystem::open, request.inode, OpenMode::kUnreadable));
+  co_return make_reply(fuse_open_out{.fh = context_.files.add_file({.handle = directory})});
+}
+
+Task<Reply> OpenRequests::flush_file(const Request& request) {
+  const auto input = request.get_argument<fuse_flush_in>();
+  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
+  Status status = co_await context_.call(request, &FileSystem::flush, file);
+  const OpenFileTable::LockOwner owner{LockFamily::kFcntl, input.lock_owner};
+  if (context_.files.remove_lock_owner(input.fh, owner)) {
+    if (status.ok()) status = co_await locks_.release_locks(file, owner, request.deadline);
+    if (!status.ok()) tasks_.spawn(release_locks(file, owner));
+  }
+  co_return make_empty_reply(status);
+}
+
+Task<Reply> OpenRequests::synchronize_file(const Request& request) {
+  CO_ASSIGN_OR_RETURN(const FileHandle file,
+                      context_.files.find_handle(request.get_argument<fuse_fsync_in>().fh));
+  co_return make_empty_reply(co_await context_.call(request, &FileSystem::flush, file));
+}
+
+// No caller waits for RELEASE, so it has no deadline, and the kernel discards its error.
+Task<> OpenRequests::release_file(uint64_t number) {
+  const Result<FileHandle> file = context_.files.find_handle(number);
+  if (!file.ok()) co_return;
+  // These owners are the open file description itself: the kernel sends no unlock for OFD and flock locks.
+  const std::vector<OpenFileTable::LockOwner> owners = context_.files.remove_file(number);
+  if (!context_.files.is_open(file->inode)) context_.pages.forget_pages(file->inode);
+  for (const OpenFileTable::LockOwner& owner : owners) co_await release_locks(*file, owner);
+  const auto close = [file = *file](FileSystem& file_system) { return file_system.close(file); };
+  (co_await context_.node.run(close, TimePoint::max())).IgnoreError();
+}
+
+Task<> OpenRequests::release_locks(FileHandle file, OpenFileTable::LockOwner owner) {
+  (co_await locks_.release_locks(file, owner, TimePoint::max())).IgnoreError();
+}
+
+void OpenRequests::retain_file(FileHandle file) {
+  tasks_.spawn(release_after_delay(context_.files.add_file({.handle = file})));
+}
+
+Task<> OpenRequests::release_after_delay(uint64_t number) {
+  co_await context_.runtime.sleep_for(kRetentionDuration);
+  co_await release_file(number);
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "fs/node.h"
+#include "fuse/caller_inspector.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/open_file_table.h"
+
+namespace gyrefs::fuse {
+
+// The state of one mount that its request handlers share. Copied freely.
+struct SessionContext : Environment {
+  // Node::run within the deadline of `request`.
+  template <typename Operation>
+  auto run(const Request& request, Operation operation) const {
+    return node.run(std::move(operation), request.deadline);
+  }
+  // Runs one method of FileSystem, with copies of `arguments`.
+  template <typename Method, typename... Arguments>
+  auto call(const Request& request, Method method, Arguments... arguments) const {
+    return run(request, [=](FileSystem& file_system) { return (file_system.*method)(arguments...); });
+  }
+
+  Node& node;
+  NodeTable& nodes;
+  ThreadTable& threads;
+  OpenFileTable& files;
+  PageCacheTracker& pages;
+  KernelCache& cache;
+  CallerInspector& callers;
+};
+
+}  // namespace gyrefs::fuse
