@@ -2,16 +2,31 @@
 
 #include <bit>
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 
 const StoreKey AccessControl::kFenceTableKey = StoreKey::make(MetadataStore::kLocalSet, 0, 0, 0);
+
+AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller)
+    : access_(access), caller_(caller) {
+  // The stored table may be outdated. The first lease of a process follows the current one.
+  GYREFS_CHECK_INVARIANT(I2, access.lease_deadline_ != TimePoint::min());
+  access.accepted_writes_.push_back(*this);
+}
+
+AccessControl::AcceptedWrite::~AcceptedWrite() {
+  // The space of an incarnation may be reused as soon as its fence is acknowledged.
+  GYREFS_CHECK_INVARIANT(I3, !access_.applied_table_.is_fenced(caller_));
+  access_.write_finished_.notify_all();
+}
 
 Task<> AccessControl::load_fence_table() {
   const std::optional<proto::StoreEntry> entry = co_await store_.read(kFenceTableKey);
   proto::StoredFenceTable stored;
   if (!entry || !stored.ParseFromString(entry->value())) co_return;
   table_ = {stored.epoch(), stored.next_incarnation(), {stored.active().begin(), stored.active().end()}};
-  applied_epoch_ = table_.epoch;
+  applied_table_ = table_;
 }
 
 void AccessControl::store_fence_table() {
@@ -23,11 +38,10 @@ void AccessControl::store_fence_table() {
 }
 
 Task<> AccessControl::apply_fence_table(FenceTable table) {
-  const Epoch epoch = table.epoch;
-  if (epoch <= applied_epoch_) co_return;
+  if (table.epoch <= applied_table_.epoch) co_return;
   co_await store_.wait_for_space();
-  if (epoch > table_.epoch) {
-    table_ = std::move(table);
+  if (table.epoch > table_.epoch) {
+    table_ = table;
     store_fence_table();
   }
   // Accepted writes of versioned blocks precede the table in the log.
@@ -38,7 +52,7 @@ Task<> AccessControl::apply_fence_table(FenceTable table) {
     environment_.count_event("probe_fence_waited_for_write");
     co_await write_finished_.wait();
   }
-  applied_epoch_ = std::max(applied_epoch_, epoch);
+  if (table.epoch > applied_table_.epoch) applied_table_ = std::move(table);
 }
 
 void AccessControl::extend_lease(TimePoint deadline) {

@@ -17,10 +17,8 @@ class AccessControl {
   // While it exists, apply_fence_table does not return for a table that fences its caller.
   class AcceptedWrite : public ListHook {
    public:
-    AcceptedWrite(AccessControl& access, Incarnation caller) : access_(access), caller_(caller) {
-      access.accepted_writes_.push_back(*this);
-    }
-    ~AcceptedWrite() { access_.write_finished_.notify_all(); }
+    AcceptedWrite(AccessControl& access, Incarnation caller);
+    ~AcceptedWrite();
     Incarnation get_caller() const { return caller_; }
 
    private:
@@ -34,7 +32,7 @@ class AccessControl {
   Task<> load_fence_table();
   void store_fence_table();
   Task<> apply_fence_table(FenceTable table);
-  Epoch get_fence_epoch() const { return applied_epoch_; }
+  Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
 
   // Waits briefly if the server has no lease and `caller` is not fenced.
@@ -48,8 +46,8 @@ class AccessControl {
   Environment environment_;
   MetadataStore& store_;
   FenceTable table_;
-  // The epoch of the last table that is durable and drained.
-  Epoch applied_epoch_ = 0;
+  // The last table that is durable and drained.
+  FenceTable applied_table_;
   TimePoint lease_deadline_ = TimePoint::min();
   Condition lease_extended_;
   IntrusiveList<AcceptedWrite> accepted_writes_;

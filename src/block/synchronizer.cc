@@ -1,5 +1,6 @@
 #include "block/synchronizer.h"
 
+#include "base/invariant.h"
 #include "block/backoff.h"
 #include "block/disk_peer.h"
 
@@ -32,6 +33,10 @@ Task<> Synchronizer::run_boot() {
   co_await store_.wait_for_space();
   if (!is_boot_current()) co_return;
   if (is_beyond_fault_tolerance()) replica_.record_loss();
+  // Together with this replica, the peers that have reported in this boot form a majority.
+  GYREFS_CHECK_INVARIANT(
+      I2, std::cmp_greater_equal(std::ranges::count_if(reports_, &std::optional<PeerReport>::has_value),
+                                 replica_.get_disks().size() / 2));
   replica_.finish_catch_up();
 
   Duration round_duration{};

@@ -1,5 +1,7 @@
 #include "block/versioned_service.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -44,6 +46,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, Call
   call.reply.set_generation(replica->get_state().generation());
   CO_RETURN_IF_ERROR(co_await run_operation(call));
   CO_RETURN_IF_ERROR(check_call(call));
+  GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   call.reply.set_is_nearly_full(store_.is_nearly_full());
   call.reply.set_is_full(store_.is_full());

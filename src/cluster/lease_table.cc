@@ -4,12 +4,15 @@
 #include <limits>
 #include <set>
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 
 LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
     : environment_(environment),
       timing_(environment.config),
       fence_epoch_(std::max<Epoch>(view.epoch, 1)),
+      completed_fence_epoch_(view.epoch),
       disk_states_(view.disks) {
   const TimePoint now = environment_.runtime.get_time();
   if (disk_states_.empty()) disk_states_.resize(environment.config.block_servers.size());
@@ -94,6 +97,7 @@ Duration LeaseTable::renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch
   LeaseState& lease = disk_leases_.at(disk);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
   if (GYREFS_GUARD(disk_renewal_fence_epoch) && fence_epoch < fence_epoch_) return {};
+  GYREFS_CHECK_INVARIANT(I2, fence_epoch >= completed_fence_epoch_);
   lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
   lease.silence = {};
   lease.has_renewed = true;
@@ -185,7 +189,9 @@ void LeaseTable::record_commit(const ClusterView& view) {
       fences_[incarnation] = {view.epoch, now};
       fence_epoch_ = view.epoch;
     } else if (member.state != MemberState::kExpelled && fences_.contains(incarnation)) {
-      const Duration duration = now - fences_.extract(incarnation).mapped().start_time;
+      const Fence fence = fences_.extract(incarnation).mapped();
+      completed_fence_epoch_ = std::max(completed_fence_epoch_, fence.epoch);
+      const Duration duration = now - fence.start_time;
       environment_.logger.info("fenced {} (incarnation {}) in {} ms", member.name, incarnation,
                                duration / 1ms);
       environment_.metrics.get_histogram("fence_latency").record(duration);

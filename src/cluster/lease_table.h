@@ -78,6 +78,8 @@ class LeaseTable {
   Environment environment_;
   const LeaseTiming timing_;
   Epoch fence_epoch_;
+  // An upper bound of the epochs of the fences that are complete.
+  Epoch completed_fence_epoch_;
   std::map<Incarnation, MemberLease> members_;
   std::vector<LeaseState> disk_leases_;
   std::vector<DiskState> disk_states_;

@@ -51,6 +51,8 @@ class LeasedMembership final : public Membership {
 
   bool has_lease() override { return !has_given_up_lease_ && environment_.runtime.get_time() < lease_end_; }
 
+  TimePoint get_lease_end() const override { return lease_end_; }
+
   Task<> wait_for_lease() override {
     while (!has_lease()) co_await lease_changed_.wait();
   }

@@ -23,6 +23,9 @@ class Membership {
   virtual Condition& get_view_condition() = 0;
 
   virtual bool has_lease() = 0;
+  // Returns when the last granted lease ends. After wait_for_lease, that is later than any time that was read
+  // before the call, even if the process has paused since.
+  virtual TimePoint get_lease_end() const = 0;
   // Returns at once while the lease is valid, and never if the incarnation is expelled. An answer that was
   // computed from cached state before this call may be given after it (I7).
   virtual Task<> wait_for_lease() = 0;

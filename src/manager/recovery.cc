@@ -1,5 +1,6 @@
 #include "manager/recovery.h"
 
+#include "base/invariant.h"
 #include "fs/write_replay.h"
 #include "runtime/combinators.h"
 
@@ -59,10 +60,13 @@ Task<> Recovery::retire_logs(Members members) {
 }
 
 Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
+  GYREFS_CHECK_INVARIANT(I12, context_.membership.get_view().get_state(member) >= MemberState::kFenced);
   return replay_metadata_log(context_, context_.blocks, member, epoch);
 }
 
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
+  GYREFS_CHECK_INVARIANT(I12,
+                         context_.membership.get_view().get_state(member) >= MemberState::kMetadataReplayed);
   CO_RETURN_IF_ERROR(co_await replay_write_log(context_, node_.get_inodes(), member, epoch));
   co_await node_.get_cleaner().adopt(co_await read_cleanup_set(context_, context_.blocks, member, epoch));
   co_return Status();

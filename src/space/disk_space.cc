@@ -33,6 +33,10 @@ void DiskSpace::unpin(Range sectors) {
   update_available(sectors);
 }
 
+bool DiskSpace::is_pinned(Range sectors) const {
+  return std::ranges::any_of(pins_, [&](const Range& pinned) { return pinned.contains(sectors); });
+}
+
 void DiskSpace::update_available(Range sectors) {
   // The window includes the runs that may be split or merged.
   Range window = sectors;

@@ -25,6 +25,8 @@ class DiskSpace {
   // Pins may overlap each other and occupied sectors.
   void pin(Range sectors);
   void unpin(Range sectors);
+  // Returns true if one pin covers all of `sectors`.
+  bool is_pinned(Range sectors) const;
 
  private:
   void update_available(Range sectors);

@@ -1,5 +1,6 @@
 #include "space/region_copier.h"
 
+#include "base/invariant.h"
 #include "space/filler_payload.h"
 #include "space/hedged_read.h"
 #include "space/row_repairer.h"
@@ -67,6 +68,7 @@ Task<bool> RegionCopier::read_range(RegionLayout layout, Range bytes, Buffer out
 }
 
 Task<bool> RegionCopier::write_shard(Shard shard, Range rows, Buffer sectors) {
+  GYREFS_CHECK_INVARIANT(I3, table_.is_safe_copy_target(shard, rows));
   const Status status =
       co_await blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin, std::move(sectors));
   if (!status.ok()) health_.record_write_failure(shard.disk);

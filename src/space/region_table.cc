@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/invariant.h"
 #include "base/key_encoding.h"
 #include "block/block_client.h"
 
@@ -54,6 +55,7 @@ std::vector<RegionId> RegionTable::get_regions_of(Incarnation owner, RegionId la
 
 const Region& RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
   const RegionId id = next_region_++;
+  history_.record_region(id);
   layout.id = id;
   layout.checksum_seed = environment_.runtime.get_random_number();
   Region region{std::move(layout), owner, {}, is_narrowed};
@@ -117,6 +119,11 @@ void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
   store_region(region);
 }
 
+void RegionTable::pin_copy_target(const Shard& shard, Range rows) {
+  get_disk_space(shard.disk).pin(shard.get_sectors(rows));
+  history_.record_copy_target(shard.disk, shard.get_sectors(rows));
+}
+
 void RegionTable::add_quarantine(const Quarantine& quarantine) {
   if (!quarantines_.insert(quarantine).second) return;
   get_disk_space(quarantine.disk).pin(quarantine.sectors);
@@ -135,6 +142,7 @@ Task<Status> RegionTable::commit() {
   if (!changed_entries_.empty()) co_await objects_.wait_for_space();
   {
     const Mutex::Permit permit = co_await object_.lock();
+    ChangeHistory::Changes changes = history_.take_unlogged();
     if (failure_.ok() && (!changed_entries_.empty() || !object_.exists())) {
       Transaction transaction;
       transaction.set_header(object_, encode_table_header(next_region_));
@@ -148,10 +156,21 @@ Task<Status> RegionTable::commit() {
       failure_ = co_await objects_.apply(std::move(transaction));
       if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
     }
+    history_.record_logged(std::move(changes));
   }
   if (GYREFS_GUARD(region_table_durability)) co_await object_.wait_until_durable();
+  const TimePoint answer_time = environment_.runtime.get_time();
   if (GYREFS_GUARD(region_table_lease)) co_await membership_.wait_for_lease();
+  GYREFS_CHECK_INVARIANT(I7, answer_time < membership_.get_lease_end());
   co_return failure_;
+}
+
+bool RegionTable::is_pinned(const Shard& shard, Range rows) const {
+  return disks_.at(shard.disk).is_pinned(shard.get_sectors(rows));
+}
+
+bool RegionTable::is_safe_copy_target(const Shard& shard, Range rows) const {
+  return is_pinned(shard, rows) && history_.is_copy_target_durable(shard.disk, shard.get_sectors(rows));
 }
 
 Status RegionTable::occupy_live_rows(const Region& region) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/membership.h"
+#include "space/change_history.h"
 #include "space/disk_space.h"
 #include "space/region_table_format.h"
 
@@ -46,12 +47,20 @@ class RegionTable {
   void replace_shard(RegionId id, size_t shard_index, const Shard& shard);
   // Replaces the layout of a closed region. The sectors of its live rows in `layout` are unoccupied.
   void replace_layout(const RegionLayout& layout, bool is_narrowed);
+  // Pins the available `rows` of `shard`. They may be written after the next commit.
+  void pin_copy_target(const Shard& shard, Range rows);
   void add_quarantine(const Quarantine& quarantine);
   // Removes the quarantines q with first <= q < last.
   void remove_quarantines(const Quarantine& first, const Quarantine& last);
 
   // Returns once all earlier changes are durable, with a valid lease. A failure is permanent.
   Task<Status> commit();
+
+  bool is_region_durable(RegionId id) const { return history_.is_region_durable(id); }
+  // Returns true if `rows` of `shard` are pinned, so that they cannot be reused while the leader writes them.
+  bool is_pinned(const Shard& shard, Range rows) const;
+  // Returns true if `rows` of `shard` are pinned, and belong to no other region after a crash of the leader.
+  bool is_safe_copy_target(const Shard& shard, Range rows) const;
 
  private:
   Status occupy_live_rows(const Region& region);
@@ -76,6 +85,7 @@ class RegionTable {
 
   // The changes that are not applied to the object yet. nullopt erases the key.
   std::map<std::string, std::optional<std::string>> changed_entries_;
+  ChangeHistory history_{object_};
   Status failure_;
 };
 

@@ -172,7 +172,7 @@ bool RegionWidener::pin_target(const Region& region, Candidate& candidate) {
   if (!candidate.target) return false;
   ++target_count_;
   for (const Shard& shard : candidate.target->layout.shards) {
-    table_.get_disk_space(shard.disk).pin(shard.get_sectors(candidate.target->rows));
+    table_.pin_copy_target(shard, candidate.target->rows);
   }
   return true;
 }

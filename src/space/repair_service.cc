@@ -159,8 +159,7 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
   const Range rows = layout.get_rows(region->get_live_span());
   const std::optional<Shard> target = placement_.place_shard(layout, shard_index, rows);
   if (!target) co_return;
-  DiskSpace& target_space = table_.get_disk_space(target->disk);
-  target_space.pin(target->get_sectors(rows));
+  table_.pin_copy_target(*target, rows);
   // The change that vacated the target sectors must be durable before they are overwritten.
   if (!GYREFS_GUARD(move_commit) || (co_await table_.commit()).ok()) {
     const RepairResult result = co_await repairer_.repair_rows(id, rows, ShardSet().set(shard_index),
@@ -173,7 +172,7 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
       environment_.count_event("probe_space_shard_moved");
     }
   }
-  target_space.unpin(target->get_sectors(rows));
+  table_.get_disk_space(target->disk).unpin(target->get_sectors(rows));
 }
 
 Task<> RepairService::repair_reported_rows() {

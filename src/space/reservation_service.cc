@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/invariant.h"
 #include "runtime/combinators.h"
 #include "space/space_client.h"
 
@@ -102,6 +103,8 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
   }
   reply.set_lacks_disks(!placement_.has_enough_groups(usable_disks));
   CO_RETURN_IF_ERROR(co_await table_.commit());
+  for (const proto::SpaceLayout& layout : reply.layouts())
+    GYREFS_CHECK_INVARIANT(I10, table_.is_region_durable(layout.region()));
   co_return reply;
 }
 

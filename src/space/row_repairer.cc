@@ -1,5 +1,7 @@
 #include "space/row_repairer.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -45,6 +47,7 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
     const TimePoint start_time = runtime.get_time();
     if (move_target) {
       const auto& [index, target] = *move_target;
+      GYREFS_CHECK_INVARIANT(I3, table_.is_safe_copy_target(target, batch_rows));
       co_await copy_rows(std::exchange(layout.shards[index], target), target, batch_rows);
       // Rows that were freed during the copy may belong to another region now.
       region = table_.find_region(id);
@@ -128,6 +131,7 @@ Task<ShardSet> RowRepairer::write_rebuilt_rows(const RowBatch& batch, const Rebu
     for (const Range& rows : rebuilt.rebuilt_rows[index].get_ranges()) {
       const Buffer sectors = rebuilt.shards[index].get_slice((rows.begin - batch.rows.begin) * kSectorSize,
                                                              rows.get_length() * kSectorSize);
+      GYREFS_CHECK_INVARIANT(I3, table_.is_pinned(shard, rows));
       writes.push_back(blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin, sectors));
       shards_and_row_counts.emplace_back(index, rows.get_length());
     }

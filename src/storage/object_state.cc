@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/check.h"
+#include "base/invariant.h"
 #include "storage/concurrency.h"
 
 namespace gyrefs {
@@ -66,10 +67,10 @@ void ObjectState::apply_change(std::span<const Operation> operations, const Pinn
   }
 }
 
-Task<> ObjectState::write_checkpoint(std::optional<Task<>> log_commit) {
+Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
   const uint64_t change_counter = change_counter_;
   if (is_removed_) {
-    if (log_commit) co_await *log_commit;
+    if (log != nullptr) co_await log->wait_until_durable(position);
     if (stored_version_ != Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
     garbage_ = {};
     stored_change_counter_ = change_counter;
@@ -95,7 +96,7 @@ Task<> ObjectState::write_checkpoint(std::optional<Task<>> log_commit) {
   root.next_page_id = tree_.get_next_page_id();
   GYREFS_CHECK(root.next_page_id - stored_next_page_id_ <= kPageIdWindow);
 
-  if (GYREFS_GUARD(write_ahead) && log_commit) co_await *log_commit;
+  if (GYREFS_GUARD(write_ahead) && log != nullptr) co_await log->wait_until_durable(position);
   const size_t tree_page_count = snapshot.new_pages.size();
   const auto write_page = [&](size_t index) -> Task<> {
     const Semaphore::Permit slot = co_await context_.request_slots.acquire();
@@ -113,6 +114,8 @@ Task<> ObjectState::write_checkpoint(std::optional<Task<>> log_commit) {
   co_await run_for_each_index(context_.environment.runtime,
                               tree_page_count + root.garbage.overflow_pages.get_length(),
                               kMaxPageWritesPerObject, write_page);
+  // A root block that is ahead of the log would keep a part of a transaction that a crash discards.
+  GYREFS_CHECK_INVARIANT(I4, log == nullptr || position <= log->get_durable_position());
   co_await write_root(root);
 
   tree_.finish_snapshot(snapshot);

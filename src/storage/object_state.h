@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/object_blocks.h"
+#include "storage/recovery_log.h"
 #include "storage/tree.h"
 
 namespace gyrefs {
@@ -25,8 +26,9 @@ class ObjectState {
   void apply_change(std::span<const Operation> operations, const PinnedPages& pins);
 
   // Stores the state as of the start of the Task, or deletes the blocks of a removed object. Writes nothing
-  // before `log_commit` (optional) finishes. One call at a time. After a cancellation the state is unusable.
-  Task<> write_checkpoint(std::optional<Task<>> log_commit = std::nullopt);
+  // before `position` is durable in `log` (optional). One call at a time. After a cancellation the state is
+  // unusable.
+  Task<> write_checkpoint(RecoveryLog* log = nullptr, LogPosition position = 0);
 
   bool has_garbage() const { return !garbage_.pages.is_empty() || !garbage_.overflow_pages.is_empty(); }
   // Deletes the garbage of the stored root block, which must not have a successor in doubt. May overlap with

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/check.h"
+#include "base/invariant.h"
 #include "proto/storage.pb.h"
 #include "runtime/combinators.h"
 #include "storage/concurrency.h"
@@ -97,6 +98,12 @@ Task<> ObjectStore::close(Object* object) {
     }
     co_await object->wait_until_durable();
   } while (object->needs_close_marker_);
+  // A replay of this log ignores the object if its changes are trimmed, or precede a durable close marker.
+  const bool has_marker =
+      object->last_change_position_ < object->last_position_ && object->is_durable(object->last_position_);
+  const bool is_trimmed = object->last_change_position_ <= log_.get_trimmed_position();
+  GYREFS_CHECK_INVARIANT(
+      I9, !object->state_->is_dirty() && (has_marker || is_trimmed || object->state_->is_removed()));
   objects_.erase(id);
 }
 
@@ -138,7 +145,7 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
     logged_change.set_object_id(id);
     logged_change.set_change_counter(change.object->state_->get_change_counter());
     logged_change.set_operations(std::move(change.operations));
-    change.object->last_position_ = log_.get_last_position() + 1;
+    change.object->last_change_position_ = change.object->last_position_ = log_.get_last_position() + 1;
     change.object->needs_close_marker_ = true;
     dirty_ids_.insert(id);
   }
@@ -170,7 +177,7 @@ Task<> ObjectStore::checkpoint_object(std::shared_ptr<Object> object) {
   const uint64_t required_counter = state.get_change_counter();
   const Mutex::Permit permit = co_await object->checkpoint_mutex_.acquire();
   if (state.get_stored_change_counter() >= required_counter) co_return;
-  co_await state.write_checkpoint(log_.wait_until_durable(object->last_position_));
+  co_await state.write_checkpoint(&log_, object->last_position_);
   if (!state.is_dirty()) dirty_ids_.erase(state.get_id());
   start_garbage_collection(object);
 }

@@ -58,6 +58,9 @@ class Object {
 
   // Waits for the transactions that were applied to this object before the Task started.
   Task<> wait_until_durable();
+  // Returns the log position of the last transaction that was applied to this object.
+  LogPosition get_last_position() const { return last_position_; }
+  bool is_durable(LogPosition position) const { return position <= log_.get_durable_position(); }
 
  private:
   friend class ObjectStore;
@@ -68,7 +71,9 @@ class Object {
   Mutex checkpoint_mutex_;
   // Position of the last record that names the object.
   LogPosition last_position_ = 0;
-  // True if that record is a change, and not a close marker.
+  // Position of the last record that changes the object.
+  LogPosition last_change_position_ = 0;
+  // True if the last record is a change, and not a close marker.
   bool needs_close_marker_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "token/cached_token.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 
 PinRequest::~PinRequest() {
@@ -197,6 +199,8 @@ Task<> CachedToken::run_revocation(std::list<Revocation>::iterator revocation) {
   const Range span = revocation->span;
   const TokenMode retained_mode = revocation->retained_mode;
   co_await context_.handler.prepare_revoke(key_, span, retained_mode);
+  // Data that was cached or written under a newer grant in the span would not have been dropped or flushed.
+  GYREFS_CHECK_INVARIANT(I5, !held_.get_ranges_above(retained_mode).overlaps(span));
   revocations_.erase(revocation);
   const uint64_t sequence = context_.shards.send(make_message(MessageType::kRelease, retained_mode, span));
   if (!server_requests_.empty()) release_log_.record_release(sequence, span, retained_mode);

@@ -1,5 +1,7 @@
 #include "token/token_service.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -63,6 +65,7 @@ void TokenService::release_dead_holders() {
                                       : std::next(entry);
   }
   for (const auto& [holder, key] : released) {
+    GYREFS_CHECK_INVARIANT(I12, membership_.get_view().get_state(holder) >= get_release_state(key.kind));
     environment_.count_event("probe_token_of_dead_holder_released");
     update_queue(key, [&](TokenQueue& queue) { queue.release_range(holder, kWholeRange, TokenMode::kNone); });
   }

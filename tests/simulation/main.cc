@@ -68,6 +68,7 @@ int run_seeds(int argument_count, char** arguments) {
   std::string guard_name;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
+  bool stops_at_failure = false;
   bool prints_counters = false;
   bool checks_determinism = false;
   CLI::App app("Simulates GyreFS clusters under faults. GYREFS_SIMULATOR_LOG=info prints the logs of a run.");
@@ -77,6 +78,7 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("!--no-faults", options.has_faults, "Inject no fault");
   app.add_flag("--delays", options.has_delays, "Delay coroutines at random suspension points");
   app.add_option("--disable-guard", guard_name, "Disable a guard, and succeed once a seed detects that");
+  app.add_flag("--fail-fast", stops_at_failure, "Start no further seed after a violation");
   app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");
   app.add_flag("--check-determinism", checks_determinism, "Run each seed twice");
   app.add_option("--forecast-nodes", options.forecast_node_count,
@@ -88,7 +90,8 @@ int run_seeds(int argument_count, char** arguments) {
   if (expects_failure) guard.emplace(guard_name);
   std::map<pid_t, Child> children;
   Totals totals;
-  for (; seed_count > 0 && !(expects_failure && totals.failed_count > 0); --seed_count, ++options.seed) {
+  for (; seed_count > 0 && !((expects_failure || stops_at_failure) && totals.failed_count > 0);
+       --seed_count, ++options.seed) {
     if (children.size() == job_count) collect_child(children, totals, !expects_failure);
     children.insert(start_child(options, checks_determinism));
   }

@@ -1,5 +1,6 @@
 #include "fs/client/write_log.h"
 
+#include "base/invariant.h"
 #include "fs/mapping.h"
 
 namespace gyrefs {
@@ -17,6 +18,8 @@ Task<> WriteLog::append(const proto::WriteRecord& record) {
   const LogPosition position = log_.append(record.SerializeAsString());
   retained_positions_.insert({position, position});
   if (GYREFS_GUARD(write_log_wait)) co_await log_.wait_until_durable(position);
+  // The caller now returns from a write, or sends the addresses of the extents to the metanode.
+  GYREFS_CHECK_INVARIANT(I10, position <= log_.get_durable_position());
   context_.extents.commit(extents);
   retire(position);
 }
