@@ -1,4 +1,4 @@
-add_gyrefs_library(base absl::statusor absl::btree absl::flat_hash_map absl::strings Boost::headers PkgConfig::isal spdlog::spdlog)
+add_gyrefs_library(base absl::statusor absl::btree absl::flat_hash_map absl::strings absl::time Boost::headers PkgConfig::isal spdlog::spdlog)
 
 # The sanitizers bring their own allocators.
 if(NOT GYREFS_SANITIZERS)

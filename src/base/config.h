@@ -38,7 +38,7 @@ enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
 
 using ClusterKey = std::array<uint8_t, 32>;
 
-// The settings that every process of one cluster shares.
+// The configuration of one process. config_keys.cc lists the settings that all processes must share.
 struct Config {
   std::string cluster_name;
   std::string key_path;
@@ -57,6 +57,8 @@ struct Config {
   uint32_t max_data_shards = 4;
 
   Duration lease_duration = 10s;
+  // Lets the block servers change their stored lease_duration from this value to the one above. 0 if unset.
+  Duration previous_lease_duration{};
   // A file system call fails with EIO after this time.
   Duration operation_timeout = 55s;
   // Maximum age of a dirty write before its flush starts.

@@ -18,6 +18,7 @@ class BlockServer {
  public:
   // Refuses a foreign disk, a newer format, and the disk of another cluster or block server, and writes
   // nothing to them. A zeroed disk is a replacement: it is formatted and catches up from its peers.
+  // The disk takes the configured lease_duration, which the caller has confirmed with the cluster.
   // `disk_id` is the index in Config::block_servers. For a data-only server, the caller calls
   // set_served_disk.
   static Task<Result<std::unique_ptr<BlockServer>>> open(Environment environment, RpcServer& server,

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/duration_format.h"
 #include "block/block_server.h"
 #include "block/metadata_log.h"
 #include "block/placement.h"
@@ -11,7 +12,8 @@ namespace gyrefs {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'G', 'Y', 'R', 'E', 'D', 'I', 'S', 'K'};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kOldestFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 // A data-only block server has no fixed index in the configuration. This bit and a hash of its name take the
 // place of one.
 constexpr uint32_t kDataOnlyBit = uint32_t{1} << 31;
@@ -27,6 +29,8 @@ struct Superblock {
   DiskUint64 placement_fingerprint;
   // Padded with zeros.
   std::array<char, 256> cluster_name;
+  // In nanoseconds. Format version 1 has 0 here.
+  DiskUint64 lease_duration;
 
   std::string_view get_cluster_name() const {
     return {cluster_name.begin(), std::ranges::find(cluster_name, '\0')};
@@ -58,7 +62,8 @@ Result<Superblock> make_superblock(const Config& config, const Disk& disk, DiskI
       placement.get_disk_count(),
       config.fault_tolerance,
       placement.get_fingerprint(),
-      {}};
+      {},
+      config.lease_duration.count()};
   if (config.cluster_name.size() > superblock.cluster_name.size()) {
     return make_error(EINVAL,
                       fmt::format("cluster_name is longer than {} bytes", superblock.cluster_name.size()));
@@ -67,31 +72,34 @@ Result<Superblock> make_superblock(const Config& config, const Disk& disk, DiskI
   return superblock;
 }
 
+// `key` is what the user must correct in the configuration file.
 template <typename T>
-Status check_setting(std::string_view name, T stored, T configured) {
+Status check_setting(std::string_view name, T stored, T configured, std::string_view key = {}) {
   if (stored == configured) return {};
-  return make_error(EINVAL, fmt::format("the disk was formatted with {} {}, but the configuration has {}",
-                                        name, stored, configured));
+  return make_error(EINVAL, fmt::format("the disk was formatted with {} {}, but the configuration has {} {}",
+                                        name, stored, key.empty() ? name : key, configured));
 }
 
 Status check_superblock(const Superblock& stored, const Superblock& expected) {
-  RETURN_IF_ERROR(check_setting("cluster name", stored.get_cluster_name(), expected.get_cluster_name()));
+  RETURN_IF_ERROR(
+      check_setting("cluster name", stored.get_cluster_name(), expected.get_cluster_name(), "cluster_name"));
   if (stored.disk_id != expected.disk_id && ((stored.disk_id | expected.disk_id) & kDataOnlyBit) != 0) {
     return make_error(EINVAL,
                       "the disk was formatted for a block server with another name or data_only setting");
   }
-  RETURN_IF_ERROR(check_setting<uint64_t>("block server index", stored.disk_id, expected.disk_id));
+  RETURN_IF_ERROR(check_setting<uint64_t>("block server index", stored.disk_id, expected.disk_id,
+                                          "this name at block_server index"));
   RETURN_IF_ERROR(check_setting<uint64_t>("disk_size", stored.disk_size, expected.disk_size));
   if (stored.block_server_count != expected.block_server_count) {
     return make_error(EINVAL,
                       fmt::format("the disk was formatted with block server count {}, but the configuration "
-                                  "has {}; an added block server needs data_only = true",
+                                  "has {} block_server entries; an added block server needs data_only = true",
                                   stored.block_server_count.value(), expected.block_server_count.value()));
   }
   RETURN_IF_ERROR(
       check_setting<uint64_t>("fault_tolerance", stored.fault_tolerance, expected.fault_tolerance));
   return check_setting<uint64_t>("failure group fingerprint", stored.placement_fingerprint,
-                                 expected.placement_fingerprint);
+                                 expected.placement_fingerprint, "failure_group values with the fingerprint");
 }
 
 // Tests both ends of the disk, where partition tables and file systems keep their signatures, and samples
@@ -140,6 +148,58 @@ bool is_damaged_copy(const Buffer& primary, const Buffer& backup) {
                             [](char actual, char expected) { return actual == 0 || actual == expected; });
 }
 
+// The two copies of the superblock on a disk.
+struct SuperblockCopies {
+  Buffer primary;
+  Buffer backup;
+  bool is_primary_valid = false;
+  // Empty on a zeroed disk.
+  std::optional<Superblock> stored{};
+};
+
+// Fails unless the disk is zeroed, or has a supported format version and the layout of `expected`.
+Task<Result<SuperblockCopies>> read_superblock(Runtime& runtime, Disk& disk, const Superblock& expected) {
+  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await disk.read(0, DiskLayout::kLogOffset));
+  SuperblockCopies copies{sectors.get_slice(DiskLayout::kSuperblockOffset, kSectorSize),
+                          sectors.get_slice(DiskLayout::kBackupSuperblockOffset, kSectorSize)};
+  const auto unverified = load_structure<Superblock>(copies.primary.get_view());
+  if (unverified.magic == kMagic && unverified.format_version > kFormatVersion) {
+    co_return make_error(ENOTSUP,
+                         fmt::format("the disk has the newer format version {}; this program supports {}",
+                                     unverified.format_version.value(), kFormatVersion));
+  }
+  copies.is_primary_valid = is_valid_superblock(copies.primary);
+  if (!copies.is_primary_valid &&
+      !(is_valid_superblock(copies.backup) && is_damaged_copy(copies.primary, copies.backup))) {
+    CO_ASSIGN_OR_RETURN(const bool is_zeroed, co_await is_disk_zeroed(runtime, disk));
+    if (!is_zeroed) co_return make_error(EINVAL, "the disk holds foreign data: it has no GyreFS superblock");
+    co_return copies;
+  }
+  const auto stored =
+      load_structure<Superblock>((copies.is_primary_valid ? copies.primary : copies.backup).get_view());
+  if (stored.format_version < kOldestFormatVersion || stored.format_version > kFormatVersion) {
+    co_return make_error(ENOTSUP,
+                         fmt::format("the disk has the format version {}; this program supports {} to {}",
+                                     stored.format_version.value(), kOldestFormatVersion, kFormatVersion));
+  }
+  CO_RETURN_IF_ERROR(check_superblock(stored, expected));
+  copies.stored = stored;
+  co_return copies;
+}
+
+// Writes `sector` to each copy that differs from it. The valid copy comes last, so a torn write leaves the
+// other one intact.
+Task<Status> update_superblock(Disk& disk, const SuperblockCopies& copies, Buffer sector) {
+  std::array targets{std::pair(DiskLayout::kBackupSuperblockOffset, copies.backup),
+                     std::pair(DiskLayout::kSuperblockOffset, copies.primary)};
+  if (!copies.is_primary_valid) std::ranges::reverse(targets);
+  for (const auto& [offset, contents] : targets) {
+    if (contents.get_view() != sector.get_view())
+      CO_RETURN_IF_ERROR(co_await write_durably(disk, offset, sector));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk_id, uint64_t cluster_id,
@@ -153,40 +213,41 @@ Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk
   co_return co_await write_format(environment.runtime, disk, superblock, proto::ReplicaState::COMPLETE);
 }
 
-Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id) {
+Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk,
+                                                  DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const Superblock expected, make_superblock(environment.config, disk, disk_id));
-  const DiskLayout layout(expected.disk_size);
-  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await disk.read(0, DiskLayout::kLogOffset));
-  const Buffer primary = sectors.get_slice(DiskLayout::kSuperblockOffset, kSectorSize);
-  const Buffer backup = sectors.get_slice(DiskLayout::kBackupSuperblockOffset, kSectorSize);
+  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies,
+                      co_await read_superblock(environment.runtime, disk, expected));
+  co_return Duration(copies.stored ? copies.stored->lease_duration.value() : 0);
+}
 
-  const auto unverified = load_structure<Superblock>(primary.get_view());
-  if (unverified.magic == kMagic && unverified.format_version > kFormatVersion) {
-    co_return make_error(ENOTSUP,
-                         fmt::format("the disk has the newer format version {}; this program supports {}",
-                                     unverified.format_version.value(), kFormatVersion));
-  }
-  const bool is_primary_valid = is_valid_superblock(primary);
-  if (!is_primary_valid && !(is_valid_superblock(backup) && is_damaged_copy(primary, backup))) {
-    CO_ASSIGN_OR_RETURN(const bool is_zeroed, co_await is_disk_zeroed(environment.runtime, disk));
-    if (!is_zeroed) co_return make_error(EINVAL, "the disk holds foreign data: it has no GyreFS superblock");
+Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id) {
+  CO_ASSIGN_OR_RETURN(Superblock superblock, make_superblock(environment.config, disk, disk_id));
+  const DiskLayout layout(superblock.disk_size);
+  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies,
+                      co_await read_superblock(environment.runtime, disk, superblock));
+  if (!copies.stored) {
     environment.count_event("probe_disk_replaced");
     environment.logger.warn("disk {} is zeroed; formatting it as a replacement", disk_id);
     CO_RETURN_IF_ERROR(
-        co_await write_format(environment.runtime, disk, expected, proto::ReplicaState::EMPTY));
+        co_await write_format(environment.runtime, disk, superblock, proto::ReplicaState::EMPTY));
     co_return DiskIdentity{0, layout};
   }
 
-  const Buffer& valid = is_primary_valid ? primary : backup;
-  const auto stored = load_structure<Superblock>(valid.get_view());
-  CO_RETURN_IF_ERROR(check_setting<uint64_t>("format version", stored.format_version, kFormatVersion));
-  CO_RETURN_IF_ERROR(check_superblock(stored, expected));
-  if (primary.get_view() != backup.get_view()) {
+  const Superblock& stored = *copies.stored;
+  if (stored.format_version != kFormatVersion) {
+    environment.logger.info("migrating the disk from format version {} to {}", stored.format_version.value(),
+                            kFormatVersion);
+  } else if (stored.lease_duration != superblock.lease_duration) {
+    environment.logger.info("changing the stored lease_duration from {} to {}",
+                            format_duration(Duration(stored.lease_duration)),
+                            format_duration(environment.config.lease_duration));
+  } else if (copies.primary.get_view() != copies.backup.get_view()) {
     environment.count_event("probe_superblock_restored");
-    const uint64_t offset =
-        is_primary_valid ? DiskLayout::kBackupSuperblockOffset : DiskLayout::kSuperblockOffset;
-    CO_RETURN_IF_ERROR(co_await write_durably(disk, offset, valid));
   }
+  superblock.cluster_id = stored.cluster_id;
+  CO_RETURN_IF_ERROR(
+      co_await update_superblock(disk, copies, make_checksummed_block(get_structure_bytes(superblock))));
   co_return DiskIdentity{stored.cluster_id, layout};
 }
 

@@ -12,8 +12,13 @@ struct DiskIdentity {
   DiskLayout layout;
 };
 
-// Checks the superblock against the configuration, and restores a damaged copy of it. Formats a zeroed disk
-// as a replacement. Writes nothing to a disk that it refuses.
+// Checks the superblock against the configuration, except for lease_duration, and writes nothing. Returns 0
+// for a zeroed disk and for format version 1, which store no lease_duration.
+Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk, DiskId disk_id);
+
+// Makes the same checks. Then stores the current format version and the configured lease_duration in both
+// copies of the superblock, or formats a zeroed disk as a replacement. Writes nothing to a disk that it
+// refuses.
 Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id);
 
 }  // namespace gyrefs

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-add_gyrefs_library(cli gyrefs_bench gyrefs_fsck gyrefs_fuse gyrefs_manager absl::cleanup absl::time CLI11::CLI11
+add_gyrefs_library(cli gyrefs_bench gyrefs_fsck gyrefs_fuse gyrefs_manager absl::cleanup CLI11::CLI11
                    nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 
 add_executable(gyrefs main.cc)

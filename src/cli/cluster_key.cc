@@ -3,18 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sodium.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "rpc/handshake.h"
-#include "runtime/combinators.h"
+#include <algorithm>
+#include <cstring>
 
 namespace gyrefs {
 namespace {
 
 constexpr size_t kDigitCount = 2 * sizeof(ClusterKey);
-constexpr Duration kCredentialCheckTimeout = 2s;
 
 Status make_key_file_error(std::string_view action, const std::filesystem::path& path,
                            std::string_view advice = {}) {
@@ -27,30 +27,6 @@ bool sync_directory(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   const absl::Cleanup close_descriptor = [&] { ::close(descriptor); };
   return descriptor >= 0 && ::fsync(descriptor) == 0;
-}
-
-struct CredentialCheck {
-  size_t pending_count;
-  Status refusal;
-  Event finished;
-};
-
-Task<> check_manager(Environment environment, Address address, CredentialCheck& check) {
-  const auto connection = co_await environment.runtime.get_network().connect(address, Lane::kControl);
-  proto::RpcHello hello;
-  hello.set_client_id(environment.runtime.get_random_number());
-  if (connection.ok()) {
-    const Status status = co_await authenticate_to_server(environment, **connection, address, hello);
-    if (check.finished.is_set()) co_return;
-    if (status.ok()) {
-      check.refusal = status;
-      check.finished.set();
-    } else if (get_error_number(status) == EACCES) {
-      check.refusal = make_error(EACCES, fmt::format("the handshake with manager {} failed: {}",
-                                                     address.to_string(), std::string(status.message())));
-    }
-  }
-  if (--check.pending_count == 0) check.finished.set();
 }
 
 }  // namespace
@@ -107,16 +83,6 @@ Result<ClusterKey> load_cluster_key(const std::filesystem::path& path) {
                                   std::ranges::count_if(digits, absl::ascii_isxdigit)));
   }
   return key;
-}
-
-Task<Status> check_credentials(Environment environment) {
-  CredentialCheck check{.pending_count = environment.config.managers.size()};
-  TaskGroup checks(environment.runtime);
-  for (const ManagerConfig& manager : environment.config.managers) {
-    checks.spawn(check_manager(environment, manager.address, check));
-  }
-  co_await check.finished.wait_until(environment.runtime.get_time() + kCredentialCheckTimeout);
-  co_return check.refusal;
 }
 
 }  // namespace gyrefs

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kTiB = 1024 * kGiB;
 constexpr Bounds<uint64_t> kDiskSizeBounds{64 * kMiB, 1024 * kTiB};
+constexpr Bounds<Duration> kLeaseBounds{1s, 10min};
 
 // The values that no two entries may share.
 struct UniqueValues {
@@ -25,7 +26,8 @@ struct UniqueValues {
 
 void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_integer("max_data_shards", config.max_data_shards, {1, 16});
-  reader.read_duration("lease_duration", config.lease_duration, {1s, 10min});
+  reader.read_duration("lease_duration", config.lease_duration, kLeaseBounds);
+  reader.read_duration("previous_lease_duration", config.previous_lease_duration, kLeaseBounds);
   reader.read_duration("operation_timeout", config.operation_timeout, {1s, 1h});
   reader.read_duration("flush_interval", config.flush_interval, {1ms, 1min});
   reader.read_duration("scrub_interval", config.scrub_interval, {0s, 8760h});

@@ -10,6 +10,7 @@
 #include "cli/process_context.h"
 #include "cli/value_parser.h"
 #include "cluster/cluster_admin.h"
+#include "cluster/settings_check.h"
 #include "runtime/linux/linux_disk.h"
 
 namespace gyrefs {
@@ -71,7 +72,12 @@ class DiskFormatter {
   // A formatted disk claims to have complete metadata, so its block server would vote without catching up.
   Status check_cluster_is_new(DiskId disk_id) {
     const BlockServerConfig& server = config_.block_servers[disk_id];
-    if (server.is_data_only || std::exchange(has_asked_managers_, true)) return {};
+    if (std::exchange(has_asked_managers_, true)) return {};
+    // A cluster with another name or key is not the one that this disk will join.
+    const Status refusal =
+        context_.get_runtime().run(SettingsCheck(context_.get_environment()).poll_servers()).status();
+    if (get_error_number(refusal) == EINVAL) return refusal;
+    if (server.is_data_only) return {};
     RpcClient rpc(context_.get_environment(), kNoIncarnation);
     if (!context_.get_runtime().run(is_cluster_running(context_.get_environment(), rpc))) return {};
     return make_error(EBUSY,

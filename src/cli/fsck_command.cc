@@ -1,9 +1,9 @@
-#include "cli/cluster_key.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
 #include "cli/process_context.h"
 #include "cluster/cluster_admin.h"
+#include "cluster/settings_check.h"
 #include "fsck/fsck.h"
 #include "proto/block.pb.h"
 #include "runtime/combinators.h"
@@ -32,9 +32,14 @@ Task<> acknowledge_metadata_loss(Runtime& runtime, RpcClient& rpc, const DiskTab
 }
 
 Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
-  CO_RETURN_IF_ERROR(co_await check_credentials(environment));
+  const TimePoint deadline = environment.runtime.get_time() + kConnectTimeout;
+  SettingsCheck settings(environment);
+  const auto acceptance =
+      co_await run_with_timeout(environment.runtime, kConnectTimeout, settings.wait_for_acceptance());
+  CO_RETURN_IF_ERROR(acceptance.value_or(Status()));
   RpcClient rpc(environment, kNoIncarnation);
-  const Result<ClusterView> view = co_await fetch_cluster_view(environment, rpc, kConnectTimeout);
+  const Result<ClusterView> view =
+      co_await fetch_cluster_view(environment, rpc, deadline - environment.runtime.get_time());
   if (!view.ok()) {
     co_return make_error(ETIMEDOUT,
                          "no cluster manager answers; fsck needs the block servers and one manager");

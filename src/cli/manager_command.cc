@@ -3,6 +3,7 @@
 #include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
+#include "cluster/settings_check.h"
 #include "manager/manager_role.h"
 
 namespace gyrefs {
@@ -13,6 +14,11 @@ struct ManagerOptions {
   std::string name;
 };
 
+Task<> stop_on_refusal(SettingsCheck& settings, Status& status, Event& stop) {
+  status = co_await settings.wait_for_refusal();
+  stop.set();
+}
+
 Status serve_manager(const ManagerOptions& options) {
   ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   ASSIGN_OR_RETURN(const size_t index, find_manager(config, options.name));
@@ -20,13 +26,17 @@ Status serve_manager(const ManagerOptions& options) {
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, config.managers[index].address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));
-  Event& termination_event = context.get_termination_event();
+  Event& stop = context.get_termination_event();
+  SettingsCheck settings(environment, options.name);
+  RETURN_IF_ERROR(context.get_runtime().run(settings.poll_servers()));
+  Status status;
+  environment.tasks->spawn(stop_on_refusal(settings, status, stop));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   notify_readiness();
-  context.get_runtime().run(run_manager(environment, *server, options.name, termination_event));
+  context.get_runtime().run(run_manager(environment, *server, options.name, stop));
   context.cancel_tasks();
-  environment.logger.info("Stopped");
-  return {};
+  if (status.ok()) environment.logger.info("Stopped");
+  return status;
 }
 
 }  // namespace

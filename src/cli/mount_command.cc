@@ -2,7 +2,6 @@
 
 #include <boost/asio/ip/host_name.hpp>
 
-#include "cli/cluster_key.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
@@ -10,6 +9,7 @@
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
+#include "cluster/settings_check.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
 
@@ -66,7 +66,7 @@ Status run_node(const MountOptions& options) {
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
-  RETURN_IF_ERROR(context.get_runtime().run(check_credentials(environment)));
+  RETURN_IF_ERROR(context.run_until_terminated(SettingsCheck(environment).wait_for_acceptance()));
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "node"));
   environment.logger.info("Listening on {}", server->get_address().to_string());

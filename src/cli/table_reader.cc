@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/config_keys.h"
 #include "cli/value_parser.h"
 
 namespace gyrefs {
@@ -78,7 +80,8 @@ std::vector<TableReader> TableReader::read_table_array(std::string_view key) {
   std::vector<TableReader> readers;
   const toml::node* node = find_value(key, {Type::array}, expected_type);
   if (node != nullptr && node->is_array_of_tables()) {
-    for (const toml::node& element : *node->as_array()) readers.emplace_back(*element.as_table(), file_name_);
+    for (const toml::node& element : *node->as_array())
+      readers.emplace_back(*element.as_table(), file_name_, fmt::format("{}.", key));
   } else {
     reject(key, "expected one or more " + expected_type);
   }
@@ -100,6 +103,7 @@ Status TableReader::finish() const {
 
 const toml::node* TableReader::find_value(std::string_view key, std::initializer_list<Type> types,
                                           std::string_view expected_type) {
+  GYREFS_CHECK(std::ranges::count(get_config_keys(), key_prefix_ + std::string(key), &ConfigKey::name) == 1);
   known_keys_.emplace_back(key);
   const toml::node* node = table_.get(key);
   if (node == nullptr || std::ranges::find(types, node->type()) != types.end()) return node;

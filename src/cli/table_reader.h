@@ -20,8 +20,9 @@ struct Bounds {
 // for finish(), and has the form "FILE:LINE: KEY: CAUSE".
 class TableReader {
  public:
-  TableReader(const toml::table& table, std::string file_name)
-      : table_(table), file_name_(std::move(file_name)) {}
+  // `key_prefix` followed by each key that is read must be the name of a ConfigKey.
+  TableReader(const toml::table& table, std::string file_name, std::string key_prefix = {})
+      : table_(table), file_name_(std::move(file_name)), key_prefix_(std::move(key_prefix)) {}
 
   bool has_key(std::string_view key) const { return table_.contains(key); }
   void require_keys(std::initializer_list<std::string_view> keys);
@@ -61,6 +62,7 @@ class TableReader {
 
   const toml::table& table_;
   std::string file_name_;
+  std::string key_prefix_;
   std::vector<std::string> known_keys_;
   Status status_;
 };

@@ -59,8 +59,6 @@ Result<Duration> parse_duration(std::string_view text) {
   return absl::ToChronoNanoseconds(duration);
 }
 
-std::string format_duration(Duration duration) { return absl::FormatDuration(absl::FromChrono(duration)); }
-
 Result<Address> parse_address(std::string_view text, bool requires_port) {
   constexpr size_t kMaxLength = 260;
   static const std::regex kPattern(R"((?:\[([\w:.%]+)\]|([\w.-]+))(?::(\d{1,5}))?)");

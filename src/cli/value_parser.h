@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/config.h"
+#include "base/duration_format.h"
 #include "base/result.h"
 
 // The syntax of values in the configuration file and on the command line.
@@ -13,7 +14,6 @@ std::string format_size(uint64_t size);
 
 // Accepts numbers with the units us, ms, s, m and h, such as "10s", "0.5s" or "1m30s".
 Result<Duration> parse_duration(std::string_view text);
-std::string format_duration(Duration duration);
 
 // Accepts HOST:PORT, with an IPv6 address in brackets. Unless `requires_port`, the port may be 0 or absent.
 Result<Address> parse_address(std::string_view text, bool requires_port = true);

@@ -1,9 +1,12 @@
 #include "cluster/block_server_role.h"
 
+#include "base/duration_format.h"
 #include "block/block_server.h"
 #include "block/disk_peer.h"
+#include "block/superblock.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
+#include "cluster/settings_check.h"
 #include "cluster/view_codec.h"
 #include "cluster/vote_service.h"
 #include "runtime/combinators.h"
@@ -68,16 +71,49 @@ Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockS
   }
 }
 
+// True if a disk with `stored_duration` counts toward the majority that accepts the configured settings.
+bool supports_configured_lease(const Config& config, Duration stored_duration) {
+  return stored_duration == 0s || stored_duration == config.lease_duration ||
+         stored_duration == config.previous_lease_duration;
+}
+
+Status make_stored_lease_error(const Config& config, Duration stored_duration) {
+  return make_error(
+      EINVAL,
+      fmt::format(R"(lease_duration is {0} on the disk, but {1} in the configuration file; )"
+                  R"(to change it, stop every process and add previous_lease_duration = "{0}" to every file)",
+                  format_duration(stored_duration), format_duration(config.lease_duration)));
+}
+
 }  // namespace
 
 Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& disk, DiskId disk_id,
-                              std::function<void()> on_open) {
+                              std::function<void()> on_ready) {
+  const Config& config = environment.config;
+  const Result<Duration> stored_duration = co_await read_stored_lease_duration(environment, disk, disk_id);
+  std::optional<SettingsService> settings_service;
+  if (stored_duration.ok() && supports_configured_lease(config, *stored_duration))
+    settings_service.emplace(environment, server);
+  SettingsCheck settings(environment, config.block_servers.at(disk_id).name);
+  // The cluster's refusal comes first, because it names values of which the disk has only a fingerprint.
+  CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await settings.poll_servers());
+  CO_RETURN_IF_ERROR(stored_duration);
+  if (!is_accepted && *stored_duration != config.lease_duration) {
+    if (!settings_service) co_return make_stored_lease_error(config, *stored_duration);
+    // The launcher may start the other processes only after this one is ready.
+    if (on_ready) std::exchange(on_ready, {})();
+    CO_RETURN_IF_ERROR(co_await settings.wait_for_acceptance());
+  }
+  if (!settings_service) settings_service.emplace(environment, server);
+
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockServer> block_server,
                       co_await BlockServer::open(environment, server, disk, disk_id));
-  if (on_open) on_open();
+  if (on_ready) on_ready();
   VoteService votes(environment, server);
-  co_return co_await run_until_first(environment.runtime, block_server->wait_for_failure(),
-                                     renew_disk_lease(environment, server, *block_server, disk_id));
+  co_return co_await run_until_first(
+      environment.runtime,
+      run_until_first(environment.runtime, block_server->wait_for_failure(), settings.wait_for_refusal()),
+      renew_disk_lease(environment, server, *block_server, disk_id));
 }
 
 }  // namespace gyrefs

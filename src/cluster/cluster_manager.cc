@@ -1,6 +1,7 @@
 #include "cluster/cluster_manager.h"
 
 #include "cluster/election.h"
+#include "cluster/settings_check.h"
 
 namespace gyrefs {
 
@@ -10,6 +11,7 @@ class ClusterManager::Implementation {
   Implementation(const Environment& environment, RpcServer& server, std::string name)
       : environment_(environment),
         election_(environment, server, std::move(name)),
+        settings_service_(environment, server, [this] { return election_.get_serving_term() != nullptr; }),
         service_(environment, server) {
     service_.add_method(this, &Implementation::handle_join);
     add_method<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>();
@@ -67,6 +69,7 @@ class ClusterManager::Implementation {
 
   Environment environment_;
   Election election_;
+  SettingsService settings_service_;
   RpcService service_;
 };
 

@@ -12,13 +12,15 @@ Result<RecordValue> decode_record(const std::optional<std::string>& bytes) {
   proto::ClusterRecordValue message;
   if (!message.ParseFromString(*bytes)) return make_error(EINVAL, "the cluster record is malformed");
   ASSIGN_OR_RETURN(ClusterView view, decode_view(message.view()));
-  return RecordValue{message.owner(), std::move(view)};
+  return RecordValue{message.owner(), std::move(view), Duration(message.lease_duration())};
 }
 
 }  // namespace
 
 ClusterRecord::ClusterRecord(const Environment& environment, RpcClient& rpc)
-    : runtime_(environment.runtime), client_(environment, rpc) {}
+    : runtime_(environment.runtime),
+      lease_duration_(environment.config.lease_duration),
+      client_(environment, rpc) {}
 
 Task<Result<RecordValue>> ClusterRecord::reserve() {
   // The first attempt may only reveal the current round.
@@ -36,6 +38,7 @@ Task<Result<RecordValue>> ClusterRecord::reserve() {
 Task<Status> ClusterRecord::write(CandidateId owner, const ClusterView& view) {
   proto::ClusterRecordValue message;
   message.set_owner(owner);
+  message.set_lease_duration(lease_duration_.count());
   *message.mutable_view() = encode_view(view);
   ++version_.counter;
   return client_.write_reserved(kClusterRecordKey, version_, message.SerializeAsString());

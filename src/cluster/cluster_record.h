@@ -15,6 +15,8 @@ struct RecordValue {
   // The process that has the cluster manager role. kNoCandidate in a fresh cluster and after a resignation.
   CandidateId owner = kNoCandidate;
   ClusterView view;
+  // The Config::lease_duration of the last writer, or 0 if that is unknown.
+  Duration lease_duration{};
 };
 
 // A proposer of the single-register Paxos that holds the cluster record. One operation at a time.
@@ -32,6 +34,7 @@ class ClusterRecord {
 
  private:
   Runtime& runtime_;
+  const Duration lease_duration_;
   VersionedClient client_;
   // The upper half of its epoch is the round, and the lower half is random so that ballots are distinct.
   Version version_;

@@ -1,5 +1,7 @@
 #include "cluster/election.h"
 
+#include "base/duration_format.h"
+#include "base/guard.h"
 #include "cluster/view_codec.h"
 #include "runtime/combinators.h"
 
@@ -88,6 +90,31 @@ void Election::report_changed_addresses(const DiskTable& disks) {
   }
 }
 
+Task<> Election::wait_for_longer_leases(const RecordValue& record, const DiskTable& disks) {
+  const Config& config = environment_.config;
+  const LeaseTiming previous(record.lease_duration > 0s ? record.lease_duration
+                                                        : config.previous_lease_duration);
+  if (previous.node.duration <= timing_.node.duration) co_return;
+  // The owner can renew the leases of nodes until its own lease ends, which those of managers never outlast.
+  const Duration duration = record.owner == kNoCandidate ? 0s : previous.leader.duration;
+  Duration longest_duration = duration;
+  for (const auto& [incarnation, member] : record.view.members) {
+    if (member.state != MemberState::kActive) continue;
+    longest_duration =
+        std::max(longest_duration, member.role == MemberRole::kManager ? previous.leader.duration
+                                                                       : duration + previous.node.duration);
+  }
+  if (longest_duration == 0s || !GYREFS_GUARD(lease_change_wait)) co_return;
+  const Duration wait_time = add_drift_margin(longest_duration);
+  environment_.logger.info("waiting {} ms for the leases of the previous lease_duration of {} to end",
+                           wait_time / 1ms, format_duration(previous.node.duration));
+  Runtime& runtime = environment_.runtime;
+  for (const TimePoint deadline = runtime.get_time() + wait_time; runtime.get_time() < deadline;) {
+    co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
+    co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + timing_.leader.renewal_interval));
+  }
+}
+
 Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   // These votes keep other candidates from outbidding the reserve.
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
@@ -104,6 +131,7 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   needs_certain_votes_ = !is_incumbent_ && owner != kNoCandidate;
   DiskTable disks = (*record)->view.disk_table;
   disks.apply_config(environment_.config);
+  co_await wait_for_longer_leases(**record, disks);
   const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
   if (!tally.has_quorum) report_changed_addresses(disks);
   if (!is_sufficient(tally)) co_return nullptr;

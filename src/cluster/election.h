@@ -32,6 +32,9 @@ class Election {
   // Logs, once, the addresses in the configuration that differ from those in `disks`.
   void report_changed_addresses(const DiskTable& disks);
   bool is_sufficient(const VoteTally& tally) const;
+  // If lease_duration has been lowered since `record` was written, keeps the votes until every lease of the
+  // earlier setting has ended.
+  Task<> wait_for_longer_leases(const RecordValue& record, const DiskTable& disks);
   // Returns nullptr if the campaign has failed.
   Task<std::shared_ptr<LeaderTerm>> run_campaign();
   Task<> serve_term(std::shared_ptr<LeaderTerm> term);

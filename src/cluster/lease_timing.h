@@ -29,14 +29,15 @@ struct LeasePeriod {
 
 // The durations of the cluster protocols, which all scale with Config::lease_duration.
 struct LeaseTiming {
-  explicit LeaseTiming(const Config& config)
-      : node{config.lease_duration, config.lease_duration / 5},
-        disk{config.lease_duration / 2, config.lease_duration / 14},
-        leader{config.lease_duration / 3, config.lease_duration / 18},
-        request(config.lease_duration / 3),
-        disk_down_timeout(config.lease_duration * 3 / 10),
-        probe_timeout(config.lease_duration / 5),
-        retry_interval(config.lease_duration / 100) {}
+  explicit LeaseTiming(const Config& config) : LeaseTiming(config.lease_duration) {}
+  explicit LeaseTiming(Duration lease_duration)
+      : node{lease_duration, lease_duration / 5},
+        disk{lease_duration / 2, lease_duration / 14},
+        leader{lease_duration / 3, lease_duration / 18},
+        request(lease_duration / 3),
+        disk_down_timeout(lease_duration * 3 / 10),
+        probe_timeout(lease_duration / 5),
+        retry_interval(lease_duration / 100) {}
 
   // Returns the time without a renewal after which a member has missed one.
   Duration get_silence_threshold() const { return node.renewal_interval * 3 / 2; }

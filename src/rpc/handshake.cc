@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include "base/check.h"
+#include "base/config_keys.h"
 #include "rpc/wire_format.h"
 
 namespace gyrefs {
@@ -66,8 +67,9 @@ Status check_hello(const proto::RpcHello& hello, const Config& config, const Add
                                     hello.protocol_version(), kProtocolVersion));
   }
   if (hello.cluster_name() != config.cluster_name) {
-    return make_refusal(fmt::format("the client belongs to cluster '{:.256}', but the server to cluster '{}'",
-                                    hello.cluster_name(), config.cluster_name));
+    return make_refusal(fmt::format(
+        "cluster_name differs: the client belongs to cluster '{:.256}', but the server to cluster '{}'",
+        hello.cluster_name(), config.cluster_name));
   }
   if (hello.server_address() != server_address.to_string()) {
     return make_refusal(fmt::format("the client connected to {:.300}, but the server's address is {}",
@@ -84,6 +86,7 @@ Task<Status> authenticate_to_server(Environment environment, Connection& connect
   connection.limit_frame_size(kMaxHandshakeFrameSize);
   hello.set_protocol_version(kProtocolVersion);
   hello.set_cluster_name(environment.config.cluster_name);
+  hello.set_settings_digest(compute_settings_digest(environment.config));
   hello.set_server_address(server_address.to_string());
   hello.set_nonce(generate_nonce(environment.runtime));
   const std::string encoded_hello = encode_message({.type = FrameType::kHello}, hello);

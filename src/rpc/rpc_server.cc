@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/check.h"
+#include "base/config_keys.h"
 #include "rpc/handshake.h"
 #include "rpc/server_session.h"
 
@@ -93,6 +94,12 @@ Result<std::shared_ptr<ServerSession>> RpcServer::attach_session(const proto::Rp
     environment_.count_event("probe_rpc_superseded_hello");
     return make_error(EPROTO, "a newer connection has superseded this one");
   }
+  session->has_equal_settings = hello.settings_digest() == compute_settings_digest(environment_.config);
+  if (!session->has_equal_settings) {
+    connection_log_.add_refusal(
+        environment_, fmt::format("Refusing the requests of a process on {}: it has other cluster settings",
+                                  connection.get_peer_host()));
+  }
   session->connection = &connection;
   session->connection_number = hello.connection_number();
   return session;
@@ -123,6 +130,9 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
 
 Result<const RpcServer::Method*> RpcServer::find_method(const ServerSession& session,
                                                         const FramePrefix& prefix) const {
+  if (!session.has_equal_settings && prefix.method_id != get_method_id<proto::FetchSettingsRequest>()) {
+    return make_error(ECONNRESET, "the peer has other cluster settings");
+  }
   const auto method = methods_.find(prefix.method_id);
   // A cancelled incarnation may have destroyed what is_fenced_ refers to.
   if (method == methods_.end() || method->second.service->tasks_.is_cancelled()) {

@@ -199,6 +199,7 @@ def test_invalid_changes_are_refused(make_cluster):
     assert "gyrefs disk add" in get_error_message("block-server", cluster.config_path, ADDED)
     edit_config(cluster, "data_only = true", "")
     assert "needs data_only" in get_refusal(cluster, "add", ADDED)
+    cluster.config_path.write_text(original_text)
 
     edit_config(cluster, get_address(cluster, "block-server-1"), select_address(cluster))
     assert "is still up" in get_refusal(cluster, "replace", "block-server-1")

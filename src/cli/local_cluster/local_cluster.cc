@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/duration_format.h"
 #include "cli/cluster_key.h"
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
@@ -61,6 +62,10 @@ Result<Config> update_cluster(const ClusterDirectory& directory, const ClusterSe
   if (std::ranges::any_of(directory.list_started_processes(), is_process_alive)) {
     return make_error(EBUSY,
                       "settings cannot change while the cluster runs; run `gyrefs cluster down` first");
+  }
+  if (config.lease_duration != old_config.lease_duration &&
+      config.previous_lease_duration == old_config.previous_lease_duration) {
+    table.insert_or_assign("previous_lease_duration", format_duration(old_config.lease_duration));
   }
   RETURN_IF_ERROR(directory.save_config(format_table(table)));
   return config;

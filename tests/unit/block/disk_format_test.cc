@@ -67,8 +67,8 @@ TEST_F(DiskFormatTest, OpenRefusesForeignData) {
 
 TEST_F(DiskFormatTest, OpenRefusesNewerFormat) {
   ASSERT_OK(format());
-  disk_.write_now(8, "\x02");
-  expect_refusal("newer format version 2");
+  disk_.write_now(8, "\x03");
+  expect_refusal("newer format version 3");
 }
 
 TEST_F(DiskFormatTest, OpenRefusesChangedConfiguration) {

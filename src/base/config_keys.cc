@@ -1,0 +1,110 @@
+#include "base/config_keys.h"
+
+#include <fmt/format.h>
+#include <isa-l/crc64.h>
+
+#include <algorithm>
+
+#include "base/duration_format.h"
+
+namespace gyrefs {
+namespace {
+
+size_t count_metadata_servers(const Config& config) {
+  return std::ranges::count(config.block_servers, false, &BlockServerConfig::is_data_only);
+}
+
+constexpr std::string_view kFixedAdvice = "this setting cannot change";
+
+// A refusal names the first key that differs, so the count of the block servers precedes fault_tolerance,
+// whose default depends on it.
+constexpr auto kConfigKeys = std::to_array<ConfigKey>({
+    // Cluster settings.
+    {"cluster_name", kFixedAdvice, [](const Config& config) { return config.cluster_name; }},
+    {"block_server", "these entries cannot change, and an added block server needs data_only = true",
+     [](const Config& config) {
+       return fmt::format("{} entries without data_only = true", count_metadata_servers(config));
+     }},
+    {"block_server.name", "the names and the order cannot change", nullptr,
+     [](const BlockServerConfig& server) { return server.name; }},
+    {"block_server.failure_group", kFixedAdvice, nullptr,
+     [](const BlockServerConfig& server) { return server.failure_group; }},
+    {"block_server.disk_size", kFixedAdvice, nullptr,
+     [](const BlockServerConfig& server) { return std::to_string(server.disk_size); }},
+    {"fault_tolerance", kFixedAdvice,
+     [](const Config& config) { return std::to_string(config.fault_tolerance); }},
+    {"lease_duration", "it changes only while every process is stopped, with previous_lease_duration",
+     [](const Config& config) { return format_duration(config.lease_duration); }},
+    {"address_generation", "it changes only while every process is stopped",
+     [](const Config& config) { return std::to_string(config.address_generation); }},
+
+    // The disk table holds these, and identify_disk compares a block server's own entry with it.
+    {"block_server.address"},
+    {"block_server.data_only"},
+
+    // SettingsCheck requires that the cluster lists a manager's own entry.
+    {"manager"},
+    {"manager.name"},
+    {"manager.address"},
+
+    // Each process has its own value, and no other process depends on it.
+    {"key_file"},
+    {"block_server.disk"},
+    {"previous_lease_duration"},
+    {"max_data_shards"},
+    {"operation_timeout"},
+    {"flush_interval"},
+    {"scrub_interval"},
+    {"metrics_port"},
+    {"atomic_write_size"},
+    {"logged_payload_limit"},
+    {"logged_shard_limit"},
+    {"log_size"},
+    {"page_size"},
+    {"data_cache_size"},
+    {"page_cache_size"},
+    {"block_server_cache_size"},
+    {"inode_cache_count"},
+    {"append_relay_threshold"},
+    {"append_group_size"},
+    {"use_direct_io"},
+    {"token_policy"},
+});
+
+// Calls visit(key, server_index, value) for each cluster setting. server_index is 0 for a top-level key.
+template <typename Visitor>
+void visit_cluster_settings(const Config& config, Visitor visit) {
+  const size_t server_count = count_metadata_servers(config);
+  for (const ConfigKey& key : kConfigKeys) {
+    if (key.format_value != nullptr) visit(key, 0, key.format_value(config));
+    for (size_t index = 0; key.format_server_value != nullptr && index < server_count; ++index) {
+      visit(key, index, key.format_server_value(config.block_servers[index]));
+    }
+  }
+}
+
+}  // namespace
+
+std::span<const ConfigKey> get_config_keys() { return kConfigKeys; }
+
+std::vector<ClusterSetting> list_cluster_settings(const Config& config) {
+  std::vector<ClusterSetting> settings;
+  visit_cluster_settings(config, [&](const ConfigKey& key, size_t server_index, std::string value) {
+    settings.push_back({key.format_value != nullptr
+                            ? std::string(key.name)
+                            : fmt::format("{} of entry {}", key.name, server_index + 1),
+                        std::move(value), key.advice});
+  });
+  return settings;
+}
+
+uint64_t compute_settings_digest(const Config& config) {
+  uint64_t digest = 0;
+  visit_cluster_settings(config, [&](const ConfigKey&, size_t, const std::string& value) {
+    // The terminating zero byte separates the values.
+    digest = crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(value.c_str()), value.size() + 1);
+  });
+  return digest;
+}
+
+}  // namespace gyrefs
