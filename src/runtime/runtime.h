@@ -36,8 +36,11 @@ class [[nodiscard]] WaitOperation : Waiter {
 // Event loop only, except for post.
 class Runtime : public Scheduler {
  public:
-  // Monotonic, and includes the time that the process or the machine was suspended.
+  // Monotonic, and includes the time that the process was stopped or the machine was suspended.
   virtual TimePoint get_time() = 0;
+  // Returns the time since `start` that get_time has missed, as far as another clock shows it. get_time
+  // stands still while a hypervisor pauses the machine. See PauseDetector.
+  virtual Duration get_uncounted_time(TimePoint start) = 0;
   virtual WallTime get_wall_time() = 0;
   virtual uint64_t get_random_number() = 0;
   // Unpredictable in a real process, unlike get_random_number.

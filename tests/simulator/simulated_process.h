@@ -8,6 +8,7 @@
 #include "runtime/combinators.h"
 #include "runtime/environment.h"
 #include "runtime/network.h"
+#include "runtime/pause_detector.h"
 #include "simulator/event_queue.h"
 
 namespace gyrefs {
@@ -61,6 +62,7 @@ class SimulatedProcess final : public Runtime, private Network {
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
   TimePoint get_time() override;
+  Duration get_uncounted_time(TimePoint start) override { return pauses_.get_uncounted_time(start); }
   WallTime get_wall_time() override;
   uint64_t get_random_number() override;
   void fill_secure_random_bytes(std::span<uint8_t> bytes) override;
@@ -94,6 +96,8 @@ class SimulatedProcess final : public Runtime, private Network {
   // The monotonic clock minus the true time, at creation.
   Duration clock_offset_;
   Duration wall_clock_offset_{};
+  PauseDetector pauses_{[this] { return get_time(); },
+                        {{.read = [this] { return Duration(get_wall_time()); }}}};
 
   bool is_in_step_ = false;
   std::optional<EventQueue::EventId> next_step_;

@@ -6,10 +6,10 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <ctime>
 #include <random>
 
 #include "base/check.h"
+#include "runtime/linux/clocks.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/tcp_network.h"
 
@@ -18,12 +18,6 @@ namespace {
 
 // A request passes through several coroutines. They all run before the loop submits I/O and polls.
 constexpr int kMaxRoundsPerTurn = 16;
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // A server has two connections for each node, which exceeds the usual soft limit of 1024.
 void raise_descriptor_limit() {
@@ -60,6 +54,7 @@ struct LinuxRuntime::State {
 
   EventLoop loop;
   TcpNetwork network;
+  PauseDetector pauses{get_boot_time, open_reference_clocks()};
   std::mt19937_64 generator;
   asio::steady_timer timer{loop.get_context()};
   TimePoint timer_deadline = TimePoint::max();
@@ -105,9 +100,13 @@ Task<int> LinuxRuntime::wait_for_termination_signal() {
   return wait_for_value(state_->signal_received, state_->signal_number);
 }
 
-TimePoint LinuxRuntime::get_time() { return TimePoint(read_clock(CLOCK_BOOTTIME)); }
+TimePoint LinuxRuntime::get_time() { return get_boot_time(); }
 
-WallTime LinuxRuntime::get_wall_time() { return read_clock(CLOCK_REALTIME).count(); }
+Duration LinuxRuntime::get_uncounted_time(TimePoint start) {
+  return state_->pauses.get_uncounted_time(start);
+}
+
+WallTime LinuxRuntime::get_wall_time() { return get_real_time().count(); }
 
 uint64_t LinuxRuntime::get_random_number() { return state_->generator(); }
 

@@ -41,6 +41,7 @@ class LinuxRuntime final : public Runtime {
   Task<int> wait_for_termination_signal();
 
   TimePoint get_time() override;
+  Duration get_uncounted_time(TimePoint start) override;
   WallTime get_wall_time() override;
   uint64_t get_random_number() override;
   void fill_secure_random_bytes(std::span<uint8_t> bytes) override;
