@@ -1,3 +1,4 @@
+#include "block/disk_layout.h"
 #include "simulator/seeds.h"
 #include "space/filler_payload.h"
 #include "space_cluster.h"
@@ -65,6 +66,43 @@ TEST_F(WideningTest, ReturnsFileDataThatLooksLikeFiller) {
   cluster_.get_store(0).commit(stored.extents);
   cluster_.expect_readable(0, {stored});
   restart_disk_and_widen();
+  cluster_.expect_consistent({stored});
+}
+
+// A disk that was rolled back may hold a sector with the same region, row and shard from another layout.
+TEST_F(WideningTest, SectorOfTheNarrowLayoutIsInvalidInTheWideOne) {
+  const StoredData stored = cluster_.write(0, 12 * kNarrowRowSize);
+  const auto locate_second_sector = [&] {
+    const Shard shard = cluster_.load_table().regions.at(stored.extents[0].region).layout.shards[0];
+    return std::pair(&cluster_.get_fixture().get_disk(shard.disk),
+                     DiskLayout(16 * kMiB).data_offset + shard.get_sectors({1, 2}).begin * kSectorSize);
+  };
+  const auto [narrow_disk, narrow_offset] = locate_second_sector();
+  const Buffer narrow_sector = narrow_disk->read_now(narrow_offset, kSectorSize);
+  restart_disk_and_widen();
+  const auto [wide_disk, wide_offset] = locate_second_sector();
+  wide_disk->write_now(wide_offset, narrow_sector.get_view());
+  cluster_.expect_readable(1, {stored});
+  EXPECT_GT(cluster_.get_count("probe_space_invalid_sector_read"), 0);
+}
+
+TEST_F(WideningTest, CopyStartsAgainIfATargetDiskIsWipedDuringIt) {
+  const StoredData stored = cluster_.write(0, 8 * kMiB);
+  cluster_.release_all_regions();
+  ClusterFixture& fixture = cluster_.get_fixture();
+  const auto count_sectors = [&] { return fixture.get_disk(2).take_snapshot().size(); };
+  const size_t initial_count = count_sectors();
+  fixture.get_block_server(2).restart();
+  // Another disk slows each batch down, so the restart falls between two writes to disk 2.
+  cluster_.get_simulator().run_for(20s);
+  set_disk_latency(cluster_, 3, 700ms);
+  while (count_sectors() < initial_count + 50) cluster_.get_simulator().run_for(100ms);
+  cluster_.get_simulator().run_for(100ms);
+  cluster_.replace_disk(2);
+  cluster_.get_simulator().run_for(10s);
+  fixture.get_disk(3).get_options() = {};
+  cluster_.get_simulator().run_for(40s);
+  EXPECT_EQ(count_narrow_regions(cluster_), 0);
   cluster_.expect_consistent({stored});
 }
 

@@ -1,0 +1,127 @@
+#include "file_system_fixture.h"
+#include "fs/client/file_reader.h"
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+namespace {
+
+// Interleavings that random faults rarely reach. `metanode_` creates the file, and `observer_` never fails.
+// Each test ends with a clean fsck.
+class InterleavingTest : public FileSystemFixture {
+ protected:
+  void TearDown() override {
+    network_.heal_all();
+    EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  }
+
+  // The node's changes stay in its memory from now on.
+  void partition_from_disks(const TestNode& node) {
+    for (const SimulatedProcess* server : cluster_.block_servers)
+      network_.partition(node.get_host(), server->get_host());
+  }
+
+  void crash_and_recover(TestNode& node) {
+    const Incarnation incarnation = node.get_incarnation();
+    node.get_process().crash(CrashKind::kPowerLoss);
+    wait_until([&] { return get_view().get_state(incarnation) == MemberState::kRecovered; });
+  }
+
+  SimulatedNetwork& network_ = simulator_.get_network();
+  TestNode& metanode_ = nodes_[0];
+  TestNode& writer_ = nodes_[1];
+  TestNode& observer_ = nodes_[2];
+  const InodeId inode_ = metanode_.create_file("file");
+  // Too large for the log.
+  const std::string large_data_ = std::string(100'000, 'a');
+};
+
+TEST_F(InterleavingTest, ExtentIsNotFreedBeforeItsTruncationIsDurable) {
+  metanode_.write(inode_, 0, large_data_);
+  ASSERT_TRUE(observer_.read_file(inode_) == large_data_);
+  partition_from_disks(metanode_);
+  metanode_.start([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 0}); });
+  simulator_.run_for(1s);
+  crash_and_recover(metanode_);
+  EXPECT_TRUE(writer_.read_file(inode_) == large_data_);
+}
+
+TEST_F(InterleavingTest, BlockMapReplyOmitsAnAppendThatIsNotDurable) {
+  const FileHandle file = metanode_.get_handle(inode_);
+  ASSERT_OK(metanode_.run([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("kept")); }));
+  partition_from_disks(metanode_);
+  metanode_.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("lost")); });
+  simulator_.run_for(100ms);
+  const InodeReference cached = observer_.get_instance().get_inodes().get(inode_);
+  const auto map = observer_.start([&](FileSystem&) {
+    return fetch_committed_map(observer_.get_instance().get_context(), *cached, kWholeRange);
+  });
+  simulator_.run_for(100ms);
+  crash_and_recover(metanode_);
+  wait_until([&] { return map->has_value(); });
+  EXPECT_EQ(observer_.read_file(inode_), "kept");
+  EXPECT_EQ((*map)->value().size(), 4);
+}
+
+TEST_F(InterleavingTest, BlockMapReplyThatAFlushHasOvertakenIsNotCached) {
+  simulator_.get_config().flush_interval = 200ms;
+  const auto open_file = [&] { return writer_.run([&](FileSystem& fs) { return fs.open(inode_); }).value(); };
+  // The flush of a closed file drops its cached mappings.
+  const auto close_and_flush = [&](FileHandle file) {
+    ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.close(file); }));
+    simulator_.run_for(300ms);
+  };
+  FileHandle file = open_file();
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from("a old")); }));
+  close_and_flush(file);
+
+  file = open_file();
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.write(file, 2, Buffer::copy_from("new")); }));
+  network_.partition_one_way(metanode_.get_host(), writer_.get_host());
+  const auto data = writer_.start([=](FileSystem& fs) { return fs.read(file, 0, 1); });
+  simulator_.run_for(10ms);
+  // The writer becomes the metanode, so its flush does not wait for the reply.
+  NodeInstance& instance = writer_.get_instance();
+  writer_.get_process().run(
+      instance.get_context().tokens.acquire({inode_, TokenKind::kMetanode}, TokenMode::kWrite));
+  instance.get_inodes().get(inode_)->metanode = writer_.get_incarnation();
+  close_and_flush(file);
+  ASSERT_FALSE(data->has_value());
+  network_.heal_all();
+  wait_until([&] { return data->has_value(); });
+  EXPECT_EQ(writer_.read_file(inode_), "a new");
+}
+
+TEST_F(InterleavingTest, ReplayAppliesACoalescedRecordInPlaceOfItsOriginals) {
+  simulator_.get_config().flush_interval = 200ms;
+  // The flush packs this payload into an extent, and logs a record that also names the extent of large_data_.
+  const std::string logged_data(4000, 'b');
+  writer_.write(inode_, 0, large_data_);
+  writer_.write(inode_, large_data_.size(), logged_data);
+  network_.partition(writer_.get_host(), metanode_.get_host());
+  simulator_.run_for(1s);
+  crash_and_recover(writer_);
+  ASSERT_EQ(simulator_.get_counter_total("probe_replayed_coalesced_record"), 1);
+  simulator_.run_for(1s);
+  EXPECT_TRUE(observer_.read_file(inode_) == large_data_ + logged_data);
+}
+
+TEST_F(InterleavingTest, LateReplayBatchHasNoEffectOnceTheSenderStateIsGone) {
+  const Incarnation incarnation = writer_.get_incarnation();
+  writer_.write(inode_, 0, "old");
+  const proto::WriteRecord record =
+      writer_.get_instance().get_inodes().get(inode_)->dirty.get_writes().at(0).record;
+  crash_and_recover(writer_);
+  // Each new sender may remove the state of the recovered one.
+  for (int index = 0; index < 10; ++index) {
+    TestNode sender(simulator_.add_process(fmt::format("sender-{}", index)));
+    sender.write(inode_, 0, "new");
+    sender.shut_down();
+  }
+  NodeInstance& replayer = observer_.get_instance();
+  const InodeReference cached = replayer.get_inodes().get(inode_);
+  observer_.get_process().run(send_write_batch(replayer.get_context(), *cached, incarnation, {record}));
+  EXPECT_EQ(observer_.read_file(inode_), "new");
+}
+
+}  // namespace
+}  // namespace gyrefs
