@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include "fuse/conversions.h"
 #include "fuse/inspection_query.h"
@@ -14,6 +16,13 @@ namespace {
 
 Status check_attribute_namespace(std::string_view name) {
   return name.starts_with("user.") ? Status() : make_error(EOPNOTSUPP);
+}
+
+bool is_chown_call(int64_t number) {
+#ifdef SYS_chown
+  if (number == SYS_chown || number == SYS_lchown) return true;
+#endif
+  return number == SYS_fchown || number == SYS_fchownat;
 }
 
 // Fails with EIO if `file` belongs to an earlier incarnation.
@@ -50,8 +59,7 @@ Task<Reply> AttributeRequests::get_attributes(const Request& request) {
 Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
   const InodeId inode = request.inode;
-  const AttributeChanges changes = decode_attribute_changes(input);
-  const Credentials caller = decode_credentials(request.header, (input.valid & FATTR_KILL_SUIDGID) == 0);
+  const AttributeChanges changes = co_await get_requested_changes(request);
   std::optional<FileHandle> file;
   if (changes.size && (input.valid & FATTR_FH) != 0) {
     CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
@@ -63,19 +71,47 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   KernelNode& node = *request.node;
   ++node.pending_change_count;
   const absl::Cleanup end_change = [&node] { --node.pending_change_count; };
-  CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
-      co_await context_.run(request, [=](FileSystem& file_system) -> Task<Result<Attributes>> {
-        if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
-        co_return co_await file_system.set_attributes(inode, changes, caller);
-      }));
+  const auto change_attributes = [&](Credentials caller) {
+    // The kernel has approved only the mode of the request.
+    if (changes.mode && *changes.mode != (input.mode & ALLPERMS)) caller.approvals.clear();
+    return context_.run(request, [=](FileSystem& file_system) -> Task<Result<Attributes>> {
+      if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
+      co_return co_await file_system.set_attributes(inode, changes, caller);
+    });
+  };
+  const AuthorizationScope scope{.keeps_set_id_bits = (input.valid & FATTR_KILL_SUIDGID) == 0};
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await context_.authorizer.authorize(request, scope, change_attributes));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
   co_await context_.cache.synchronize_readers(inode, node.id);
   // The kernel holds the inode lock, so no earlier write can still raise the size.
   node.size.record_cached_size(node.size.get_size());
   node.has_outdated_permissions = false;
+  node.approval_time = TimePoint::min();
   co_return make_reply(encode_attributes(context_.cache.begin_unconditional_reply(request, node)));
+}
+
+// Restores from the system call what the kernel has removed from the request.
+Task<AttributeChanges> AttributeRequests::get_requested_changes(const Request& request) {
+  const auto input = request.get_argument<fuse_setattr_in>();
+  AttributeChanges changes = decode_attribute_changes(input);
+  // chown with two ids of -1 sends an empty request, and so does fallocate if the cached mode has a set-id
+  // bit.
+  const bool is_empty = input.valid == 0;
+  // The kernel removes S_ISGID if the caller is not in the group that it has cached, which fchmod does not
+  // refresh.
+  const KernelNode& node = *request.node;
+  const bool may_lack_set_group_id =
+      changes.mode && (*changes.mode & S_ISGID) == 0 && request.header.uid != 0 &&
+      (node.has_outdated_permissions || node.attributes.group_id != request.header.gid);
+  if (!is_empty && !may_lack_set_group_id) co_return changes;
+  const Result<SystemCall> call =
+      co_await context_.callers.inspect_caller(request.header, std::mem_fn(&CallerThread::get_system_call));
+  if (!call.ok()) co_return changes;
+  changes.is_chown = is_chown_call(call->number);
+  if (changes.mode && call->number == SYS_fchmod) *changes.mode |= call->arguments[1] & S_ISGID;
+  co_return changes;
 }
 
 // After a failed asynchronous write, the kernel truncates the file to its cached size, with a request that
@@ -101,6 +137,7 @@ Task<Reply> AttributeRequests::get_extended_attribute(const Request& request) {
     co_return make_sized_reply(format_inspection(inode, inspection), input.size);
   }
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, R_OK));
   CO_ASSIGN_OR_RETURN(
       const std::string value,
       co_await context_.call(request, &FileSystem::get_extended_attribute, request.inode, name));
@@ -127,9 +164,8 @@ Task<Reply> AttributeRequests::set_extended_attribute(const Request& request) {
     if ((flags & XATTR_REPLACE) == 0) mode = ExtendedAttributeMode::kCreateOrReplace;
     if ((flags & XATTR_CREATE) != 0) mode = ExtendedAttributeMode::kCreate;
   }
-  co_return make_empty_reply(co_await context_.call(request, &FileSystem::set_extended_attribute,
-                                                    request.inode, name, value, mode,
-                                                    decode_credentials(request.header)));
+  co_return make_empty_reply(co_await context_.call_as_caller(
+      request, {}, &FileSystem::set_extended_attribute, request.inode, name, value, mode));
 }
 
 Task<Reply> AttributeRequests::get_space_usage(const Request& request) {

@@ -68,10 +68,6 @@ fuse_lk_out encode_lock(const std::optional<FileLock>& lock) {
                  .pid = lock->process_id}};
 }
 
-Credentials decode_credentials(const fuse_in_header& header, bool keeps_set_id_bits) {
-  return {.user_id = header.uid, .group_id = header.gid, .keeps_set_id_bits = keeps_set_id_bits};
-}
-
 AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
   const auto is_set = [&input](uint32_t flag) { return (input.valid & flag) != 0; };
   AttributeChanges changes{.has_write_access = is_set(FATTR_FH)};

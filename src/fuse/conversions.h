@@ -15,7 +15,6 @@ fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes);
 std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size);
 fuse_lk_out encode_lock(const std::optional<FileLock>& lock);
 
-Credentials decode_credentials(const fuse_in_header& header, bool keeps_set_id_bits = true);
 AttributeChanges decode_attribute_changes(const fuse_setattr_in& input);
 FileLock decode_lock(InodeId inode, const fuse_lk_in& input);
 

@@ -65,12 +65,12 @@ Task<Reply> DataRequests::write_file(Request& request) {
   const bool is_append =
       (call_flags & RWF_APPEND) != 0 || ((input.flags & O_APPEND) != 0 && (call_flags & kNoAppendFlag) == 0);
   const Buffer& data = request.write_data;
-  const Credentials caller = decode_credentials(request.header, false);
+  if ((input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0) {
+    CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {.keeps_set_id_bits = false},
+                                                        &FileSystem::clear_privileges, file));
+  }
   const uint64_t generation = request.node->size.get_generation();
   CO_RETURN_IF_ERROR(co_await context_.run(request, [=](FileSystem& file_system) -> Task<Status> {
-    if ((input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0) {
-      CO_RETURN_IF_ERROR(co_await file_system.clear_privileges(file, caller));
-    }
     if (is_append) co_return (co_await file_system.append(file, data)).status();
     co_return co_await file_system.write(file, input.offset, data);
   }));
@@ -83,7 +83,7 @@ Task<Reply> DataRequests::allocate_range(const Request& request) {
   CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
   constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
-  CO_RETURN_IF_ERROR(co_await clear_privileges(request, file));
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &FileSystem::clear_privileges, file));
   const Range range{input.offset, input.offset + input.length};
   const bool keeps_size = (input.mode & FALLOC_FL_KEEP_SIZE) != 0;
   const uint64_t generation = request.node->size.get_generation();
@@ -91,13 +91,6 @@ Task<Reply> DataRequests::allocate_range(const Request& request) {
                                             (input.mode & kZeroingModes) != 0, keeps_size));
   if (!keeps_size) co_await context_.cache.finish_extension(request, request.node, generation, range.end);
   co_return make_reply();
-}
-
-// FALLOCATE and COPY_FILE_RANGE have no flag for a caller without CAP_FSETID.
-Task<Status> DataRequests::clear_privileges(const Request& request, FileHandle file) {
-  if (request.header.uid == 0) co_return Status();
-  co_return co_await context_.call(request, &FileSystem::clear_privileges, file,
-                                   decode_credentials(request.header, false));
 }
 
 Task<Reply> DataRequests::seek_file(const Request& request) {
@@ -115,7 +108,7 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle source, context_.files.find_handle(input.fh_in));
   CO_ASSIGN_OR_RETURN(const FileHandle target, context_.files.find_handle(input.fh_out));
-  CO_RETURN_IF_ERROR(co_await clear_privileges(request, target));
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &FileSystem::clear_privileges, target));
   const NodeReference target_node = context_.nodes.find_node(input.nodeid_out);
   const uint64_t generation = target_node->size.get_generation();
   const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);

@@ -20,7 +20,6 @@ class DataRequests {
 
  private:
   Task<bool> is_continued_short_read(uint32_t thread_id, uint64_t file_number, Range range);
-  Task<Status> clear_privileges(const Request& request, FileHandle file);
   Task<Result<uint64_t>> copy_chunk(const Request& request, FileHandle source, FileHandle target, Range range,
                                     uint64_t target_offset);
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -10,18 +11,12 @@
 namespace gyrefs::fuse {
 namespace {
 
-// True if `user_id` may open the file with `flags` whatever the groups and capabilities of the caller.
-bool is_permitted_to_owner(const Attributes& attributes, uint32_t user_id, uint32_t flags) {
-  uint32_t required_bits = (flags & O_ACCMODE) == O_WRONLY ? 0 : S_IRUSR;
-  if ((flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0) required_bits |= S_IWUSR;
-  return attributes.user_id == user_id && (attributes.mode & required_bits) == required_bits;
-}
-
 bool has_error(const Status& status, int error_number) { return get_error_number(status) == error_number; }
 
 }  // namespace
 
 Task<Reply> NamespaceRequests::look_up_entry(const Request& request) {
+  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, X_OK));
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await context_.call(request, &FileSystem::lookup,
                                                                     request.inode, request.get_string()));
   int& retained_lookup_count = context_.threads.get_state(request).retained_lookup_count;
@@ -90,9 +85,9 @@ Task<Reply> NamespaceRequests::create_entry(const Request& request) {
     name = request.get_string();
     properties = {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = request.get_string(name.size() + 1)};
   }
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await context_.call(request, &FileSystem::create, request.inode, name, properties,
-                                             decode_credentials(request.header)));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await context_.call_as_caller(request, {}, &FileSystem::create, request.inode, name, properties));
   co_return make_created_entry_reply(request, attributes, name);
 }
 
@@ -110,26 +105,22 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
   // An iteration is repeated if another node removes the file meanwhile.
   while (context_.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
-    Result<Attributes> attributes = co_await context_.call(request, &FileSystem::create, directory, name,
-                                                           properties, decode_credentials(request.header));
+    Result<Attributes> attributes =
+        co_await context_.call_as_caller(request, {}, &FileSystem::create, directory, name, properties);
     if (has_error(attributes.status(), EEXIST) && (input.flags & O_EXCL) == 0) {
       context_.count_event("probe_create_found_existing_file");
       flags = input.flags;
       attributes = co_await context_.call(request, &FileSystem::lookup, directory, name);
       if (has_error(attributes.status(), ENOENT)) continue;
-      // The kernel checks no permission on a file that it takes to be new. After ESTALE it resolves the path
-      // again, and opens the existing file with all checks.
-      if (attributes.ok() &&
-          !(S_ISREG(attributes->mode) && is_permitted_to_owner(*attributes, request.header.uid, flags))) {
-        co_return make_error(ESTALE);
-      }
+      if (attributes.ok())
+        CO_RETURN_IF_ERROR(co_await context_.authorizer.check_existing_file(request, *attributes, flags));
     }
     if (attributes.ok() && (flags & O_TRUNC) != 0) {
       const AttributeChanges truncation{
           .size = 0, .modification_time = AttributeChanges::kCurrentTime, .has_write_access = true};
-      attributes = co_await context_.call(
-          request, &FileSystem::set_attributes, attributes->inode, truncation,
-          decode_credentials(request.header, (input.open_flags & FUSE_OPEN_KILL_SUIDGID) == 0));
+      attributes = co_await context_.call_as_caller(
+          request, {.keeps_set_id_bits = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) == 0},
+          &FileSystem::set_attributes, attributes->inode, truncation);
       if (has_error(attributes.status(), ESTALE)) continue;
       if (attributes.ok())
         co_await context_.cache.update_size(attributes->inode, attributes->generation, attributes->size);
@@ -150,18 +141,19 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
 Task<Reply> NamespaceRequests::link_entry(const Request& request) {
   const auto input = request.get_argument<fuse_link_in>();
   const std::string name = request.get_string(sizeof(input));
-  const InodeId inode = context_.nodes.find_node(input.oldnodeid)->attributes.inode;
+  const NodeReference source = context_.nodes.find_node(input.oldnodeid);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await context_.call(request, &FileSystem::link, inode, request.inode, name,
-                                             decode_credentials(request.header)));
+                      co_await context_.call_as_caller(request, {.other_node = source}, &FileSystem::link,
+                                                       source->attributes.inode, request.inode, name));
   co_return make_created_entry_reply(request, attributes, name);
 }
 
 Task<Reply> NamespaceRequests::remove_entry(const Request& request) {
   const auto remove =
       request.header.opcode == FUSE_RMDIR ? &FileSystem::remove_directory : &FileSystem::unlink;
-  co_return make_empty_reply(co_await context_.call(request, remove, request.inode, request.get_string(),
-                                                    decode_credentials(request.header)));
+  const std::string name = request.get_string();
+  const AuthorizationScope scope{.entries = {{request.inode, name}}};
+  co_return make_empty_reply(co_await context_.call_as_caller(request, scope, remove, request.inode, name));
 }
 
 Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
@@ -173,10 +165,13 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;
   const std::string source_name = request.get_string(argument_size);
-  co_return make_empty_reply(co_await context_.call(
-      request, &FileSystem::rename, request.inode, source_name,
-      context_.nodes.find_node(input.newdir)->attributes.inode,
-      request.get_string(argument_size + source_name.size() + 1), mode, decode_credentials(request.header)));
+  const std::string target_name = request.get_string(argument_size + source_name.size() + 1);
+  const NodeReference target_node = context_.nodes.find_node(input.newdir);
+  const InodeId target_directory = target_node->attributes.inode;
+  const AuthorizationScope scope{.other_node = target_node,
+                                 .entries = {{request.inode, source_name}, {target_directory, target_name}}};
+  co_return make_empty_reply(co_await context_.call_as_caller(
+      request, scope, &FileSystem::rename, request.inode, source_name, target_directory, target_name, mode));
 }
 
 Task<Reply> NamespaceRequests::read_directory(const Request& request) {

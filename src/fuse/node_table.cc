@@ -20,6 +20,7 @@ void KernelNode::record_attributes(const Attributes& latest) {
   size.record_size(latest.generation, latest.size);
   if (latest.permission_version < attributes.permission_version) return;
   has_outdated_permissions |= latest.permission_version > attributes.permission_version;
+  if (latest.permission_version > attributes.permission_version) approval_time = TimePoint::max();
   attributes = latest;
 }
 

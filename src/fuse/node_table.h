@@ -43,6 +43,9 @@ struct KernelNode {
   bool is_superseded = false;
   // The kernel may still have a mode or an owner that precedes `attributes`.
   bool has_outdated_permissions = false;
+  // Before this time, a request may follow a check of the previous permissions. Authorizer replaces the
+  // maximum.
+  TimePoint approval_time = TimePoint::min();
   // The number of SETATTR requests in progress. Their replies replace all that the kernel has.
   size_t pending_change_count = 0;
   // The number of open files that permit reading.

@@ -11,8 +11,9 @@ constexpr Duration kSizeRefreshInterval = 1s;
 }  // namespace
 
 Task<Reply> OpenRequests::open_existing_file(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const fuse_open_out output,
-                      co_await open_file(request, request.node, request.get_argument<fuse_open_in>().flags));
+  const uint32_t flags = request.get_argument<fuse_open_in>().flags;
+  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_open(request, flags));
+  CO_ASSIGN_OR_RETURN(const fuse_open_out output, co_await open_file(request, request.node, flags));
   co_return make_reply(output);
 }
 
@@ -58,6 +59,8 @@ Task<> OpenRequests::refresh_cached_sizes() {
 
 // The handle only keeps the inode alive after its removal.
 Task<Reply> OpenRequests::open_directory(const Request& request) {
+  CO_RETURN_IF_ERROR(
+      co_await context_.authorizer.verify_open(request, request.get_argument<fuse_open_in>().flags));
   CO_ASSIGN_OR_RETURN(
       const FileHandle directory,
       co_await context_.call(request, &FileSystem::open, request.inode, OpenMode::kUnreadable));

@@ -32,6 +32,7 @@ class Session {
   ThreadTable threads_;
   OpenFileTable files_;
   CallerInspector callers_;
+  Authorizer authorizer_;
   KernelCache cache_;
   // The parent of the handlers' tasks.
   TaskGroup background_tasks_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/node.h"
-#include "fuse/caller_inspector.h"
+#include "fuse/authorizer.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/open_file_table.h"
 
@@ -19,6 +19,14 @@ struct SessionContext : Environment {
   auto call(const Request& request, Method method, Arguments... arguments) const {
     return run(request, [=](FileSystem& file_system) { return (file_system.*method)(arguments...); });
   }
+  // Like call, for a method whose last parameter is the Credentials of its caller.
+  template <typename Method, typename... Arguments>
+  auto call_as_caller(const Request& request, AuthorizationScope scope, Method method,
+                      Arguments... arguments) const {
+    return authorizer.authorize(request, std::move(scope), [=, this, &request](const Credentials& caller) {
+      return call(request, method, arguments..., caller);
+    });
+  }
 
   Node& node;
   NodeTable& nodes;
@@ -27,6 +35,7 @@ struct SessionContext : Environment {
   PageCacheTracker& pages;
   KernelCache& cache;
   CallerInspector& callers;
+  Authorizer& authorizer;
 };
 
 }  // namespace gyrefs::fuse

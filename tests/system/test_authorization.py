@@ -1,0 +1,229 @@
+"""Permission checks whose result the kernel of one node cannot know, because another has changed the inode."""
+
+import contextlib
+import errno
+import os
+import stat
+import subprocess
+import sys
+import threading
+
+import pytest
+from harness import list_mount_points, make_command, open_descriptor, run_concurrently, wait_until
+from system_calls import allocate_range, drop_privileges, expect_error
+from users import CAP_DAC_OVERRIDE, CAP_FSETID, User, impersonate
+
+USER_ID, OTHER_USER_ID, GROUP_ID = 1001, 1002, 2001
+MEMBER = User(USER_ID, (GROUP_ID,))
+AS_MEMBER = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", f"--groups={GROUP_ID}"]
+AS_NAMESPACE_ROOT = [*AS_MEMBER, "unshare", "--map-root-user"]
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1)
+    os.chmod(cluster.mounts[0], 0o777)
+    return cluster
+
+
+@pytest.fixture
+def roots(cluster):
+    """Descriptors of the mount points, since an unprivileged user cannot traverse their parents."""
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(open_descriptor(mount, os.O_PATH)) for mount in cluster.mounts]
+
+
+@pytest.fixture
+def isolated_mount(cluster, tmp_path):
+    """A mount whose node runs in a PID namespace that does not contain the callers."""
+    command = ["unshare", "--pid", "--kill-child", *make_command("mount", cluster.config_path, tmp_path)]
+    with subprocess.Popen(command) as node:
+        wait_until(lambda: list_mount_points(tmp_path) or node.poll() is not None)
+        yield tmp_path
+        subprocess.run(["umount", tmp_path], check=True)
+    assert node.returncode == 0
+
+
+@pytest.fixture(params=["user", "user_namespace", "pid_namespace"])
+def caller(request, cluster):
+    """A mount other than the first, and a command prefix that acts there as a member of GROUP_ID."""
+    mount = request.getfixturevalue("isolated_mount") if request.param == "pid_namespace" else cluster.mounts[1]
+    return mount, AS_NAMESPACE_ROOT if request.param == "user_namespace" else AS_MEMBER
+
+
+def create_inode(path, mode, user_id=0, group_id=0):
+    os.mkdir(path) if stat.S_ISDIR(mode) else os.mknod(path, mode)
+    os.chown(path, user_id, group_id)
+    os.chmod(path, mode)
+
+
+def get_permissions(path):
+    status = os.stat(path)
+    return stat.S_IMODE(status.st_mode), status.st_uid, status.st_gid
+
+
+def test_former_owner_cannot_change_attributes_through_a_descriptor(cluster, caller):
+    mount, prefix = caller
+    statements = ["os.fchmod(descriptor, 0o4777)", "os.fchown(descriptor, -1, os.getgid())",
+                  "os.utime(descriptor, (1, 1))", "os.utime(descriptor)"]
+    for index, statement in enumerate(statements * 2):
+        path = cluster.mounts[0] / str(index)
+        create_inode(path, (stat.S_IFREG if index < len(statements) else stat.S_IFDIR) | 0o755, USER_ID, USER_ID)
+        with open_descriptor(mount / path.name, os.O_RDONLY) as descriptor:
+            os.chown(path, 0, 0)
+            expected_status = os.stat(path)
+            result = subprocess.run(
+                [*prefix, sys.executable, "-c", f"import os; descriptor = {descriptor}; {statement}"],
+                pass_fds=[descriptor], capture_output=True, text=True, cwd="/")
+        assert "PermissionError" in result.stderr, statement
+        assert os.stat(path) == expected_status
+
+
+def test_permitted_calls_succeed_after_remote_permission_changes(cluster, caller):
+    mount, prefix = caller
+    directory = cluster.mounts[0] / "directory"
+    create_inode(directory, stat.S_IFDIR | 0o777)
+    for name, file_type in (("file", stat.S_IFREG), ("child", stat.S_IFDIR), ("target", stat.S_IFDIR)):
+        create_inode(directory / name, file_type | 0o777)
+    for path in [*(mount / "directory").iterdir(), mount / "directory"]:
+        os.stat(path)
+        os.chown(directory.parent / path.relative_to(mount), 0, GROUP_ID)
+        os.chmod(directory.parent / path.relative_to(mount), 0o770)
+    script = "ls; cat file; echo data >file; touch file new; ln file link; mv child link target; rm -r target"
+    subprocess.run([*prefix, "sh", "-ec", script], cwd=mount / "directory", check=True)
+    assert sorted(os.listdir(directory)) == ["file", "new"]
+
+
+def test_root_of_a_user_namespace_has_capabilities_for_mapped_ids(cluster):
+    local, remote, _ = cluster.get_paths("directory")
+    create_inode(remote, stat.S_IFDIR | 0o755, USER_ID, USER_ID)
+    os.stat(local)
+    remote.chmod(0)
+    subprocess.run([*AS_NAMESPACE_ROOT, "touch", "file"], cwd=local, check=True)
+
+
+def test_root_outside_the_pid_namespace_keeps_its_capabilities(cluster, isolated_mount):
+    path = cluster.mounts[0] / "file"
+    create_inode(path, stat.S_IFREG | 0o644, USER_ID)
+    with open_descriptor(isolated_mount / "file") as descriptor:
+        os.chown(path, OTHER_USER_ID, -1)
+        os.fchmod(descriptor, 0o600)
+    assert get_permissions(path) == (0o600, OTHER_USER_ID, 0)
+
+
+def test_overlay_copies_a_file_with_the_credentials_of_its_mounter(cluster, tmp_path):
+    """The caller is root without capabilities, and may write the file but not read it."""
+    create_inode(cluster.mounts[0] / "file", stat.S_IFREG | 0o602, USER_ID, USER_ID)
+    (cluster.mounts[0] / "file").write_text("lower ")
+    for name in ("upper", "work", "merged"):
+        (tmp_path / name).mkdir()
+    script = ('mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged; '
+              'setpriv --bounding-set=-all --inh-caps=-all sh -ec "printf upper >>merged/file"; cat merged/file')
+    output = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script, "sh", cluster.mounts[1]],
+                                     cwd=tmp_path)
+    assert output == b"lower upper"
+
+
+def test_calls_on_unchanged_inodes_read_no_credentials(cluster):
+    create_inode(cluster.mounts[0] / "directory", stat.S_IFDIR | 0o2770, OTHER_USER_ID, GROUP_ID)
+    create_inode(cluster.mounts[0] / "directory/file", stat.S_IFREG | 0o660, OTHER_USER_ID, GROUP_ID)
+    script = "ls; cat file; echo data >file; touch file new; chmod 640 new; ln file link; mv link new; rm new"
+    for prefix in ([], AS_MEMBER):
+        subprocess.run([*prefix, "sh", "-ec", script], cwd=cluster.mounts[1] / "directory", check=True)
+    assert cluster.get_stats(1).get("credential_read_count", 0) == 0
+
+
+@pytest.mark.parametrize("is_reopened", [False, True], ids=["path", "proc_self_fd"])
+def test_open_follows_a_remote_chmod_during_local_writes(cluster, roots, is_reopened):
+    """The kernel drops the attributes in a reply if a write ends meanwhile."""
+    local, remote, _ = cluster.get_paths("file")
+    remote.write_bytes(bytes(65536))
+    os.setxattr(remote, "user.name", b"value")
+
+    def change_and_open():
+        for function in [lambda path: os.close(os.open(path, os.O_RDONLY)),
+                         lambda path: os.getxattr(path, "user.name")] * 50:
+            remote.chmod(0o644)
+            with open_descriptor(local) as descriptor:
+                path = f"/proc/self/fd/{descriptor}" if is_reopened else f"/proc/self/fd/{roots[0]}/file"
+                with drop_privileges():
+                    function(path)
+                remote.chmod(0o600)
+                with drop_privileges(), expect_error(errno.EACCES):
+                    function(path)
+
+    with open_descriptor(local) as writer:
+        run_concurrently([change_and_open], background=[lambda: os.pwrite(writer, b"x" * 100, 0)] * 2)
+
+
+@pytest.mark.parametrize("remove", [
+    lambda root: os.unlink("file", dir_fd=root),
+    lambda root: os.rename("file", "moved", src_dir_fd=root, dst_dir_fd=root),
+], ids=["unlink", "rename"])
+def test_sticky_directory_protects_a_file_that_has_just_replaced_another(cluster, roots, remove):
+    directory = cluster.mounts[0]
+    directory.chmod(0o1777)
+    barrier = threading.Barrier(2)
+
+    def remove_own_file():
+        barrier.wait()
+        with drop_privileges(USER_ID), contextlib.suppress(PermissionError):
+            remove(roots[1])
+
+    def replace_file():
+        barrier.wait()
+        os.rename(directory / "foreign", directory / "file")
+
+    for _ in range(100):
+        create_inode(directory / "file", stat.S_IFREG | 0o666, USER_ID)
+        create_inode(directory / "foreign", stat.S_IFREG | 0o666, OTHER_USER_ID)
+        run_concurrently([remove_own_file, replace_file])
+        assert os.stat(directory / "file").st_uid == OTHER_USER_ID
+        os.unlink(directory / "file")
+
+
+@pytest.mark.parametrize("mode", [0o666, 0o600], ids=["shared", "private"])
+def test_racing_creators_get_the_access_that_the_mode_grants(cluster, roots, mode):
+    barrier = threading.Barrier(len(roots))
+
+    def open_file(index, name):
+        barrier.wait()
+        with drop_privileges(USER_ID + index), contextlib.suppress(PermissionError):
+            os.close(os.open(name, os.O_RDWR | os.O_CREAT | os.O_TRUNC, mode, dir_fd=roots[index]))
+            return USER_ID + index
+
+    previous_mask = os.umask(0)
+    try:
+        for name in map(str, range(50)):
+            user_ids = run_concurrently([lambda index=index: open_file(index, name) for index in range(3)])
+            owner_id = os.stat(name, dir_fd=roots[0]).st_uid
+            assert user_ids == [user_id if mode == 0o666 or user_id == owner_id else None
+                                for user_id in range(USER_ID, USER_ID + 3)]
+    finally:
+        os.umask(previous_mask)
+    assert sum(cluster.get_stats(index).get("probe_create_found_existing_file", 0) for index in range(3)) > 0
+
+
+def test_set_id_bits_from_another_node_are_cleared_as_on_a_local_disk(cluster, tmp_path):
+    operations = [
+        lambda descriptor: os.pwrite(descriptor, b"x", 0), lambda descriptor: os.ftruncate(descriptor, 1),
+        lambda descriptor: allocate_range(descriptor, 0, 0, 1), lambda descriptor: os.fchown(descriptor, -1, -1),
+        lambda descriptor: os.fchown(descriptor, -1, USER_ID), lambda descriptor: os.fchmod(descriptor, 0o2750),
+    ]
+    users = [User(USER_ID), MEMBER, User(USER_ID, (), CAP_FSETID), User(0, (), CAP_DAC_OVERRIDE)]
+
+    def get_results(local, remote):
+        create_inode(remote, stat.S_IFREG)
+        for user in users:
+            for mode in (0o6777, 0o6666):
+                for operation in operations:
+                    os.chown(remote, user.user_id, OTHER_USER_ID)
+                    os.chmod(remote, 0o666)
+                    with open_descriptor(local) as descriptor:
+                        os.chown(remote, -1, GROUP_ID)
+                        os.chmod(remote, mode)
+                        with impersonate(user), contextlib.suppress(PermissionError):
+                            operation(descriptor)
+                    yield user, oct(mode), operations.index(operation), get_permissions(remote)
+
+    assert list(get_results(*cluster.get_paths("file")[:2])) == list(get_results(*[tmp_path / "file"] * 2))
