@@ -71,6 +71,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.process }} has refused I/O from an expelled node that was still running."
+      - alert: GyreFSCorruptFrames
+        expr: increase(gyrefs_rpc_corrupt_frames_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} has received frames with a wrong checksum. Its log names the peers."
       - alert: GyreFSLongWaiter
         expr: gyrefs_longest_wait_seconds > 15
         labels: {severity: warning}
@@ -92,7 +97,7 @@ groups:
         expr: gyrefs_metadata_lost == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.process }} reports that metadata may be lost. Run gyrefs fsck."
+          summary: "{{ $labels.process }} reports that metadata may be lost. Run gyrefs status."
       - alert: GyreFSMetadataNearlyFull
         expr: gyrefs_metadata_nearly_full == 1
         for: 5m

@@ -8,6 +8,8 @@ namespace gyrefs {
 // Counts and logs the connections of one client or server that were refused or carried a corrupt frame.
 class ConnectionLog {
  public:
+  static constexpr std::string_view kCorruptFrameCounter = "rpc_corrupt_frames";
+
   void add_refusal(const Environment& environment, const std::string& message) {
     refusals_.add_error(environment, message);
   }
@@ -17,7 +19,7 @@ class ConnectionLog {
 
  private:
   RateLimitedLog refusals_{"rpc_refused_connections", "refused connections"};
-  RateLimitedLog corrupt_frames_{"rpc_corrupt_frames", "corrupt frames"};
+  RateLimitedLog corrupt_frames_{kCorruptFrameCounter, "corrupt frames"};
 };
 
 }  // namespace gyrefs

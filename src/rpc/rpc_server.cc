@@ -27,7 +27,10 @@ RpcServer::RpcServer(const Environment& environment, Address address)
     : environment_(environment),
       address_(std::move(address)),
       handshake_limiter_(environment.runtime),
-      tasks_(environment.tasks) {}
+      tasks_(environment.tasks) {
+  // An alert on the increase of a counter needs a sample from before the first event.
+  environment.metrics.get_counter(ConnectionLog::kCorruptFrameCounter);
+}
 
 RpcServer::~RpcServer() = default;
 
