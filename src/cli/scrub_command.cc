@@ -67,7 +67,7 @@ class ScrubDriver {
       add_count("scrubbed_bytes", reply.scrubbed_bytes());
       add_count("repaired_sector_count", reply.repaired_sector_count());
       add_count("incomplete_region_count", reply.incomplete_region_count());
-      report_["lost_bytes"] = std::max(report_["lost_bytes"].get<uint64_t>(), reply.lost_bytes());
+      report_["lost_bytes"] = reply.lost_bytes();
       request.set_next_region(reply.next_region());
       request.set_last_region(reply.last_region());
       const uint64_t total_bytes = report_["scrubbed_bytes"].get<uint64_t>() + reply.remaining_bytes();

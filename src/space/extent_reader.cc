@@ -15,7 +15,7 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kRefetchTimeout = 1s;
 // One attempt can see a shard before its repair and another one after a later failure.
 constexpr int kLossConfirmationCount = 3;
-constexpr size_t kMaxUnsentReportCount = 64;
+constexpr size_t kMaxPendingReportCount = 4096;
 
 }  // namespace
 
@@ -66,8 +66,7 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
 void ExtentReader::report_corruption(const Extent& extent, const RegionLayout& layout,
                                      ShardSet unconfirmed_shards) {
   environment_.count_event("probe_space_invalid_sector_read");
-  if (unsent_report_count_ == kMaxUnsentReportCount) return;
-  ++unsent_report_count_;
+  if (pending_reports_.size() == kMaxPendingReportCount || !pending_reports_.insert(extent).second) return;
   tasks_.spawn(send_corruption_report(extent, layout, unconfirmed_shards));
 }
 
@@ -81,7 +80,8 @@ Task<bool> ExtentReader::are_shards_valid(RegionLayout layout, Range rows, Shard
 }
 
 Task<> ExtentReader::send_corruption_report(Extent extent, RegionLayout layout, ShardSet unconfirmed_shards) {
-  const absl::Cleanup finish_report = [this] { --unsent_report_count_; };
+  const absl::Cleanup finish_report = [&] { pending_reports_.erase(extent); };
+  const Semaphore::Permit permit = co_await reports_in_flight_.acquire(1);
   if (unconfirmed_shards.any() &&
       co_await are_shards_valid(layout, layout.get_rows(get_byte_range(extent)), unconfirmed_shards)) {
     for (size_t index = 0; index < layout.shards.size(); ++index) {
@@ -95,9 +95,11 @@ Task<> ExtentReader::send_corruption_report(Extent extent, RegionLayout layout, 
   }
   proto::SpaceCorruptionRequest request;
   *request.mutable_extent() = encode_extent(extent);
-  co_await manager_.call(std::move(request));
   // The sector also looks invalid if its shard has moved.
   (co_await layouts_.fetch(extent)).IgnoreError();
+  // The leader replies when it has repaired the rows or stored their loss, so a new leader gets the report
+  // too.
+  co_await manager_.call(std::move(request));
 }
 
 }  // namespace gyrefs

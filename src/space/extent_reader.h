@@ -31,7 +31,8 @@ class ExtentReader {
   DiskHealth& health_;
   LayoutCache& layouts_;
   Semaphore bytes_in_flight_{64 * kMiB};
-  size_t unsent_report_count_ = 0;
+  std::set<Extent> pending_reports_;
+  Semaphore reports_in_flight_{64};
   RateLimitedLog transient_errors_{"transient_sector_errors", "transient sector errors"};
   TaskGroup tasks_;
 };

@@ -70,6 +70,7 @@ void RegionTable::free_bytes(RegionId id, Range bytes) {
   const auto found = regions_.find(id);
   if (found == regions_.end()) return;
   Region& region = found->second;
+  if (!region.lost_bytes.is_empty()) set_bytes_lost(id, bytes, false);
   for (const Range& freed : region.live_bytes.get_ranges(bytes)) {
     const Range live = *region.live_bytes.find_range(freed.begin);
     if (live.begin < freed.begin)
@@ -113,6 +114,7 @@ void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& sh
 void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
   Region& region = regions_.at(layout.id);
   vacate_rows(region.layout, region.get_live_rows().get_ranges());
+  set_bytes_lost(layout.id, kWholeRange, false);
   region.layout = layout;
   region.is_narrowed = is_narrowed;
   GYREFS_CHECK(occupy_live_rows(region).ok());
@@ -122,6 +124,33 @@ void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
 void RegionTable::pin_copy_target(const Shard& shard, Range rows) {
   get_disk_space(shard.disk).pin(shard.get_sectors(rows));
   history_.record_copy_target(shard.disk, shard.get_sectors(rows));
+}
+
+bool RegionTable::set_bytes_lost(RegionId id, Range bytes, bool is_lost) {
+  Region& region = regions_.at(id);
+  RangeSet& lost_bytes = region.lost_bytes;
+  bool is_changed = false;
+  for (const Range& part : region.live_bytes.get_ranges(bytes)) {
+    if (is_lost ? lost_bytes.contains(part) : !lost_bytes.overlaps(part)) continue;
+    is_changed = true;
+    // The stored ranges are maximal, so those adjacent to `part` may change too.
+    const Range window{part.begin - (part.begin > 0 ? 1 : 0), part.end + 1};
+    for (const Range& range : lost_bytes.get_ranges(window)) {
+      erase_entry(make_lost_range_key(id, lost_bytes.find_range(range.begin)->end));
+    }
+    is_lost ? lost_bytes.insert(part) : lost_bytes.erase(part);
+    for (const Range& range : lost_bytes.get_ranges(window)) {
+      const Range stored = *lost_bytes.find_range(range.begin);
+      put_entry(make_lost_range_key(id, stored.end), encode_key_number(stored.begin));
+    }
+  }
+  return is_changed;
+}
+
+uint64_t RegionTable::count_lost_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [id, region] : regions_) byte_count += region.lost_bytes.get_total_length();
+  return byte_count;
 }
 
 void RegionTable::add_quarantine(const Quarantine& quarantine) {

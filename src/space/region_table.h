@@ -45,10 +45,14 @@ class RegionTable {
   void close_region(RegionId id);
   // Replaces a shard of a closed region. If the position differs, its live rows are unoccupied.
   void replace_shard(RegionId id, size_t shard_index, const Shard& shard);
-  // Replaces the layout of a closed region. The sectors of its live rows in `layout` are unoccupied.
+  // Replaces the layout of a closed region. The sectors of its live rows in `layout` are unoccupied, and
+  // valid, so none of its bytes is lost afterwards.
   void replace_layout(const RegionLayout& layout, bool is_narrowed);
   // Pins the available `rows` of `shard`. They may be written after the next commit.
   void pin_copy_target(const Shard& shard, Range rows);
+  // Adds the live ones of `bytes` to Region::lost_bytes, or removes them. Returns true if that is a change.
+  bool set_bytes_lost(RegionId id, Range bytes, bool is_lost);
+  uint64_t count_lost_bytes() const;
   void add_quarantine(const Quarantine& quarantine);
   // Removes the quarantines q with first <= q < last.
   void remove_quarantines(const Quarantine& first, const Quarantine& last);

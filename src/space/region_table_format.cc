@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kQuarantinePrefix = 'q';
 constexpr char kRegionPrefix = 'r';
+constexpr char kLostRangePrefix = 'u';
 constexpr size_t kNumberSize = sizeof(uint64_t);
 constexpr size_t kScanEntryCount = 4096;
 
@@ -37,14 +38,18 @@ bool parse_region(const DiskTable& disks, const ObjectEntry& entry, RegionTableC
   return true;
 }
 
-bool parse_live_range(const ObjectEntry& entry, RegionTableContents& table) {
+// Parses a range of live bytes or of lost bytes. The keys of all live ranges precede those of the lost ones.
+bool parse_byte_range(const ObjectEntry& entry, RegionTableContents& table) {
   const auto found = table.regions.find(get_key_number(entry.key, 0));
   if (found == table.regions.end() || entry.value.size() != kNumberSize) return false;
   Region& region = found->second;
+  const bool is_lost = entry.key[0] == kLostRangePrefix;
+  RangeSet& ranges = is_lost ? region.lost_bytes : region.live_bytes;
   const Range bytes{decode_key_number(entry.value, 0), get_key_number(entry.key, 1)};
-  const bool is_separate = region.live_bytes.is_empty() || region.live_bytes.get_end() < bytes.begin;
+  const bool is_separate = ranges.is_empty() || ranges.get_end() < bytes.begin;
   if (bytes.is_empty() || bytes.end > region.layout.get_size() || !is_separate) return false;
-  region.live_bytes.insert(bytes);
+  if (is_lost && !region.live_bytes.contains(bytes)) return false;
+  ranges.insert(bytes);
   return true;
 }
 
@@ -59,7 +64,9 @@ bool parse_quarantine(const DiskTable& disks, const std::string& key, RegionTabl
 
 bool parse_entry(const DiskTable& disks, const ObjectEntry& entry, RegionTableContents& table) {
   if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(disks, entry, table);
-  if (has_key_format(entry.key, kRegionPrefix, 2)) return parse_live_range(entry, table);
+  if (has_key_format(entry.key, kRegionPrefix, 2) || has_key_format(entry.key, kLostRangePrefix, 2)) {
+    return parse_byte_range(entry, table);
+  }
   return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(disks, entry.key, table);
 }
 
@@ -102,6 +109,10 @@ std::string encode_region_record(const Region& region) {
 
 std::string make_live_range_key(RegionId region, uint64_t end) {
   return make_key(kRegionPrefix, {region, end});
+}
+
+std::string make_lost_range_key(RegionId region, uint64_t end) {
+  return make_key(kLostRangePrefix, {region, end});
 }
 
 std::string make_quarantine_key(const Quarantine& quarantine) {

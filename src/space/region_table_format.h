@@ -19,6 +19,8 @@ struct Region {
   RangeSet live_bytes;
   // The stripe is narrower than the active disks allow, because one was down, failed or slow.
   bool is_narrowed = false;
+  // The live bytes of the rows that had too few valid sectors, until they are seen to have enough again.
+  RangeSet lost_bytes{};
 
   bool is_open() const { return owner != kNoIncarnation; }
   // Returns the parts of `rows` that have live bytes.
@@ -47,8 +49,9 @@ struct RegionTableContents {
 std::string encode_table_header(RegionId next_region);
 std::string make_region_key(RegionId region);
 std::string encode_region_record(const Region& region);
-// The value is encode_key_number of the range's begin.
+// The value of these two is encode_key_number of the range's begin.
 std::string make_live_range_key(RegionId region, uint64_t end);
+std::string make_lost_range_key(RegionId region, uint64_t end);
 // The value is empty.
 std::string make_quarantine_key(const Quarantine& quarantine);
 

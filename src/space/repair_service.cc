@@ -11,7 +11,6 @@ constexpr Duration kMinPassInterval = 500ms;
 constexpr Duration kMaxPassInterval = 16s;
 constexpr Duration kCommitInterval = 1s;
 constexpr uint64_t kRegionsPerYield = 4096;
-constexpr size_t kMaxReportCount = 4096;
 
 }  // namespace
 
@@ -30,6 +29,7 @@ RepairService::RepairService(const Environment& environment, Membership& members
   service_.add_method(this, &RepairService::handle_inspect_disk);
   if (GYREFS_GUARD(background_repair)) tasks_.spawn(run_passes());
   tasks_.spawn(repair_reported_rows());
+  tasks_.spawn(verify_lost_rows());
 }
 
 void RepairService::fill_status(proto::SpaceStatusReply& status) {
@@ -40,17 +40,23 @@ void RepairService::fill_status(proto::SpaceStatusReply& status) {
     ++degraded_count;
     backlog_bytes += region.live_bytes.get_total_length();
   }
-  for (const Extent& extent : reported_extents_) backlog_bytes += extent.length;
+  for (const auto& [extent, processed] : reported_extents_) backlog_bytes += extent.length;
   status.set_degraded_region_count(degraded_count);
   status.set_repair_backlog_bytes(backlog_bytes);
-  status.set_lost_bytes(repairer_.count_lost_bytes());
+  status.set_lost_bytes(table_.count_lost_bytes());
   status.set_repaired_bytes(environment_.metrics.get_counter("repaired_bytes"));
 }
 
 Task<Result<proto::SpaceEmptyReply>> RepairService::handle_corruption(
     const proto::SpaceCorruptionRequest& request, CallContext& /*context*/) {
-  if (reported_extents_.size() < kMaxReportCount) reported_extents_.insert(decode_extent(request.extent()));
+  // The reader keeps the report until the reply, and bounds the number of its calls.
+  const Extent extent = decode_extent(request.extent());
+  std::shared_ptr<Event>& entry = reported_extents_[extent];
+  if (entry == nullptr) entry = std::make_shared<Event>();
+  const std::shared_ptr<Event> processed = entry;
   extent_reported_.notify_all();
+  co_await processed->wait();
+  CO_RETURN_IF_ERROR(co_await table_.commit());
   co_return proto::SpaceEmptyReply();
 }
 
@@ -78,7 +84,7 @@ Task<Result<proto::SpaceInspectDiskReply>> RepairService::handle_inspect_disk(
     reply.set_used_bytes(reply.used_bytes() + size);
     if (shard->verified_boot_id != view.disks[disk].boot_id)
       reply.set_unverified_bytes(reply.unverified_bytes() + size);
-    if (repairer_.has_lost_rows(id)) reply.set_unrecoverable_bytes(reply.unrecoverable_bytes() + size);
+    if (!region.lost_bytes.is_empty()) reply.set_unrecoverable_bytes(reply.unrecoverable_bytes() + size);
     if (!region.is_open() && !placement_.place_shard(region.layout, shard - shards.begin(),
                                                      region.layout.get_rows(region.get_live_span()))) {
       reply.set_unmovable_bytes(reply.unmovable_bytes() + size);
@@ -178,16 +184,34 @@ Task<> RepairService::move_shard(RegionId id, size_t shard_index) {
 Task<> RepairService::repair_reported_rows() {
   for (;;) {
     while (reported_extents_.empty()) co_await extent_reported_.wait();
-    const Extent extent = *reported_extents_.begin();
-    const Region* region = table_.find_region(extent.region);
-    const Range bytes =
-        get_byte_range(extent).intersect({0, region == nullptr ? 0 : region->layout.get_size()});
-    if (!bytes.is_empty()) {
-      const RegionLayout& layout = region->layout;
-      co_await repairer_.repair_rows(layout.id, layout.get_rows(bytes), layout.get_all_shards());
-    }
+    const auto [extent, processed] = *reported_extents_.begin();
+    co_await repair_extent(extent);
     reported_extents_.erase(extent);
+    processed->set();
   }
+}
+
+Task<> RepairService::verify_lost_rows() {
+  for (;;) {
+    const uint64_t change_count = disk_watcher_.get_change_count();
+    std::vector<Extent> lost_extents;
+    for (const auto& [id, region] : table_.get_regions()) {
+      for (const Range& bytes : region.lost_bytes.get_ranges())
+        lost_extents.push_back(make_extent(id, bytes));
+    }
+    for (const Extent& extent : lost_extents) co_await repair_extent(extent);
+    while (change_count == disk_watcher_.get_change_count())
+      co_await disk_watcher_.get_change_condition().wait();
+  }
+}
+
+Task<> RepairService::repair_extent(Extent extent) {
+  const Region* region = table_.find_region(extent.region);
+  if (region == nullptr) co_return;
+  const RegionLayout& layout = region->layout;
+  const Range bytes = get_byte_range(extent).intersect({0, layout.get_size()});
+  if (!bytes.is_empty())
+    co_await repairer_.repair_rows(layout.id, layout.get_rows(bytes), layout.get_all_shards());
 }
 
 bool RepairService::is_degraded(const Region& region) const {

@@ -7,7 +7,7 @@
 namespace gyrefs {
 
 // Decides what to repair: shards on restarted disks, shards on disks that stay down or are draining, rows
-// that readers report, and everything in a scrub.
+// that readers report, lost rows, and everything in a scrub.
 class RepairService {
  public:
   RepairService(const Environment& environment, Membership& membership, RpcServer& server, RegionTable& table,
@@ -28,6 +28,9 @@ class RepairService {
   Task<> verify_restarted_shards(RegionLayout layout);
   Task<> move_shard(RegionId id, size_t shard_index);
   Task<> repair_reported_rows();
+  // Runs at the start and after each change of a disk, which may have made lost rows readable again.
+  Task<> verify_lost_rows();
+  Task<> repair_extent(Extent extent);
   bool is_degraded(const Region& region) const;
   bool is_draining(DiskId disk) const;
   bool uses_draining_disk(const RegionLayout& layout) const;
@@ -42,7 +45,8 @@ class RepairService {
   DiskWatcher& disk_watcher_;
   RowRepairer repairer_;
   Scrubber scrubber_;
-  std::set<Extent> reported_extents_;
+  // The event is set once the extent has been processed.
+  std::map<Extent, std::shared_ptr<Event>> reported_extents_;
   Condition extent_reported_;
   RpcService service_;
   TaskGroup tasks_;

@@ -64,18 +64,6 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
   co_return result;
 }
 
-uint64_t RowRepairer::count_lost_bytes() {
-  std::erase_if(lost_ranges_, [&](const auto& entry) { return table_.find_region(entry.first) == nullptr; });
-  uint64_t lost_bytes = 0;
-  for (const auto& [id, ranges] : lost_ranges_) {
-    const Region& region = *table_.find_region(id);
-    for (const Range& range : ranges.get_ranges()) {
-      for (const Range& bytes : region.live_bytes.get_ranges(range)) lost_bytes += bytes.get_length();
-    }
-  }
-  return lost_bytes;
-}
-
 Task<> RowRepairer::copy_rows(Shard source, Shard target, Range rows) {
   if (!membership_.get_view().disks[source.disk].is_up) co_return;
   Result<Buffer> data =
@@ -101,16 +89,16 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   result.verified_sector_count += batch.get_present_shards().count() * batch.rows.get_length();
   const auto invalid_rows = co_await run_codec(runtime, size, [batch] { return find_invalid_rows(batch); });
 
+  const Region* region = table_.find_region(layout.id);
+  const bool has_lost_rows = region != nullptr && region->lost_bytes.overlaps(layout.get_bytes(batch.rows));
   ShardSet failed_shards;
-  if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || lost_ranges_.contains(layout.id)) {
+  bool has_loss_changed = false;
+  if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || has_lost_rows) {
     co_await read_shards(runtime, blocks_, batch, ~suspects & up_shards);
     const RebuiltRows rebuilt = co_await run_codec(runtime, size, [batch] { return rebuild_rows(batch); });
     failed_shards = co_await write_rebuilt_rows(batch, rebuilt, result);
     result.unfinished_shards |= suspects & (rebuilt.unrecovered_rows.is_empty() ? failed_shards : suspects);
-    RangeSet& lost_ranges = lost_ranges_[layout.id];
-    lost_ranges.erase(layout.get_bytes(batch.rows));
-    for (const Range& rows : rebuilt.lost_rows.get_ranges()) lost_ranges.insert(layout.get_bytes(rows));
-    if (lost_ranges.is_empty()) lost_ranges_.erase(layout.id);
+    has_loss_changed = update_lost_bytes(batch, rebuilt);
   }
   for (size_t index = 0; const Shard& shard : layout.shards) {
     if (!GYREFS_GUARD(repair_pin)) break;
@@ -120,6 +108,26 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
       table_.get_disk_space(shard.disk).unpin(shard.get_sectors(batch.rows));
     }
   }
+  // A failure is permanent, and every later request reports it.
+  if (has_loss_changed) (co_await table_.commit()).IgnoreError();
+}
+
+bool RowRepairer::update_lost_bytes(const RowBatch& batch, const RebuiltRows& rebuilt) {
+  const RegionLayout& layout = batch.layout;
+  if (!table_.has_rows_of(layout)) return false;
+  bool is_changed = false;
+  for (const Range& rows : rebuilt.lost_rows.get_ranges()) {
+    is_changed |= table_.set_bytes_lost(layout.id, layout.get_bytes(rows), true);
+  }
+  if (is_changed) {
+    loss_log_.add_error(environment_, fmt::format("region {} has rows that cannot be recovered", layout.id));
+  }
+  // Only enough valid sectors end a loss. An invalid sector that has become unreachable does not.
+  if (batch.get_present_shards().count() < layout.data_shard_count) return is_changed;
+  for (const Range& rows : rebuilt.unrecovered_rows.get_gaps(batch.rows)) {
+    is_changed |= table_.set_bytes_lost(layout.id, layout.get_bytes(rows), false);
+  }
+  return is_changed;
 }
 
 Task<ShardSet> RowRepairer::write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt,

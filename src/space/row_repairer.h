@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block/block_client.h"
+#include "runtime/rate_limited_log.h"
 #include "space/region_table.h"
 #include "space/row_codec.h"
 
@@ -19,7 +20,7 @@ struct RepairResult {
   ShardSet unfinished_shards;
 };
 
-// Verifies live rows and rewrites their invalid sectors, one batch at a time.
+// Verifies live rows and rewrites their invalid sectors, one batch at a time. It records lost rows durably.
 //
 // A sector's contents follow from its identity, so concurrent repairs of one row write the same bytes. The
 // sectors of a batch are pinned until no write to them can be in flight (I3).
@@ -32,9 +33,6 @@ class RowRepairer {
   // copied to it if its disk is up.
   Task<RepairResult> repair_rows(RegionId id, Range rows, ShardSet suspects,
                                  std::optional<std::pair<size_t, Shard>> move_target = std::nullopt);
-  bool has_lost_rows(RegionId id) const { return lost_ranges_.contains(id); }
-  // Returns the live bytes in rows that were unrecoverable at the last attempt.
-  uint64_t count_lost_bytes();
 
  private:
   // Copies sectors without verifying them, and ignores failures.
@@ -42,15 +40,16 @@ class RowRepairer {
   Task<> repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result);
   // Returns the shards with a failed write.
   Task<ShardSet> write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt, RepairResult& result);
+  // Updates Region::lost_bytes from the verification of `batch`. Returns true if they have changed.
+  bool update_lost_bytes(const RowBatch& batch, const RebuiltRows& rebuilt);
   Task<> unpin_after_drain(DiskId disk, Range sectors);
 
   Environment environment_;
   Membership& membership_;
   RegionTable& table_;
   BlockClient blocks_;
-  // The bytes of the lost rows, because widening renumbers rows.
-  std::map<RegionId, RangeSet> lost_ranges_;
   uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
+  RateLimitedLog loss_log_{"probe_space_rows_lost", "losses"};
   TaskGroup tasks_;
 };
 

@@ -51,7 +51,7 @@ Task<Result<proto::SpaceScrubReply>> Scrubber::handle_scrub(const proto::SpaceSc
   for (; is_in_scope(entry); ++entry) {
     reply.set_remaining_bytes(reply.remaining_bytes() + entry->second.live_bytes.get_total_length());
   }
-  reply.set_lost_bytes(repairer_.count_lost_bytes());
+  reply.set_lost_bytes(table_.count_lost_bytes());
   CO_RETURN_IF_ERROR(co_await table_.commit());
   co_return reply;
 }

@@ -18,7 +18,8 @@ void add_region(FuzzInput& input, RegionId id, std::vector<ObjectEntry>& entries
   }
   entries.push_back({input.damage(make_region_key(id)), input.damage(encode_region_record(region))});
   for (size_t count = input.consume_count(3); count > 0; --count) {
-    entries.push_back({make_live_range_key(id, input.consume_number() * kKiB),
+    const auto make_range_key = input.ConsumeBool() ? make_live_range_key : make_lost_range_key;
+    entries.push_back({make_range_key(id, input.consume_number() * kKiB),
                        input.damage(encode_key_number(input.consume_number() * kKiB))});
   }
   if (input.ConsumeBool()) {

@@ -47,6 +47,14 @@ TEST_F(RegionTableFormatTest, ParsesRegionsAndQuarantines) {
   EXPECT_TRUE(check().empty());
 }
 
+TEST_F(RegionTableFormatTest, LostBytesMustBeLive) {
+  add_region(make_layout(2, 1), {{0, 10}, {20, 30}});
+  entries_.push_back({make_lost_range_key(7, 10), encode_key_number(5)});
+  EXPECT_EQ(parse().value().regions.at(7).lost_bytes.get_ranges(), (std::vector<Range>{{5, 10}}));
+  entries_.push_back({make_lost_range_key(7, 31), encode_key_number(25)});
+  EXPECT_ERROR(EIO, parse());
+}
+
 TEST_F(RegionTableFormatTest, RejectsMalformedEntries) {
   const std::vector<std::pair<RegionLayout, std::vector<Range>>> regions = {
       {make_layout(0, 1), {}},       {make_layout(3, 1), {}},
