@@ -23,6 +23,7 @@ void add_waiters_command(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_node_command(CLI::App& parent);
 void add_scrub_command(CLI::App& parent);
+void add_acknowledge_metadata_loss_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
 // Runs `action` if `command` is selected. After a failure, the program prints its message and exits with 1.

@@ -1,35 +1,17 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
+#include "cli/metadata_loss.h"
 #include "cli/process_context.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/settings_check.h"
 #include "fsck/fsck.h"
-#include "proto/block.pb.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs {
 namespace {
 
 constexpr Duration kConnectTimeout = 60s;
-constexpr Duration kAcknowledgementTimeout = 5s;
-
-// A block server that does not answer learns the acknowledgement from its peers.
-Task<> acknowledge_metadata_loss(Runtime& runtime, RpcClient& rpc, const DiskTable& disks) {
-  using Reply = proto::AcknowledgeMetadataLossReply;
-  const proto::AcknowledgeMetadataLossRequest request;
-  std::vector<Task<Result<Reply>>> calls;
-  for (const DiskEntry& disk : disks.entries) {
-    if (disk.phase == DiskPhase::kRemoved) continue;
-    calls.push_back(rpc.call<Reply>(Peer{disk.address}, request, {.timeout = kAcknowledgementTimeout}));
-  }
-  const std::vector<Result<Reply>> replies = co_await collect_all(runtime, std::move(calls));
-  if (std::ranges::any_of(replies,
-                          [](const auto& reply) { return reply.ok() && reply->had_metadata_loss(); })) {
-    fmt::print(
-        "Metadata may have been lost, but what remains is consistent; status no longer reports the loss\n");
-  }
-}
 
 Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
   const TimePoint deadline = environment.runtime.get_time() + kConnectTimeout;
@@ -45,7 +27,10 @@ Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServe
                          "no cluster manager answers; fsck needs the block servers and one manager");
   }
   CO_ASSIGN_OR_RETURN(FsckReport report, co_await check_file_system(environment, server));
-  if (report.problems.empty()) co_await acknowledge_metadata_loss(environment.runtime, rpc, view->disk_table);
+  // A consistent file system may still lack whole subtrees or its last changes.
+  if (co_await is_metadata_loss_reported({environment, rpc}, view->disk_table)) {
+    fmt::print("Warning: {}\n", describe_metadata_loss(environment.config));
+  }
   co_return report;
 }
 

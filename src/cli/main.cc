@@ -33,6 +33,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::add_inspect_command(app);
   gyrefs::add_node_command(app);
   gyrefs::add_scrub_command(app);
+  gyrefs::add_acknowledge_metadata_loss_command(app);
   gyrefs::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

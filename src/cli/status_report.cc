@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/metadata_loss.h"
 #include "cluster/lease_timing.h"
 #include "proto/block.pb.h"
 #include "proto/cluster.pb.h"
@@ -161,10 +162,7 @@ class StatusCollector {
     }
     if (std::ranges::any_of(disks_,
                             [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {
-      add_critical_problem(
-          fmt::format("metadata may be lost: more than {} of its replicas were wiped or damaged together; "
-                      "run gyrefs fsck",
-                      config_.fault_tolerance));
+      add_critical_problem(describe_metadata_loss(config_));
     }
     report_["fault_tolerance"] = config_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();

@@ -110,7 +110,7 @@ def reports_metadata_loss(cluster):
     return status["health"] == "critical" and "metadata may be lost" in " ".join(status["problems"])
 
 
-def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_a_clean_fsck(make_cluster):
+def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_it_is_acknowledged(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER, lease_duration=SHORT_LEASE)
     (cluster.mounts[0] / "file").write_bytes(b"data")
     wipe_disks(cluster, 2)
@@ -118,8 +118,22 @@ def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_a_clean_fsck(mak
     wipe_disks(cluster, 0, 1)
     assert reports_metadata_loss(cluster)
     result = cluster.fsck()
-    assert result.returncode == 0 and "may have been lost" in result.stdout
+    assert result.returncode == 0 and "metadata may be lost" in result.stdout
     cluster.up()
+    assert reports_metadata_loss(cluster)
+
+    cluster.terminate("block-server-0")
+    assert "no answer from block-server-0" in get_error_message("acknowledge-metadata-loss",
+                                                                cluster.config_path)
+    # It learns the acknowledgement from its peers.
+    cluster.start("block-server-0")
+    wait_for_health(cluster, "healthy")
+    assert "No loss" in run_gyrefs("acknowledge-metadata-loss", cluster.config_path).stdout
+    assert "may be lost" not in cluster.fsck().stdout
+
+    wipe_disks(cluster, 1, 2)
+    assert reports_metadata_loss(cluster)
+    assert "Acknowledged" in run_gyrefs("acknowledge-metadata-loss", cluster.config_path).stdout
     wait_for_health(cluster, "healthy")
 
 
@@ -129,6 +143,9 @@ def test_status_reports_lost_inodes_after_a_failed_fsck(make_cluster):
     cluster.expects_clean_fsck = False
     for index in range(60):
         (cluster.mounts[0] / str(index)).write_bytes(b"data")
+    # A log that is replayed after the wipe would restore the inodes.
+    cluster.terminate("node-0")
+    wait_until(lambda: "node-0" not in get_states(get_status(cluster)["members"]))
     wipe_disks(cluster, 3, 4, 5)
     assert reports_metadata_loss(cluster)
     assert "missing inode" in cluster.fsck().stdout
@@ -276,6 +293,31 @@ def test_scrub_repairs_silent_corruption_and_reports_loss(make_cluster):
     assert get_status(cluster)["health"] == "critical"
     (cluster.mounts[1] / "file").unlink()
     wait_for_health(cluster, "healthy")
+
+
+def test_lost_data_is_reported_by_the_next_leader_until_it_is_readable(make_cluster):
+    cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="0s", data_cache_size=0)
+    data = os.urandom(4 * MIB)
+    write_and_close_regions(cluster, data)
+    disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(2)]
+    for path in disk_paths:
+        corrupt_data_area(path)
+    assert "cannot be recovered" in get_error_message("scrub", cluster.config_path)
+    lost_size = get_status(cluster)["repair"]["lost_bytes"]
+    assert lost_size >= len(data)
+
+    leader = next(name for name, state in get_states(get_status(cluster)["managers"]).items()
+                  if state == "leader")
+    cluster.terminate(leader)
+    cluster.start(leader)
+    status = wait_for_result(lambda: get_status(cluster), lambda status: status["repair"])
+    assert (status["health"], status["repair"]["lost_bytes"]) == ("critical", lost_size)
+
+    # The second call restores the bits.
+    corrupt_data_area(disk_paths[0])
+    assert get_report("scrub", cluster.config_path)["lost_bytes"] == 0
+    wait_for_health(cluster, "healthy")
+    assert (cluster.mounts[1] / "file").read_bytes() == data
 
 
 def test_scrub_continues_at_a_new_leader(cluster):

@@ -1,0 +1,66 @@
+#include "cli/metadata_loss.h"
+
+#include "cli/command.h"
+#include "proto/block.pb.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+constexpr Duration kMetadataServerTimeout = 5s;
+
+// Calls the block servers that hold metadata. The replies are indexed by DiskId.
+template <typename Reply, typename Request>
+Task<std::vector<Result<Reply>>> call_metadata_servers(const AdminClient& client, const DiskTable& disks,
+                                                       const Request& request) {
+  std::vector<Task<Result<Reply>>> calls;
+  for (const DiskEntry& disk : disks.entries) {
+    if (disk.is_data_only) break;
+    calls.push_back(client.rpc.call<Reply>(Peer{disk.address}, request, {.timeout = kMetadataServerTimeout}));
+  }
+  return collect_all(client.runtime, std::move(calls));
+}
+
+Task<Status> acknowledge_metadata_loss(AdminClient client) {
+  CO_ASSIGN_OR_RETURN(const ClusterView view,
+                      co_await fetch_cluster_view(client.get_environment(), client.rpc));
+  const auto replies = co_await call_metadata_servers<proto::AcknowledgeMetadataLossReply>(
+      client, view.disk_table, proto::AcknowledgeMetadataLossRequest());
+  bool had_loss = false;
+  std::vector<std::string> failed_servers;
+  for (DiskId disk = 0; disk < replies.size(); ++disk) {
+    had_loss |= replies[disk].ok() && replies[disk]->had_metadata_loss();
+    if (!replies[disk].ok()) failed_servers.push_back(view.disk_table.entries[disk].name);
+  }
+  fmt::print("{}\n",
+             had_loss ? "Acknowledged the possible loss of metadata" : "No loss of metadata is reported");
+  if (failed_servers.empty()) co_return Status();
+  co_return make_error(EIO, fmt::format("no answer from {}, which may report a loss that is not acknowledged",
+                                        fmt::join(failed_servers, ", ")));
+}
+
+}  // namespace
+
+std::string describe_metadata_loss(const Config& config) {
+  return fmt::format(
+      "metadata may be lost: more than {} of its replicas were wiped or damaged together; after "
+      "gyrefs fsck, check for missing or outdated files, and then run gyrefs acknowledge-metadata-loss",
+      config.fault_tolerance);
+}
+
+Task<bool> is_metadata_loss_reported(AdminClient client, const DiskTable& disks) {
+  const auto replies = co_await call_metadata_servers<proto::BlockServerStatusReply>(
+      client, disks, proto::BlockServerStatusRequest());
+  co_return std::ranges::any_of(replies,
+                                [](const auto& reply) { return reply.ok() && reply->has_metadata_loss(); });
+}
+
+void add_acknowledge_metadata_loss_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "acknowledge-metadata-loss", "End the report that metadata may be lost, without repairing anything");
+  const auto config_path = std::make_shared<std::string>();
+  add_config_argument(command, *config_path);
+  set_action(command, [config_path] { return run_admin_command(*config_path, acknowledge_metadata_loss); });
+}
+
+}  // namespace gyrefs
