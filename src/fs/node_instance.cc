@@ -200,7 +200,7 @@ Task<Status> NodeInstance::set_lock(FileHandle file, FileLock lock, Event* cance
   lock.inode = file.inode;
   if (lock.mode == TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
     co_return Status();
-  co_return co_await locks_.set_lock(lock, cancellation);
+  co_return co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline());
 }
 
 Task<Result<std::optional<FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file, FileLock lock) {

@@ -31,15 +31,19 @@ class LockClient::Implementation : ShardClient::Handler {
         shards_(environment, membership, server, StreamEndpoint::kLockClient, *this),
         calls_(environment, shards_) {}
 
-  Task<Status> set_lock(FileLock lock, Event* cancellation) {
+  Task<Status> set_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
     if (lock.range.is_empty()) co_return make_error(EINVAL, "the range of a lock is empty");
-    if (lock.mode != TokenMode::kNone && !is_held(lock)) {
-      if (lock.family == LockFamily::kFlock) co_await lower_mode(lock, TokenMode::kNone);
-      TokenMessage request = make_message(MessageType::kAcquire, lock);
-      request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
-      ++owners_[get_owner_key(lock)].request_count;
-      const TokenMessage answer = co_await calls_.call(std::move(request), cancellation);
-      if (answer.type != MessageType::kGrant) co_return make_error(cancellation != nullptr ? EINTR : EAGAIN);
+    if (lock.mode != TokenMode::kNone && !is_held(lock) && lock.family == LockFamily::kFlock)
+      co_await lower_mode(lock, TokenMode::kNone);
+    // A release that crosses the grant, for another call of the owner, removes a part of it.
+    while (lock.mode != TokenMode::kNone && !is_held(lock)) {
+      if (environment_.runtime.get_time() >= deadline)
+        co_return make_error(EIO, "the lock request timed out");
+      const Status status = co_await run_until_first(environment_.runtime, request_lock(lock, cancellation),
+                                                     wait_for_timeout(cancellation, deadline));
+      if (status.ok() || is_held(lock)) continue;
+      if (GYREFS_GUARD(lock_withdrawal)) withdraw_request(lock);
+      co_return status;
     }
     if (lock.mode != TokenMode::kWrite) co_await lower_mode(lock, lock.mode);
     co_return Status();
@@ -67,6 +71,45 @@ class LockClient::Implementation : ShardClient::Handler {
     return entry != owners_.end() && entry->second.held.get_ranges(lock.mode).contains(lock.range);
   }
 
+  Task<Status> request_lock(FileLock lock, Event* cancellation) {
+    TokenMessage request = make_message(MessageType::kAcquire, lock);
+    request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
+    ++owners_[get_owner_key(lock)].request_count;
+    const TokenMessage answer = co_await calls_.call(std::move(request), cancellation);
+    co_return answer.type == MessageType::kGrant ? Status()
+                                                 : make_error(cancellation != nullptr ? EINTR : EAGAIN);
+  }
+
+  // Returns the error of a request that has no answer by then.
+  Task<Status> wait_for_timeout(Event* cancellation, TimePoint deadline) {
+    Runtime& runtime = environment_.runtime;
+    if (cancellation != nullptr && co_await cancellation->wait_until(deadline)) {
+      co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kCancellationTimeout));
+      co_return make_error(EINTR);
+    }
+    co_await runtime.sleep_until(deadline);
+    co_return make_error(EIO, "the lock request timed out");
+  }
+
+  // Releases what the server may still grant for `lock`. The releases precede the owner's next request.
+  void withdraw_request(FileLock lock) {
+    const auto entry = owners_.find(get_owner_key(lock));
+    if (entry == owners_.end() || entry->second.request_count == 0) return;
+    Owner& owner = entry->second;
+    for (const Range range : owner.held.get_ranges(lock.mode).get_gaps(lock.range)) {
+      const RangeSet& readable = owner.held.get_ranges(TokenMode::kRead);
+      for (const Range part : readable.get_ranges(range)) send_release(owner, lock, part, TokenMode::kRead);
+      for (const Range part : readable.get_gaps(range)) send_release(owner, lock, part, TokenMode::kNone);
+    }
+  }
+
+  void send_release(Owner& owner, FileLock lock, Range range, TokenMode mode) {
+    lock.range = range;
+    lock.mode = mode;
+    owner.held.lower_mode(range, mode);
+    owner.release_log.record_release(shards_.send(make_message(MessageType::kRelease, lock)), range, mode);
+  }
+
   // Returns after the server has applied the change, so that another node's next request sees it.
   Task<> lower_mode(FileLock lock, TokenMode mode) {
     const OwnerKey key = get_owner_key(lock);
@@ -74,10 +117,7 @@ class LockClient::Implementation : ShardClient::Handler {
     Owner& owner = owners_.at(key);
     // The grant for a destroyed call may still be in flight, and the release must remove it too.
     if (owner.request_count == 0 && !owner.held.get_ranges_above(mode).overlaps(lock.range)) co_return;
-    lock.mode = mode;
-    owner.held.lower_mode(lock.range, mode);
-    owner.release_log.record_release(shards_.send(make_message(MessageType::kRelease, lock)), lock.range,
-                                     mode);
+    send_release(owner, lock, lock.range, mode);
     trim_owner(key);
     co_await calls_.call(make_message(MessageType::kBarrier, lock));
   }
@@ -123,8 +163,8 @@ LockClient::LockClient(const Environment& environment, Membership& membership, R
 
 LockClient::~LockClient() = default;
 
-Task<Status> LockClient::set_lock(FileLock lock, Event* cancellation) {
-  return implementation_->set_lock(lock, cancellation);
+Task<Status> LockClient::set_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
+  return implementation_->set_lock(lock, cancellation, deadline);
 }
 
 Task<std::optional<FileLock>> LockClient::find_conflict(FileLock lock) {

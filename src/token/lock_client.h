@@ -25,14 +25,17 @@ struct FileLock {
 // it. Every member must have a LockClient, because a new token server waits for its report.
 class LockClient {
  public:
+  static constexpr Duration kCancellationTimeout = 1s;
+
   LockClient(const Environment& environment, Membership& membership, RpcServer& server);
   ~LockClient();
 
   // Sets, converts, splits or removes the owner's lock on the range. Without `cancellation`, a conflict
   // fails with EAGAIN. With it, the call waits, and fails with EINTR if the event is set before the grant.
   // As in Linux, the upgrade of a flock lock first removes it. A call that is destroyed may still take
-  // effect.
-  Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr);
+  // effect. A request without an answer at `deadline` (EIO), or kCancellationTimeout after its cancellation
+  // (EINTR), is withdrawn: the owner keeps only what it held before.
+  Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr, TimePoint deadline = TimePoint::max());
   // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
   Task<std::optional<FileLock>> find_conflict(FileLock lock);
   // True if the owner holds or has requested any lock on the inode. Lets close skip the message.

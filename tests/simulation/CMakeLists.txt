@@ -9,6 +9,7 @@ endif()
 add_test(NAME simulation COMMAND simulate --seeds 400)
 add_test(NAME simulation_without_faults COMMAND simulate --seeds 50 --no-faults)
 add_test(NAME simulation_with_delays COMMAND simulate --seed 5000 --seeds 150 --delays)
+add_test(NAME simulation_with_timeouts COMMAND simulate --seed 6000 --seeds 150 --timeouts)
 add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 20 --check-determinism)
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate

@@ -35,6 +35,11 @@ class FileWorkload final : public Workload {
                    simulator.get_random_bool(0.7) ? &FileWorkload::write : &FileWorkload::append});
   }
 
+  void fail_calls(Incarnation incarnation) override {
+    history_.end_calls(std::bind_front(std::equal_to(), incarnation));
+    mode_history_.end_calls(std::bind_front(std::equal_to(), incarnation));
+  }
+
   Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, name_, S_IFREG); }
 
   Task<> run_operation(Client& client) override {
@@ -85,8 +90,8 @@ class FileWorkload final : public Workload {
     const size_t id = history.begin(client.name + " " + description);
     const Status status = get_status(co_await client.call(
         operation, [&](Incarnation incarnation) { history.mark_in_doubt(id, incarnation, transition); }));
-    if (check_status(client, status))
-      history.finish(id, status.ok() ? transition : nullptr, false, status.ToString());
+    if (!check_status(client, status)) co_return history.fail(id);
+    history.finish(id, status.ok() ? transition : nullptr, false, status.ToString());
   }
 
   // Returns false if the operation is in doubt.
@@ -140,6 +145,8 @@ class FileWorkload final : public Workload {
       history_.finish(id, make_transition(*offset), false, std::to_string(*offset / cell_size_));
     } else if (check_status(client, offset.status())) {
       history_.finish(id, nullptr, false, offset.status().ToString());
+    } else {
+      history_.fail(id);
     }
   }
 

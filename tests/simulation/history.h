@@ -29,7 +29,7 @@ class History {
   Id get_next_id() const { return operations_.size(); }
   bool has_returned(Id id) const { return !operations_[id].is_optional; }
 
-  // From now on the operation may take effect, as `transition`, until `incarnation` is recovered.
+  // From now on the operation may take effect, as `transition`, until fail or end_calls ends it.
   void mark_in_doubt(Id id, Incarnation incarnation, Transition transition) {
     operations_[id].transition = std::move(transition);
     in_doubt_[id] = incarnation;
@@ -46,10 +46,21 @@ class History {
     events_.push_back({id, false});
   }
 
+  // The operation has returned EIO. It has taken effect by now, or never does.
+  void fail(Id id) {
+    operations_[id].description += " -> EIO";
+    if (in_doubt_.erase(id) > 0) events_.push_back({id, false});
+  }
+
   // Ends the operations in doubt whose incarnation is recovered in `view`.
   void observe_view(const ClusterView& view) {
+    end_calls([&](Incarnation caller) { return view.get_state(caller) == MemberState::kRecovered; });
+  }
+
+  // Ends the operations in doubt of the incarnations for which `has_ended` is true.
+  void end_calls(const std::function<bool(Incarnation)>& has_ended) {
     std::erase_if(in_doubt_, [&](const auto& entry) {
-      if (view.get_state(entry.second) != MemberState::kRecovered) return false;
+      if (!has_ended(entry.second)) return false;
       events_.push_back({entry.first, false});
       return true;
     });

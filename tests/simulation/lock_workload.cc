@@ -17,11 +17,24 @@ class LockWorkload final : public Workload {
                   .owner = ++owner_count_,
                   .mode = client.get_random_below(2) == 0 ? TokenMode::kRead : TokenMode::kWrite,
                   .range = {begin, begin + 1 + client.get_random_below(3)}};
-    Event cancellation;
-    Event* blocking = client.get_random_below(2) == 0 ? &cancellation : nullptr;
+    Event* blocking = client.get_random_below(2) == 0 ? &unset_cancellation_ : nullptr;
     const auto set_lock = [&](FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
-    if (!(co_await client.call(set_lock)).ok()) co_return;
+    const Status status = co_await client.call(set_lock);
+    if (status.ok()) co_await hold_lock(client, file, lock);
+    lock.mode = TokenMode::kNone;
+    // A call that fails with EIO may have acquired the lock.
+    if (get_error_number(status) != EAGAIN && file.incarnation == client.current_incarnation)
+      (co_await client.node.run([=](FileSystem& fs) { return fs.set_lock(file, lock, nullptr); },
+                                TimePoint::max()))
+          .IgnoreError();
+  }
 
+  void observe_view(const ClusterView& view) override {
+    if (view.epoch > newest_view_.epoch) newest_view_ = view;
+  }
+
+ private:
+  Task<> hold_lock(Client& client, FileHandle file, FileLock lock) {
     for (const auto& [owner, holder] : holders_) {
       const auto& [incarnation, held] = holder;
       if (is_active(incarnation) && is_active(file.incarnation) && held.range.overlaps(lock.range) &&
@@ -32,20 +45,14 @@ class LockWorkload final : public Workload {
     holders_[lock.owner] = {file.incarnation, lock};
     co_await client.runtime.sleep_for(1ms * client.get_random_below(100));
     holders_.erase(lock.owner);
-    lock.mode = TokenMode::kNone;
-    if (file.incarnation == client.current_incarnation) (co_await client.call(set_lock)).IgnoreError();
   }
 
-  void observe_view(const ClusterView& view) override {
-    if (view.epoch > newest_view_.epoch) newest_view_ = view;
-  }
-
- private:
   bool is_active(Incarnation incarnation) const {
     return newest_view_.get_state(incarnation) == MemberState::kActive;
   }
 
   InodeId inode_ = 0;
+  Event unset_cancellation_;
   uint64_t owner_count_ = 0;
   std::map<uint64_t, std::pair<Incarnation, FileLock>> holders_;
   ClusterView newest_view_;

@@ -66,6 +66,9 @@ class NamespaceWorkload final : public Workload {
   }
 
   void observe_view(const ClusterView& view) override { history_.observe_view(view); }
+  void fail_calls(Incarnation incarnation) override {
+    history_.end_calls(std::bind_front(std::equal_to(), incarnation));
+  }
   std::optional<std::string> find_violation(uint64_t& incomplete_count) const override {
     return history_.find_violation({}, incomplete_count);
   }
@@ -92,7 +95,9 @@ class NamespaceWorkload final : public Workload {
       history_.finish(id, succeeds, false, "ok");
     } else if (error_number == ENOSPC) {
       history_.finish(id, nullptr, false, "ENOSPC");
-    } else if (error_number != EIO) {
+    } else if (error_number == EIO) {
+      history_.fail(id);
+    } else {
       const auto fails = [=](NamespaceModel model) { return change(model).contains(error_number); };
       history_.finish(id, fails, true, strerrorname_np(error_number));
     }

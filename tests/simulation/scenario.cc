@@ -203,6 +203,7 @@ class Scenario {
   }
 
   Task<> run_client(Client& client, Environment environment) {
+    client.has_short_timeouts = options_.has_short_timeouts;
     while (phase_ == Phase::kLoad) {
       Workload& workload = *workloads_[client.get_random_below(workloads_.size())];
       for (uint64_t count = 1 + client.get_random_below(4); count > 0; --count) {
@@ -216,12 +217,23 @@ class Scenario {
       co_await burst_started_.wait_until(client.runtime.get_time() +
                                          simulator_.get_random_duration(1us, delay));
     }
+    client.has_short_timeouts = false;
+  }
+
+  // The mount's supervisor fails the calls of a dead daemon once their request leases have ended.
+  void schedule_call_failures(Incarnation incarnation) {
+    simulator_.schedule_after(add_drift_margin(LeaseTiming(simulator_.get_config()).request),
+                              [this, incarnation] {
+                                for (const auto& workload : workloads_) workload->fail_calls(incarnation);
+                              });
   }
 
   Task<> observe_incarnation(NodeInstance& instance, Incarnation& incarnation) {
     Membership& membership = instance.get_context().membership;
     incarnation = membership.get_incarnation();
-    const absl::Cleanup forget_incarnation = [&] { incarnation = kNoIncarnation; };
+    const absl::Cleanup forget_incarnation = [&] {
+      schedule_call_failures(std::exchange(incarnation, kNoIncarnation));
+    };
     while (true) {
       for (const auto& workload : workloads_) workload->observe_view(membership.get_view());
       for (const auto& [id, member] : membership.get_view().members) {

@@ -12,6 +12,7 @@ struct ScenarioOptions {
   uint64_t seed = 1;
   bool has_faults = true;
   bool has_delays = false;
+  bool has_short_timeouts = false;
   size_t forecast_node_count = 0;
 };
 

@@ -29,6 +29,8 @@ class TemporaryFileWorkload final : public Workload {
 
     const size_t cell_size = fills_disks ? 65537 : 1 + (size_t{4} << client.get_random_below(11));
     Cells contents;
+    // The result of a write that has failed with EIO, if it has taken effect.
+    std::optional<Cells> extended_contents;
     for (uint64_t count = fills_disks ? kInfinity : client.get_random_below(12); count > 0; --count) {
       Cells cells(1 + client.get_random_below(8));
       std::iota(cells.begin(), cells.end(), file_count_ * 1000 + contents.size());
@@ -36,6 +38,10 @@ class TemporaryFileWorkload final : public Workload {
       const Status status = co_await client.call([&](FileSystem& fs) {
         return fs.write(file, contents.size() * cell_size, encode_cells(cells, cell_size));
       });
+      if (get_error_number(status) == EIO) {
+        extended_contents = contents;
+        extended_contents->insert(extended_contents->end(), cells.begin(), cells.end());
+      }
       if (!check_status(client, status)) break;
       contents.insert(contents.end(), cells.begin(), cells.end());
     }
@@ -43,9 +49,11 @@ class TemporaryFileWorkload final : public Workload {
     if (client.get_random_below(8) == 0) co_await client.runtime.sleep_for(1500ms);
 
     if (file.incarnation != client.current_incarnation) co_return;
-    const auto data = co_await client.call(
-        [&](FileSystem& fs) { return fs.read(file, 0, (contents.size() + 1) * cell_size); });
-    if (check_status(client, data.status()) && decode_cells(*data, cell_size) != contents) {
+    const auto data = co_await client.call([&](FileSystem& fs) {
+      return fs.read(file, 0, (extended_contents.value_or(contents).size() + 1) * cell_size);
+    });
+    if (check_status(client, data.status()) && decode_cells(*data, cell_size) != contents &&
+        decode_cells(*data, cell_size) != extended_contents.value_or(contents)) {
       client.report_violation("the temporary file " + name + " has wrong contents");
     }
     co_await client.close(file);

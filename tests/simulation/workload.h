@@ -11,21 +11,26 @@ namespace gyrefs {
 
 // One application thread on a node. It ends with the node's process.
 struct Client {
-  // Runs `operation` like Node::run. EIO is a violation unless the incarnation or the file handle has ended,
-  // or the outcome of a change was lost with its directory.
+  // Runs `operation` like Node::run. EIO is a violation unless the call has timed out, the incarnation or the
+  // file handle has ended, or the outcome of a change was lost with its directory.
   template <typename Operation>
   std::invoke_result_t<Operation, FileSystem&> call(Operation operation,
                                                     std::function<void(Incarnation)> on_start = nullptr) {
+    using OperationTask = std::invoke_result_t<Operation, FileSystem&>;
     Incarnation incarnation = kNoIncarnation;
+    const TimePoint deadline = pick_deadline();
+    // `operation` refers to the caller's variables, so it must not start after the call has returned.
+    const auto call_token = std::make_shared<bool>();
     auto result = co_await node.run(
-        [&](FileSystem& file_system) {
+        [&, weak_token = std::weak_ptr(call_token)](FileSystem& file_system) {
+          if (weak_token.expired()) return []() -> OperationTask { co_return make_error(EIO); }();
           incarnation = static_cast<NodeInstance&>(file_system).get_context().membership.get_incarnation();
           if (on_start) on_start(incarnation);
           return operation(file_system);
         },
-        TimePoint::max());
+        deadline);
     if (get_error_number(get_status(result)) == EIO && incarnation == current_incarnation &&
-        !absl::StrContains(get_status(result).message(), "was removed") &&
+        runtime.get_time() < deadline && !absl::StrContains(get_status(result).message(), "was removed") &&
         !absl::StrContains(get_status(result).message(), "was opened before")) {
       report_violation("a node that was not expelled got " + get_status(result).ToString());
     }
@@ -49,6 +54,12 @@ struct Client {
         .IgnoreError();
   }
 
+  // With has_short_timeouts, most calls get a timeout between 0 and 26 s, with a uniform logarithm.
+  TimePoint pick_deadline() const {
+    if (!has_short_timeouts || get_random_below(4) == 0) return TimePoint::max();
+    return runtime.get_time() + simulator.get_random_duration(0s, 200us * (1 << get_random_below(18)));
+  }
+
   void report_violation(const std::string& description) const {
     violations.push_back(name + ": " + description);
   }
@@ -62,6 +73,7 @@ struct Client {
   std::vector<std::string>& violations;
   // One for each workload that keeps a file open.
   std::map<InodeId, FileHandle> files;
+  bool has_short_timeouts = false;
 };
 
 // Random operations on one part of the file system, and the check of their results.
@@ -75,6 +87,8 @@ class Workload {
   // Observes the whole state, after the last operation.
   virtual Task<> read_final_state(Client& /*client*/) { co_return; }
   virtual void observe_view(const ClusterView& /*view*/) {}
+  // The calls of `incarnation` that were in progress when its process died have failed.
+  virtual void fail_calls(Incarnation /*incarnation*/) {}
   virtual std::optional<std::string> find_violation(uint64_t& /*incomplete_count*/) const {
     return std::nullopt;
   }

@@ -75,6 +75,43 @@ TEST_F(LockTest, UnlockRemovesGrantOfDestroyedCall) {
   EXPECT_OK(try_lock(1, make_lock(kWrite)));
 }
 
+TEST_F(LockTest, RequestThatTimesOutLeavesTheEarlierLocksOfItsOwner) {
+  ASSERT_OK(try_lock(0, make_lock(kRead, {0, 10})));
+  ASSERT_OK(try_lock(0, make_lock(kWrite, {10, 20})));
+  simulator.get_network().get_options() = {.minimum_latency = 10ms, .maximum_latency = 10ms};
+  const TimePoint deadline = get_node(0).context.environment.runtime.get_time() + 1ms;
+  EXPECT_ERROR(EIO, run(0, get_node(0).locks.set_lock(make_lock(kWrite, {0, 30}), nullptr, deadline)));
+  simulator.run_for(1s);
+  EXPECT_ERROR(EAGAIN, try_lock(1, make_lock(kWrite, {0, 10})));
+  EXPECT_OK(try_lock(1, make_lock(kRead, {0, 10})));
+  EXPECT_ERROR(EAGAIN, try_lock(1, make_lock(kRead, {10, 20})));
+  EXPECT_OK(try_lock(1, make_lock(kWrite, {20, 30})));
+}
+
+TEST_F(LockTest, RequestSucceedsAlthoughAnotherOfItsOwnerIsWithdrawn) {
+  simulator.get_network().get_options() = {.minimum_latency = 10ms, .maximum_latency = 10ms};
+  LockClient& locks = get_node(0).locks;
+  const TimePoint deadline = get_node(0).context.environment.runtime.get_time() + 1ms;
+  const auto withdrawn = start(0, locks.set_lock(make_lock(kWrite), nullptr, deadline));
+  ASSERT_OK(try_lock(0, make_lock(kWrite)));
+  EXPECT_ERROR(EIO, withdrawn->value());
+  EXPECT_ERROR(EAGAIN, try_lock(1, make_lock(kRead)));
+}
+
+TEST_F(LockTest, CancelledWaiterReturnsWithoutAnAnswerAndHoldsNothing) {
+  ASSERT_OK(try_lock(0, make_lock(kWrite)));
+  const auto waiter = start_blocking_lock(1, make_lock(kWrite));
+  simulator.get_network().isolate(get_node(1).context.server.get_address().host);
+  ASSERT_OK(try_lock(0, make_lock(kNone)));
+  cancellations_[1].set();
+  simulator.run_for(LockClient::kCancellationTimeout + 50ms);
+  ASSERT_TRUE(waiter->has_value());
+  EXPECT_ERROR(EINTR, waiter->value());
+  simulator.get_network().heal_all();
+  simulator.run_for(1s);
+  EXPECT_OK(try_lock(2, make_lock(kWrite)));
+}
+
 TEST_F(LockTest, ReaderYieldsToEarlierWriterButHolderDoesNot) {
   ASSERT_OK(try_lock(0, make_lock(kRead, {0, 10})));
   const auto writer = start_blocking_lock(1, make_lock(kWrite));

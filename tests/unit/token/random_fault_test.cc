@@ -214,6 +214,8 @@ class RandomScenario {
           cluster_.checker.add_violation("a downgrade or an unlock fails");
       }
     }
+    // A withdrawn request counts until its answer, which precedes that of this call.
+    if (cancellation.is_set()) co_await member.locks.find_conflict(lock);
     if (member.locks.has_locks(lock.inode, lock.family, owner))
       cluster_.checker.add_violation("a lock remains");
   }
