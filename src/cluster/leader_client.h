@@ -39,7 +39,8 @@ class LeaderClient {
     TimePoint warning_time = search.start_time + warning_delay;
     while (!search.reply) {
       if (co_await search.attempt_finished.wait_until(warning_time)) continue;
-      environment_.logger.warn("no answer from a cluster manager for {} ms", warning_delay / 1ms);
+      environment_.logger.warn("no answer from a cluster manager for {} ms: {}", warning_delay / 1ms,
+                               search.last_failure);
       warning_time = TimePoint::max();
     }
     co_return std::move(search.reply).value();
@@ -51,6 +52,7 @@ class LeaderClient {
     TimePoint start_time;
     std::optional<LeaderReply<Reply>> reply;
     Condition attempt_finished;
+    std::string last_failure = "every request is still pending";
   };
 
   template <typename Reply, typename MakeRequest>
@@ -67,6 +69,7 @@ class LeaderClient {
         leader_index_ = index;
         co_return;
       }
+      search.last_failure = std::string(reply.status().message());
       co_await runtime.sleep_until(send_time + get_retry_interval(reply.status(), search.start_time));
     }
   }

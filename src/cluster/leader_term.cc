@@ -24,6 +24,7 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
       lease_end_(lease_end),
       view_(std::move(record.view)),
       leases_(environment, view_),
+      admission_(environment, candidate.rpc, view_, leases_),
       joins_(environment),
       arbiter_tasks_(environment.tasks),
       arbiter_(environment.with_tasks(arbiter_tasks_), candidate.rpc, view_, leases_,
@@ -110,6 +111,7 @@ void LeaderTerm::publish_view(ClusterView view) {
   if (view.epoch != view_.epoch) {
     deltas_.push_back(encode_view_delta(view_, view));
     if (deltas_.size() > kMaxDeltaCount) deltas_.pop_front();
+    admission_.record_expulsions(view);
     view_ = std::move(view);
     leases_.record_commit(view_);
   }

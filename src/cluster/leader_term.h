@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "cluster/admission_control.h"
 #include "cluster/cluster_record.h"
 #include "cluster/join_queue.h"
 #include "cluster/lease_table.h"
@@ -87,6 +88,7 @@ class LeaderTerm {
   // The most recent changes of view_, oldest first.
   std::deque<proto::ClusterViewDelta> deltas_;
   LeaseTable leases_;
+  AdmissionControl admission_;
   JoinQueue joins_;
   std::vector<Change> changes_;
   uint64_t started_commit_count_ = 0;

@@ -15,10 +15,14 @@ TimePoint LeaderTerm::get_poll_deadline(int64_t max_wait_time) const {
 
 Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinClusterRequest& request) {
   CO_ASSIGN_OR_RETURN(const Member member, decode_member(request.member()));
+  proto::JoinClusterReply reply;
+  if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
+    reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
+    if (reply.retry_delay() > 0) co_return reply;
+  }
   while (is_serving()) {
     const Incarnation incarnation = find_joined_member(view_, member.join_id);
     if (incarnation != kNoIncarnation) {
-      proto::JoinClusterReply reply;
       reply.set_incarnation(incarnation);
       *reply.mutable_view() = encode_view(view_);
       co_return reply;

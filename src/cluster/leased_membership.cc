@@ -183,6 +183,14 @@ Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServe
   *request.mutable_member() = encode_member(kNoIncarnation, member);
   while (true) {
     const auto reply = co_await leader->client.call<proto::JoinClusterReply>([&request] { return request; });
+    if (const Duration delay(reply.message.retry_delay()); delay > 0s) {
+      environment.logger.warn(
+          "the cluster manager delays the join by at least {} ms, because {} has failed repeatedly",
+          delay / 1ms, member.name);
+      // A new cluster manager may admit the node earlier.
+      co_await environment.runtime.sleep_for(std::min(delay, environment.config.lease_duration));
+      continue;
+    }
     Result<ClusterView> view = decode_view(reply.message.view());
     if (!view.ok()) {
       environment.logger.error("ignoring a join reply: {}", std::string(view.status().message()));

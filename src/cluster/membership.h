@@ -98,10 +98,10 @@ Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& r
   co_return std::move(result).value();
 }
 
-// Joins as a new incarnation, retrying until a cluster manager admits it. Sets the incarnation of `server`,
-// whose address is published, so that it refuses the requests of expelled members. `name` is the name in
-// Config::managers for a manager. A manager's lease never outlasts the cluster manager's own, so it lapses
-// briefly during a failover.
+// Joins as a new incarnation, retrying until a cluster manager admits it, which takes longer after repeated
+// failures of a node (AdmissionControl). Sets the incarnation of `server`, whose address is published, so
+// that it refuses the requests of expelled members. `name` is the name in Config::managers for a manager. A
+// manager's lease never outlasts the cluster manager's own, so it lapses briefly during a failover.
 Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
                                                MemberRole role);
 

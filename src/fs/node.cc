@@ -64,8 +64,7 @@ Task<> Node::shut_down() {
 }
 
 Task<> Node::run_incarnations() {
-  const Duration lease_duration = environment_.config.lease_duration;
-  for (TimePoint last_expulsion = TimePoint::min(); !is_shut_down_;) {
+  while (!is_shut_down_) {
     {
       TaskGroup tasks(&tasks_);
       const Environment environment = environment_.with_tasks(tasks);
@@ -87,12 +86,6 @@ Task<> Node::run_incarnations() {
     }
     environment_.count_event("expulsion_count");
     if (listener_ != nullptr) listener_->invalidate_all_pages();
-    // A node with a lasting fault would take tokens and block the others again at once.
-    const TimePoint now = environment_.runtime.get_time();
-    if (now < std::exchange(last_expulsion, now) + 6 * lease_duration && role_ == MemberRole::kNode) {
-      environment_.count_event("probe_rejoin_delayed");
-      co_await environment_.runtime.sleep_for(2 * lease_duration);
-    }
   }
 }
 

@@ -133,7 +133,8 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
 
 Result<const RpcServer::Method*> RpcServer::find_method(const ServerSession& session,
                                                         const FramePrefix& prefix) const {
-  if (!session.has_equal_settings && prefix.method_id != get_method_id<proto::FetchSettingsRequest>()) {
+  if (GYREFS_GUARD(settings_digest) && !session.has_equal_settings &&
+      prefix.method_id != get_method_id<proto::FetchSettingsRequest>()) {
     return make_error(ECONNRESET, "the peer has other cluster settings");
   }
   const auto method = methods_.find(prefix.method_id);

@@ -1,0 +1,97 @@
+#include "cluster/admission_control.h"
+
+#include "base/guard.h"
+#include "cluster/peer_monitor.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+namespace {
+
+// The delay doubles from 1 to 8 lease periods.
+constexpr uint32_t kMaxDelayExponent = 3;
+// A node that has been a member for this many lease periods starts without a history.
+constexpr int kStableLeaseCount = 6;
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(const Environment& environment, RpcClient& rpc, const ClusterView& view,
+                                   const LeaseTable& leases)
+    : environment_(environment), rpc_(rpc), view_(view), leases_(leases), timing_(environment.config) {}
+
+Task<Incarnation> AdmissionControl::find_unresponsive_predecessor(NodeKey key) {
+  std::vector<Incarnation> predecessors;
+  std::vector<Task<Result<proto::ProbeMemberReply>>> probes;
+  for (const auto& [incarnation, lease] : leases_.get_members()) {
+    const Member& member = view_.members.at(incarnation);
+    // A member answers probes from its first renewal on.
+    if (member.role != MemberRole::kNode || member.name != key.first || member.address.host != key.second ||
+        !lease.has_renewed)
+      continue;
+    predecessors.push_back(incarnation);
+    probes.push_back(probe_member(rpc_, view_, incarnation, {}, timing_.probe_timeout));
+  }
+  const auto replies = co_await collect_all(environment_.runtime, std::move(probes));
+  Incarnation newest = kNoIncarnation;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index].ok() && view_.find_active_member(predecessors[index]) != nullptr)
+      newest = predecessors[index];
+  }
+  co_return newest;
+}
+
+Duration AdmissionControl::get_rejoin_delay(uint32_t failure_count) const {
+  if (failure_count < 2) return 0s;
+  return timing_.node.duration * (1 << std::min(failure_count - 2, kMaxDelayExponent));
+}
+
+void AdmissionControl::extend_history(History& history, Duration delay) const {
+  history.expiry_time = std::max(history.expiry_time, environment_.runtime.get_time() + delay +
+                                                          kStableLeaseCount * timing_.node.duration);
+}
+
+void AdmissionControl::erase_expired_histories() {
+  const TimePoint now = environment_.runtime.get_time();
+  std::erase_if(histories_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+}
+
+Task<Duration> AdmissionControl::get_admission_delay(Member member) {
+  if (member.role != MemberRole::kNode || !GYREFS_GUARD(admission_delay)) co_return 0s;
+  const NodeKey key{member.name, member.address.host};
+  const Incarnation unresponsive = co_await find_unresponsive_predecessor(key);
+  erase_expired_histories();
+  if (unresponsive == kNoIncarnation && !histories_.contains(key)) co_return 0s;
+
+  History& history = histories_[key];
+  if (std::max(unresponsive, history.last_failed) >= history.first_uncounted) {
+    history.first_uncounted = view_.next_incarnation;
+    if (const Duration rejoin_delay = get_rejoin_delay(++history.failure_count); rejoin_delay > 0s) {
+      environment_.count_event("delayed_join_count");
+      environment_.logger.warn("{} on {} has failed {} times in a row; it may join {} ms after its expulsion",
+                               key.first, key.second, history.failure_count, rejoin_delay / 1ms);
+    }
+  }
+  const Duration rejoin_delay = get_rejoin_delay(history.failure_count);
+  const TimePoint now = environment_.runtime.get_time();
+  // The delay starts at the expulsion of the unresponsive incarnation, which is still to come.
+  const Duration delay = unresponsive != kNoIncarnation
+                             ? std::min(rejoin_delay, timing_.node.duration)
+                             : std::max(history.expulsion_time + rejoin_delay, now) - now;
+  extend_history(history, delay);
+  co_return delay;
+}
+
+void AdmissionControl::record_expulsions(const ClusterView& next_view) {
+  erase_expired_histories();
+  for (const auto& [incarnation, lease] : leases_.get_members()) {
+    if (lease.role != MemberRole::kNode || lease.expulsion_reason.empty() ||
+        lease.expulsion_reason == kLeaveReason || next_view.find_active_member(incarnation) != nullptr)
+      continue;
+    const Member& member = view_.members.at(incarnation);
+    History& history = histories_[{member.name, member.address.host}];
+    history.last_failed = std::max(history.last_failed, incarnation);
+    history.expulsion_time = environment_.runtime.get_time();
+    extend_history(history, get_rejoin_delay(history.failure_count + 1));
+  }
+}
+
+}  // namespace gyrefs
