@@ -23,9 +23,7 @@ Task<> ClientChannel::run(std::unique_ptr<ClientChannel> channel) {
   channel->tasks_.spawn(channel->receive_frames());
   co_await channel->monitor_peer();
   if (channel->connection_ == nullptr) co_return;
-  RpcClient& client = channel->client_;
-  client.connection_log_.add_receive_error(client.environment_, channel->key_.first.to_string(),
-                                           *channel->connection_);
+  channel->client_.connection_log_.add_receive_error(channel->key_.first.to_string(), *channel->connection_);
 }
 
 void ClientChannel::start_call(PendingCall& call) {
@@ -48,7 +46,6 @@ Task<Status> ClientChannel::connect() {
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
   if (get_error_number(status) == EACCES) {
     client_.connection_log_.add_refusal(
-        environment,
         fmt::format("The handshake with {} failed: {}", address.to_string(), std::string(status.message())));
   }
   co_return status;

@@ -2,13 +2,11 @@
 
 namespace gyrefs {
 
-void ConnectionLog::add_receive_error(const Environment& environment, std::string_view peer_name,
-                                      const Connection& connection) {
+void ConnectionLog::add_receive_error(std::string_view peer_name, const Connection& connection) {
   const Status error = connection.get_receive_error();
   if (error.ok()) return;
   (get_error_number(error) == EBADMSG ? corrupt_frames_ : refusals_)
-      .add_error(environment,
-                 fmt::format("Closed the connection with {}: {}", peer_name, std::string(error.message())));
+      .add_error(fmt::format("Closed the connection with {}: {}", peer_name, std::string(error.message())));
 }
 
 }  // namespace gyrefs

@@ -81,7 +81,7 @@ class RpcClient {
   Incarnation incarnation_;
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
-  ConnectionLog connection_log_;
+  ConnectionLog connection_log_{environment_};
   // The channels that have not failed. Each is owned by its coroutine.
   std::map<ChannelKey, ClientChannel*> channels_;
   TaskGroup tasks_;

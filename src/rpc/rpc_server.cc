@@ -27,10 +27,7 @@ RpcServer::RpcServer(const Environment& environment, Address address)
     : environment_(environment),
       address_(std::move(address)),
       handshake_limiter_(environment.runtime),
-      tasks_(environment.tasks) {
-  // An alert on the increase of a counter needs a sample from before the first event.
-  environment.metrics.get_counter(ConnectionLog::kCorruptFrameCounter);
-}
+      tasks_(environment.tasks) {}
 
 RpcServer::~RpcServer() = default;
 
@@ -45,7 +42,7 @@ Task<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 
 Task<> RpcServer::run_connection(std::unique_ptr<Connection> connection) {
   co_await serve_connection(connection.get());
-  connection_log_.add_receive_error(environment_, connection->get_peer_host(), *connection);
+  connection_log_.add_receive_error(connection->get_peer_host(), *connection);
 }
 
 Task<> RpcServer::serve_connection(Connection* connection) {
@@ -73,8 +70,7 @@ Task<> RpcServer::serve_connection(Connection* connection) {
 Task<Result<AuthenticatedClient>> RpcServer::run_handshake(Connection& connection) {
   auto client = co_await authenticate_client(environment_, connection, address_);
   if (get_error_number(client.status()) == EACCES) {
-    connection_log_.add_refusal(environment_,
-                                fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
+    connection_log_.add_refusal(fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
                                             std::string(client.status().message())));
     send_refusal(connection, client.status());
     // The client closes the connection when it has read the refusal.
@@ -100,8 +96,8 @@ Result<std::shared_ptr<ServerSession>> RpcServer::attach_session(const proto::Rp
   session->has_equal_settings = hello.settings_digest() == compute_settings_digest(environment_.config);
   if (!session->has_equal_settings) {
     connection_log_.add_refusal(
-        environment_, fmt::format("Refusing the requests of a process on {}: it has other cluster settings",
-                                  connection.get_peer_host()));
+        fmt::format("Refusing the requests of a process on {}: it has other cluster settings",
+                    connection.get_peer_host()));
   }
   session->connection = &connection;
   session->connection_number = hello.connection_number();

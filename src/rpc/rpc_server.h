@@ -74,7 +74,7 @@ class RpcServer {
   // A session exists while it has a connection or a running call.
   std::map<SessionKey, std::weak_ptr<ServerSession>> sessions_;
   HandshakeLimiter handshake_limiter_;
-  ConnectionLog connection_log_;
+  ConnectionLog connection_log_{environment_};
   TaskGroup tasks_;
 };
 

@@ -2,17 +2,18 @@
 
 namespace gyrefs {
 
-void RateLimitedLog::add_error(const Environment& environment, const std::string& message) {
-  environment.count_event(counter_name_);
-  if (const TimePoint now = environment.runtime.get_time(); now >= interval_end_) {
+void RateLimitedLog::add_error(const std::string& message) {
+  ++error_count_;
+  if (const TimePoint now = environment_.runtime.get_time(); now >= interval_end_) {
     if (suppressed_count_ > 0) {
-      environment.logger.error("{} more {} were not logged", suppressed_count_, description_);
+      environment_.logger.error("{} more {} were not logged", suppressed_count_, description_);
     }
-    *this = {counter_name_, description_};
+    logged_messages_.clear();
+    suppressed_count_ = 0;
     interval_end_ = now + kInterval;
   }
   if (logged_messages_.size() < kMaxMessageCount && logged_messages_.insert(message).second) {
-    environment.logger.error("{}", message);
+    environment_.logger.error("{}", message);
   } else {
     ++suppressed_count_;
   }

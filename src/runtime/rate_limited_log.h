@@ -12,14 +12,18 @@ class RateLimitedLog {
   static constexpr Duration kInterval = 1min;
   static constexpr size_t kMaxMessageCount = 10;
 
-  // `description` is the plural noun for the errors. Both strings outlive the log.
-  RateLimitedLog(std::string_view counter_name, std::string_view description)
-      : counter_name_(counter_name), description_(description) {}
+  // Creates the counter, because an alert on its increase needs a sample from before the first error.
+  // `description` is the plural noun for the errors, and outlives the log.
+  RateLimitedLog(const Environment& environment, std::string_view counter_name, std::string_view description)
+      : environment_(environment),
+        error_count_(environment.metrics.get_counter(counter_name)),
+        description_(description) {}
 
-  void add_error(const Environment& environment, const std::string& message);
+  void add_error(const std::string& message);
 
  private:
-  std::string_view counter_name_;
+  Environment environment_;
+  uint64_t& error_count_;
   std::string_view description_;
   TimePoint interval_end_ = TimePoint::min();
   std::set<std::string> logged_messages_;

@@ -87,9 +87,9 @@ Task<> ExtentReader::send_corruption_report(Extent extent, RegionLayout layout, 
     for (size_t index = 0; index < layout.shards.size(); ++index) {
       if (!unconfirmed_shards[index]) continue;
       transient_errors_.add_error(
-          environment_, fmt::format("A sector from disk {} was invalid, but is valid on the disk: it was "
-                                    "corrupted in transit, or has just been repaired",
-                                    layout.shards[index].disk));
+          fmt::format("A sector from disk {} was invalid, but is valid on the disk: it was "
+                      "corrupted in transit, or has just been repaired",
+                      layout.shards[index].disk));
     }
     co_return;
   }

@@ -33,7 +33,7 @@ class ExtentReader {
   Semaphore bytes_in_flight_{64 * kMiB};
   std::set<Extent> pending_reports_;
   Semaphore reports_in_flight_{64};
-  RateLimitedLog transient_errors_{"transient_sector_errors", "transient sector errors"};
+  RateLimitedLog transient_errors_{environment_, "transient_sector_errors", "transient sector errors"};
   TaskGroup tasks_;
 };
 

@@ -120,7 +120,7 @@ bool RowRepairer::update_lost_bytes(const RowBatch& batch, const RebuiltRows& re
     is_changed |= table_.set_bytes_lost(layout.id, layout.get_bytes(rows), true);
   }
   if (is_changed) {
-    loss_log_.add_error(environment_, fmt::format("region {} has rows that cannot be recovered", layout.id));
+    loss_log_.add_error(fmt::format("region {} has rows that cannot be recovered", layout.id));
   }
   // Only enough valid sectors end a loss. An invalid sector that has become unreachable does not.
   if (batch.get_present_shards().count() < layout.data_shard_count) return is_changed;

@@ -49,7 +49,7 @@ class RowRepairer {
   RegionTable& table_;
   BlockClient blocks_;
   uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
-  RateLimitedLog loss_log_{"probe_space_rows_lost", "losses"};
+  RateLimitedLog loss_log_{environment_, "loss_detection_count", "losses"};
   TaskGroup tasks_;
 };
 
