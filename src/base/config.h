@@ -69,8 +69,9 @@ struct Config {
   // because the endpoint has no authentication; set it on a trusted network (journal/observability.md).
   uint16_t metrics_port = 0;
 
-  // A write of at most this size is one atomic request.
-  uint64_t atomic_write_size = 16 * kMiB;
+  // The kernel splits a larger read or write into several requests. The default takes 16 MiB from any
+  // buffers.
+  uint64_t fuse_request_size = 32 * kMiB;
   // A write of at most this size goes into the recovery log, and not into an extent of its own.
   uint64_t logged_payload_limit = 16 * kKiB;
   // A block server makes a shard write of at most this size durable in its metadata log, and writes it to the

@@ -56,6 +56,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"flush_interval"},
     {"scrub_interval"},
     {"metrics_port"},
+    {"fuse_request_size"},
     {"atomic_write_size"},
     {"logged_payload_limit"},
     {"logged_shard_limit"},

@@ -32,7 +32,10 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_duration("flush_interval", config.flush_interval, {1ms, 1min});
   reader.read_duration("scrub_interval", config.scrub_interval, {0s, 8760h});
   reader.read_integer("metrics_port", config.metrics_port, {0, 65535});
-  reader.read_size("atomic_write_size", config.atomic_write_size, {128 * kKiB, 16 * kMiB});
+  reader.read_size("fuse_request_size", config.fuse_request_size, {128 * kKiB, 128 * kMiB});
+  // Files of earlier releases have this key. It has no effect, because every write is atomic.
+  uint64_t atomic_write_size = 16 * kMiB;
+  reader.read_size("atomic_write_size", atomic_write_size, {128 * kKiB, 16 * kMiB});
   reader.read_size("logged_payload_limit", config.logged_payload_limit, {0, kMiB});
   reader.read_size("logged_shard_limit", config.logged_shard_limit, {0, 128 * kKiB});
   reader.read_size("log_size", config.log_size, {64 * kKiB, kGiB});

@@ -107,7 +107,7 @@ Task<AttributeChanges> AttributeRequests::get_requested_changes(const Request& r
       (node.has_outdated_permissions || node.attributes.group_id != request.header.gid);
   if (!is_empty && !may_lack_set_group_id) co_return changes;
   const Result<SystemCall> call =
-      co_await context_.callers.inspect_caller(request.header, std::mem_fn(&CallerThread::get_system_call));
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
   if (!call.ok()) co_return changes;
   changes.is_chown = is_chown_call(call->number);
   if (changes.mode && call->number == SYS_fchmod) *changes.mode |= call->arguments[1] & S_ISGID;
@@ -117,9 +117,10 @@ Task<AttributeChanges> AttributeRequests::get_requested_changes(const Request& r
 // After a failed asynchronous write, the kernel truncates the file to its cached size, with a request that
 // equals that of ftruncate. That would destroy what other nodes have written since.
 Task<bool> AttributeRequests::is_requested_truncation(const Request& request, uint64_t size) {
-  const std::optional<SystemCall> call = co_await context_.callers.get_system_call(request.header.pid);
-  if (call && call->number == SYS_ftruncate) co_return call->arguments[1] == size;
-  if (call && call->number == SYS_io_submit) co_return false;
+  const Result<SystemCall> call =
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+  if (call.ok() && call->number == SYS_ftruncate) co_return call->arguments[1] == size;
+  if (call.ok() && call->number == SYS_io_submit) co_return false;
   co_return request.follows_capability_check;
 }
 

@@ -75,7 +75,7 @@ Task<bool> Authorizer::complete_credentials(const Request& request, const Author
                                             Credentials& caller) {
   environment_.count_event("credential_read_count");
   Result<Credentials> own_credentials = co_await callers_.inspect_caller(
-      request.header,
+      request,
       [reader = credential_reader_](const CallerThread& thread) { return reader.read_credentials(thread); });
   const bool is_exact = own_credentials.ok() && own_credentials->user_id == caller.user_id &&
                         own_credentials->group_id == caller.group_id;

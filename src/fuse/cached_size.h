@@ -20,6 +20,7 @@ class CachedSize {
   uint64_t get_size() const { return size_; }
   uint64_t get_lower_bound() const { return lower_bound_; }
   uint64_t get_upper_bound() const { return upper_bound_; }
+  uint64_t get_locked_size() const { return locked_size_; }
   bool may_be_too_low() const { return lower_bound_ < size_; }
   bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
 
@@ -27,6 +28,7 @@ class CachedSize {
   void record_size(uint64_t generation, uint64_t size) {
     if (generation < generation_) return;
     predates_truncation_ |= generation > generation_ && size < upper_bound_;
+    if (generation > generation_) locked_size_ = std::min(locked_size_, size);
     size_ = generation > generation_ ? size : std::max(size_, size);
     generation_ = generation;
   }
@@ -42,6 +44,10 @@ class CachedSize {
   }
   // The kernel's size is at least `size`.
   void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
+  // The kernel's size is at least `size` when the current holder of its inode lock releases it.
+  void record_locked_size(uint64_t generation, uint64_t size) {
+    if (generation == generation_) locked_size_ = std::max(locked_size_, size);
+  }
   // The kernel's size is `size`, and no earlier reply can change it.
   void record_cached_size(uint64_t size) {
     lower_bound_ = upper_bound_ = size;
@@ -57,6 +63,8 @@ class CachedSize {
   uint64_t size_ = 0;
   uint64_t lower_bound_ = 0;
   uint64_t upper_bound_ = 0;
+  // No later append has a lower offset.
+  uint64_t locked_size_ = 0;
   // The upper bound may stem from an earlier generation. Otherwise it exceeds size_ only by local writes.
   bool predates_truncation_ = false;
 };

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <linux/fuse.h>
-
 #include "fuse/caller_thread.h"
+#include "fuse/request.h"
 #include "fuse/user_thread_pool.h"
 
 namespace gyrefs::fuse {
@@ -15,27 +14,22 @@ class CallerInspector {
       : environment_(environment), threads_(environment) {}
 
   // Returns inspect(const CallerThread&), a Result, computed on a thread of the request's user. `inspect`
-  // captures by value. Fails with ETIMEDOUT after Config::operation_timeout.
+  // captures by value. Fails with ETIMEDOUT at request.deadline.
   template <typename Inspect, typename Value = std::invoke_result_t<Inspect, const CallerThread&>>
-  Task<Value> inspect_caller(fuse_in_header header, Inspect inspect) {
+  Task<Value> inspect_caller(const Request& request, Inspect inspect) {
     const auto result = std::make_shared<std::optional<Value>>();
     UserThreadPool::Function function = [result, inspect = std::move(inspect),
-                                         thread_id = header.pid](const std::atomic<bool>& is_cancelled) {
+                                         thread_id =
+                                             request.header.pid](const std::atomic<bool>& is_cancelled) {
       result->emplace(inspect(CallerThread(thread_id, is_cancelled)));
     };
-    const TimePoint deadline = environment_.runtime.get_time() + environment_.config.operation_timeout;
-    if (!co_await threads_.run_function(header.uid, std::move(function), deadline)) {
+    if (!co_await threads_.run_function(request.header.uid, std::move(function), request.deadline)) {
       environment_.count_event("caller_inspection_timeout_count");
       co_return make_error(ETIMEDOUT, "the inspection of the calling thread timed out");
     }
     if (!(*result)->ok()) environment_.count_event("caller_inspection_failure_count");
     co_return std::move(**result);
   }
-
-  // Returns nullopt if the call is unknown.
-  Task<std::optional<SystemCall>> get_system_call(uint32_t thread_id);
-  // Returns the RWF_ flags of the call that caused a WRITE at `offset`, or 0 if they are unknown.
-  Task<uint64_t> get_write_flags(uint32_t thread_id, uint64_t offset);
 
  private:
   Environment environment_;

@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -19,6 +20,7 @@ namespace gyrefs::fuse {
 namespace {
 
 constexpr size_t kMaxCachedDescriptorCount = 128;
+constexpr size_t kMaxProcFileSize = 32 * kMiB;
 constexpr Duration kMaxRunningRetryDelay = 10ms;
 // Bounds what one process_vm_readv copies after a cancellation.
 constexpr size_t kMaxMemoryReadSize = 16 * kMiB;
@@ -47,12 +49,23 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
       absl::StrSplit(absl::string_view(text.data(), text.size()), ' ');
   SystemCall call;
   // The worker threads of io_uring have no stack pointer, and show the registers of their creator.
-  if (fields[0] == "-1" || (fields.size() == 9 && fields[7] == "0x0")) return call;
+  call.has_no_user_code = fields.size() >= 3 && fields[fields.size() - 2] == "0x0";
+  if (fields[0] == "-1" || call.has_no_user_code) return call;
   if (fields.size() != 9 || !absl::SimpleAtoi(fields[0], &call.number)) return {};
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     if (!absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index])) return {};
   }
   return call;
+}
+
+std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_view label) {
+  for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    if (!absl::ConsumePrefix(&line, absl::string_view(label.data(), label.size()))) continue;
+    line = absl::StripLeadingAsciiWhitespace(line);
+    uint64_t number = 0;
+    if (absl::SimpleAtoi(line.substr(0, line.find(' ')), &number)) return number;
+  }
+  return {};
 }
 
 Result<std::string> CallerThread::read_file(std::string_view name) const {
@@ -64,6 +77,7 @@ Result<std::string> CallerThread::read_file(std::string_view name) const {
     ASSIGN_OR_RETURN(const std::string part, read_proc_file(descriptor, text.size()));
     if (part.empty()) return text;
     text += part;
+    if (text.size() > kMaxProcFileSize) return make_error(EFBIG);
   }
   return make_error(ECANCELED);
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -18,10 +19,15 @@ struct SystemCall {
   // -1 outside a system call, and for a worker thread of io_uring.
   int64_t number = -1;
   std::array<uint64_t, 6> arguments{};
+  // A worker thread of io_uring, or a thread of the kernel.
+  bool has_no_user_code = false;
 };
 
 // Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a blocked thread.
 std::optional<SystemCall> parse_system_call(std::string_view text);
+
+// Returns the decimal number after `label` at the start of a line of `text`.
+std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_view label);
 
 // Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
 // process likes, so only a function that CallerInspector runs has access to this class.
@@ -42,14 +48,18 @@ class CallerThread {
   // byte count.
   Result<size_t> read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const;
 
-  // Fails with EFAULT unless all `count` elements are readable.
+  // Like read_memory. Returns the first `count` elements, or as many as are readable.
   template <typename Element>
-  Result<std::vector<Element>> read_array(uint64_t address, size_t count) const {
+  Result<std::vector<Element>> read_elements(std::span<const iovec> sources, size_t count) const {
     std::vector<Element> elements(count);
     const std::span bytes(reinterpret_cast<uint8_t*>(elements.data()), count * sizeof(Element));
-    ASSIGN_OR_RETURN(const size_t size, read_memory(std::array{make_buffer(address, bytes.size())}, bytes));
-    if (size < bytes.size()) return make_error(EFAULT);
+    ASSIGN_OR_RETURN(const size_t size, read_memory(sources, bytes));
+    elements.resize(size / sizeof(Element));
     return elements;
+  }
+  template <typename Element>
+  Result<std::vector<Element>> read_array(uint64_t address, size_t count) const {
+    return read_elements<Element>(std::array{make_buffer(address, count * sizeof(Element))}, count);
   }
 
   static iovec make_buffer(uint64_t address, uint64_t size) {

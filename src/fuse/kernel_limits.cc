@@ -5,7 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <climits>
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 
@@ -27,7 +27,7 @@ int raise_limit(const std::string& path, uint64_t page_count, spdlog::logger& lo
   const int descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
   if (descriptor < 0) return errno;
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  // Without the lock, a mount with a smaller atomic_write_size could overwrite a higher limit.
+  // Without the lock, a mount with a smaller fuse_request_size could overwrite a higher limit.
   if (flock(descriptor, LOCK_EX) != 0) return errno;
   const uint64_t limit = read_limit(path);
   if (limit >= page_count) return 0;
@@ -39,30 +39,37 @@ int raise_limit(const std::string& path, uint64_t page_count, spdlog::logger& lo
 
 }  // namespace
 
-Result<uint16_t> ensure_max_pages(uint64_t atomic_write_size, spdlog::logger& logger,
-                                  const std::string& limit_path) {
+uint32_t RequestLimit::get_size() const { return page_count * getpagesize(); }
+
+bool RequestLimit::can_be_filled_by(uint64_t size, uint64_t buffer_count) const {
   const uint64_t page_size = getpagesize();
-  // An unaligned buffer touches one more page, and each buffer of a writev up to two more.
-  const uint64_t required_count = divide_rounding_up(atomic_write_size, page_size) + 1;
-  const uint64_t desired_count = std::min<uint64_t>(required_count + 2 * IOV_MAX, UINT16_MAX);
-  if (required_count > desired_count) {
-    return make_error(EINVAL, fmt::format("atomic_write_size {} exceeds the FUSE maximum of {} bytes",
-                                          atomic_write_size, (desired_count - 1) * page_size));
+  // A buffer can begin with the last byte of a page, and end with the first byte of another.
+  return std::min(size, (size + buffer_count * 2 * (page_size - 1)) / page_size) >= page_count;
+}
+
+bool RequestLimit::is_filled_by(uint64_t size, std::span<const iovec> buffers) const {
+  const uint64_t page_size = getpagesize();
+  uint64_t used_count = 0;
+  for (const iovec& buffer : buffers) {
+    const uint64_t length = std::min<uint64_t>(size, buffer.iov_len);
+    const uint64_t page_offset = reinterpret_cast<uintptr_t>(buffer.iov_base) % page_size;
+    if (length > 0) used_count += divide_rounding_up(page_offset + length, page_size);
+    size -= length;
   }
+  return used_count >= page_count;
+}
+
+RequestLimit choose_request_limit(uint64_t request_size, spdlog::logger& logger,
+                                  const std::string& limit_path) {
+  const uint64_t desired_count = std::clamp<uint64_t>(request_size / getpagesize(), 1, UINT16_MAX);
   const int error =
       read_limit(limit_path) < desired_count ? raise_limit(limit_path, desired_count, logger) : 0;
-  const uint64_t limit = read_limit(limit_path);
-  if (limit >= required_count) return static_cast<uint16_t>(std::min(limit, desired_count));
-
-  const std::string remedy =
-      error == ENOENT
-          ? "Linux 6.13 or later is needed"
-          : fmt::format("raising it failed ({}); as root, run 'sysctl fs.fuse.max_pages_limit={}'",
-                        std::strerror(error), desired_count);
-  return make_error(EPERM,
-                    fmt::format("the kernel would split a write of atomic_write_size {}, because "
-                                "fs.fuse.max_pages_limit is {}: {}, or set atomic_write_size to at most {}",
-                                atomic_write_size, limit, remedy, (limit - 1) * page_size));
+  const RequestLimit limit{static_cast<uint16_t>(std::min(read_limit(limit_path), desired_count))};
+  if (error != 0) {
+    logger.info("requests have at most {} bytes, because fs.fuse.max_pages_limit cannot be raised: {}",
+                limit.get_size(), std::strerror(error));
+  }
+  return limit;
 }
 
 }  // namespace gyrefs::fuse

@@ -21,7 +21,7 @@ constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_PARA
 constexpr uint16_t kMaxBackgroundCount = 1024;
 
 // Answers INIT, the first request of a connection. Blocks.
-Status negotiate_protocol(const Device& device, uint32_t max_write_size, uint16_t max_pages) {
+Status negotiate_protocol(const Device& device, RequestLimit limit) {
   ASSIGN_OR_RETURN(const Request request, device.read_request());
   const auto input = request.get_argument<fuse_init_in>();
   if (request.header.opcode != FUSE_INIT || input.major != FUSE_KERNEL_VERSION ||
@@ -36,18 +36,18 @@ Status negotiate_protocol(const Device& device, uint32_t max_write_size, uint16_
                                                     .flags = kRequiredFlags,
                                                     .max_background = kMaxBackgroundCount,
                                                     .congestion_threshold = kMaxBackgroundCount,
-                                                    .max_write = max_write_size,
+                                                    .max_write = limit.get_size(),
                                                     .time_gran = 1,
-                                                    .max_pages = max_pages}));
+                                                    .max_pages = limit.page_count}));
 }
 
 // What serves the connection. The kernel aborts the connection when this is destroyed.
 struct Server {
   Server(const Environment& environment, Node& node, const std::shared_ptr<Device>& device,
-         std::unique_ptr<KernelNotifier> kernel_notifier)
+         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit)
       : notifier(std::move(kernel_notifier)),
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
-        session(environment, node, device, pages),
+        session(environment, node, device, pages, limit),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)) {}
 
   std::unique_ptr<KernelNotifier> notifier;
@@ -97,22 +97,19 @@ class KernelMount : public Mount {
 Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Node& node,
                                              const std::string& mount_point) {
   const Config& config = environment.config;
-  ASSIGN_OR_RETURN(const uint16_t max_pages,
-                   fuse::ensure_max_pages(config.atomic_write_size, environment.logger));
+  const fuse::RequestLimit limit = fuse::choose_request_limit(config.fuse_request_size, environment.logger);
   const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
-  const uint64_t max_read_size = fuse::ShortReadTracker::get_max_read_size(config.atomic_write_size);
-  ASSIGN_OR_RETURN(auto kernel_mount,
-                   fuse::MountPoint::create(mount_point, source, max_read_size, environment.logger));
+  ASSIGN_OR_RETURN(auto kernel_mount, fuse::MountPoint::create(mount_point, source, environment.logger));
 
   // A child process that inherited the descriptor would make applications hang after the daemon's death.
   const int descriptor = fcntl(kernel_mount->get_descriptor(), F_DUPFD_CLOEXEC, 0);
   if (descriptor < 0) return make_error(errno);
-  const auto device = std::make_shared<fuse::Device>(descriptor, config.atomic_write_size);
-  RETURN_IF_ERROR(fuse::negotiate_protocol(*device, config.atomic_write_size, max_pages));
+  const auto device = std::make_shared<fuse::Device>(descriptor, limit.get_size());
+  RETURN_IF_ERROR(fuse::negotiate_protocol(*device, limit));
   ASSIGN_OR_RETURN(auto notifier, fuse::KernelNotifier::create(environment.runtime, descriptor));
   return std::make_unique<fuse::KernelMount>(
       environment.runtime, node, std::move(kernel_mount),
-      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier)));
+      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit));
 }
 
 }  // namespace gyrefs

@@ -15,8 +15,7 @@ class Mount {
  public:
   // Mounts `node`, which must be ready, at the directory `mount_point`. A mount that a dead daemon left there
   // is first unmounted lazily. The message of a failure names its cause: /dev/fuse is missing or
-  // inaccessible, `mount_point` is no directory or is already mounted, or the kernel cannot deliver a write
-  // of Config::atomic_write_size in one request.
+  // inaccessible, or `mount_point` is no directory or is already mounted.
   static Result<std::unique_ptr<Mount>> create(const Environment& environment, Node& node,
                                                const std::string& mount_point);
   virtual ~Mount() = default;

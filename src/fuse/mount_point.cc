@@ -130,12 +130,11 @@ Status check_mount_point(const std::string& path, spdlog::logger& logger) {
 }
 
 Result<std::unique_ptr<MountPoint>> MountPoint::create(const std::string& path, const std::string& source,
-                                                       uint64_t max_read_size, spdlog::logger& logger) {
+                                                       spdlog::logger& logger) {
   RETURN_IF_ERROR(check_device());
   ASSIGN_OR_RETURN(const std::string directory, prepare_directory(path, false, logger));
-  const std::string options =
-      fmt::format("nosuid,nodev,default_permissions,subtype=gyrefs,max_read={},fsname={}", max_read_size,
-                  absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
+  const std::string options = fmt::format("nosuid,nodev,default_permissions,subtype=gyrefs,fsname={}",
+                                          absl::StrReplaceAll(source, {{"\\", "\\\\"}, {",", "\\,"}}));
   fuse_session* session = mount_session(directory, options + ",allow_other");
   if (session == nullptr && geteuid() != 0) {
     logger.warn("mounting for this user only, because allow_other needs user_allow_other in /etc/fuse.conf");

@@ -32,7 +32,7 @@ class MountPoint {
  public:
   // `source` is the name that the mount table shows.
   static Result<std::unique_ptr<MountPoint>> create(const std::string& path, const std::string& source,
-                                                    uint64_t max_read_size, spdlog::logger& logger);
+                                                    spdlog::logger& logger);
   MountPoint(std::string path, fuse_session* session);
   MountPoint(const MountPoint&) = delete;
   MountPoint& operator=(const MountPoint&) = delete;

@@ -18,6 +18,8 @@ class OpenFileTable {
     FileHandle handle;
     // The node through which the file is read, or null if it is not open for reading.
     NodeReference read_node;
+    // A lower bound of the kernel's cached size when the file was opened.
+    uint64_t minimum_cached_size = 0;
   };
 
   uint64_t add_file(OpenFile file);
@@ -25,6 +27,9 @@ class OpenFileTable {
   std::vector<LockOwner> remove_file(uint64_t number);
   // Fails with EBADF.
   Result<FileHandle> find_handle(uint64_t number) const;
+  void set_minimum_cached_size(uint64_t number, uint64_t size) {
+    files_.at(number).minimum_cached_size = size;
+  }
   bool is_open(InodeId inode) const { return inodes_.contains(inode); }
   const std::map<uint64_t, OpenFile>& get_files() const { return files_; }
 

@@ -34,6 +34,7 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
     if (request.header.opcode == FUSE_OPEN) co_await context_.cache.synchronize_size(node);
     if (!std::exchange(is_refreshing_sizes_, true)) tasks_.spawn(refresh_cached_sizes());
   }
+  context_.files.set_minimum_cached_size(number, node->size.get_lower_bound());
   // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.
   co_return fuse_open_out{.fh = number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
 }

@@ -17,7 +17,7 @@ constexpr int kRetainedLookupCount = 3;
 }  // namespace
 
 Session::Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
-                 PageCacheTracker& pages)
+                 PageCacheTracker& pages, RequestLimit limit)
     : environment_(environment),
       device_(std::move(device)),
       callers_(environment),
@@ -37,7 +37,7 @@ Session::Session(const Environment& environment, Node& node, std::shared_ptr<Dev
       opens_(context_, locks_),
       names_(context_, opens_),
       attributes_(context_),
-      data_(context_),
+      data_(context_, limit),
       request_tasks_(environment.tasks) {}
 
 void Session::dispatch_request(Request request) {
@@ -113,7 +113,7 @@ Task<> Session::serve_request(Request request) {
   }
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
-  if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.write_data.size();
+  if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
   if (!reply.ok() && get_error_number(reply.status()) == EIO) ++io_error_count_;
   if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
     threads_.get_state(request).retained_lookup_count = kRetainedLookupCount;

@@ -11,8 +11,8 @@ namespace gyrefs::fuse {
 // docs/internals/fuse.md explains the kernel's part.
 class Session {
  public:
-  Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
-          PageCacheTracker& pages);
+  Session(const Environment& environment, Node& node, std::shared_ptr<Device> device, PageCacheTracker& pages,
+          RequestLimit limit);
 
   KernelCacheListener& get_cache_listener() { return cache_; }
   void dispatch_request(Request request);

@@ -5,33 +5,49 @@
 namespace gyrefs::fuse {
 namespace {
 
-constexpr size_t kMaxCallCount = 1024;
+// Half of them are kept. As many short reads of one submission can wait for their continuations.
+constexpr size_t kMaxShortReadCount = 8192;
 
 }  // namespace
 
-void ShortReadTracker::record_result(uint32_t thread_id, Range range, uint64_t result_size, bool is_split) {
-  Call call{thread_id, range.begin, range, range.get_length() - result_size, is_split};
-  std::erase_if(calls_, [&](const Call& previous) {
-    if (previous.thread_id != thread_id || previous.remaining_size != 0) return false;
-    if (previous.last_range.end == range.begin) call.offset = previous.offset;
-    return true;
-  });
-  const bool is_short = call.remaining_size > 0 && range.begin + result_size > call.offset;
-  if (!is_short && (!is_split || call.remaining_size > 0)) return;
-  if (calls_.size() >= kMaxCallCount) calls_.erase(calls_.begin(), calls_.begin() + kMaxCallCount / 2);
-  calls_.push_back(call);
+bool ShortReadTracker::ShortRead::matches(const Transfer& transfer) const {
+  return offset == transfer.offset && (!remaining_size || remaining_size == transfer.size ||
+                                       (remaining_size > transfer.size &&
+                                        transfer.limit.can_be_filled_by(transfer.size, max_buffer_count)));
 }
 
-ShortReadTracker::Match ShortReadTracker::take_match(uint32_t thread_id, Range range) {
-  const auto call = std::ranges::find_if(calls_, [&](const Call& candidate) {
-    return candidate.thread_id == thread_id && candidate.offset == range.begin &&
-           candidate.remaining_size > 0 &&
-           (candidate.is_split || candidate.remaining_size == range.get_length());
+void ShortReadTracker::record_result(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
+                                     uint64_t result_size) {
+  const uint64_t call_size = call.size.value_or(transfer.size);
+  if (result_size == 0 || result_size == call_size) return;
+  if (reads_.size() >= kMaxShortReadCount) {
+    // A thread that has ended, or cannot be traced, leaves entries that no request matches.
+    reads_.erase(reads_.begin(), reads_.begin() + kMaxShortReadCount / 2);
+  }
+  const bool seems_synchronous =
+      call.interface != Interface::kIoUring && call.interface != Interface::kUnknown;
+  reads_.push_back(
+      {.thread_id = thread_id,
+       .offset = transfer.offset,
+       .remaining_size = call.may_be_split(transfer) ? std::nullopt : std::optional(call_size - result_size),
+       .max_buffer_count = call.max_buffer_count,
+       .seems_synchronous = seems_synchronous,
+       .ends_at_next_request = seems_synchronous || call.is_ring_worker});
+}
+
+bool ShortReadTracker::take_continuation(uint32_t thread_id, const Transfer& transfer,
+                                         const TransferCall& call) {
+  const auto match = std::ranges::find_if(reads_, [&](const ShortRead& read) {
+    const bool is_new_call = read.seems_synchronous && call.size;
+    return read.thread_id == thread_id && !is_new_call && read.matches(transfer);
   });
-  if (call == calls_.end()) return Match::kNone;
-  const Match match = call->is_split ? Match::kOffset : Match::kOffsetAndSize;
-  calls_.erase(call);
-  return match;
+  const bool is_continuation = match != reads_.end();
+  // If this was another entry of the same size, the continuation is still to come.
+  if (is_continuation && match->match_count++ >= call.waiting_entry_count) reads_.erase(match);
+  std::erase_if(reads_, [&](const ShortRead& read) {
+    return read.thread_id == thread_id && read.ends_at_next_request;
+  });
+  return is_continuation;
 }
 
 }  // namespace gyrefs::fuse

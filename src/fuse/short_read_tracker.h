@@ -1,46 +1,44 @@
 #pragma once
 
-#include <cstdint>
 #include <vector>
 
-#include "base/range.h"
+#include "fuse/transfer_call.h"
 
 namespace gyrefs::fuse {
 
 // Recognizes the READ with which io_uring continues a short read of one open file.
 //
-// For an asynchronous read of a direct I/O file the kernel does not advance the offset, so that READ asks for
-// the remaining size at the original offset. Its data would follow the same data in the caller's buffer, so
-// it must be answered with end of file.
+// The kernel does not advance the offset of an asynchronous read, so that READ asks for the remaining size at
+// the original offset, and its data would follow the same data in the caller's buffer. It is answered with an
+// error, upon which io_uring reports the size of the short read. A new call that is mistaken for it fails
+// cleanly, so every doubt is resolved that way.
 class ShortReadTracker {
  public:
-  enum class Match : uint8_t {
-    kNone,
-    // The short read was part of a call of unknown size.
-    kOffset,
-    kOffsetAndSize,
-  };
-
-  // The max_read of the mount. No application is expected to use this size, so it identifies a split call.
-  static uint64_t get_max_read_size(uint64_t atomic_write_size) { return atomic_write_size + 61; }
-
-  // `is_split` tells whether `range` has the maximum size.
-  void record_result(uint32_t thread_id, Range range, uint64_t result_size, bool is_split);
-  // Removes the short read that a READ of `range` may continue.
-  Match take_match(uint32_t thread_id, Range range);
+  // `call`, whose first request was `transfer`, has ended with `result_size` bytes.
+  void record_result(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
+                     uint64_t result_size);
+  // Returns true if `transfer` may continue a short read.
+  bool take_continuation(uint32_t thread_id, const Transfer& transfer, const TransferCall& call);
 
  private:
-  struct Call {
+  struct ShortRead {
+    bool matches(const Transfer& transfer) const;
+
     uint32_t thread_id = 0;
     uint64_t offset = 0;
-    Range last_range;
-    // 0 for a split call that goes on at the end of `last_range`.
-    uint64_t remaining_size = 0;
-    bool is_split = false;
+    // Missing if the size of the call is unknown.
+    std::optional<uint64_t> remaining_size;
+    uint64_t max_buffer_count = 1;
+    // The registers showed a reading call, which can also be one that was returning while io_uring worked.
+    bool seems_synchronous = false;
+    // Only the next READ of the thread can continue it.
+    bool ends_at_next_request = false;
+    // The number of matches that may have been new calls.
+    size_t match_count = 0;
   };
 
-  // The latest last. Calls that did not come from io_uring stay until newer ones displace them.
-  std::vector<Call> calls_;
+  // The latest last.
+  std::vector<ShortRead> reads_;
 };
 
 }  // namespace gyrefs::fuse

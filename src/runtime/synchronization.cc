@@ -19,6 +19,13 @@ Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
   co_return Permit(this, Releaser{count});
 }
 
+std::optional<Semaphore::Permit> Semaphore::try_acquire(uint64_t count) {
+  count = std::min(count, capacity_);
+  if (!requests_.empty() || available_ < count) return {};
+  available_ -= count;
+  return Permit(this, Releaser{count});
+}
+
 void Semaphore::release(uint64_t count) {
   available_ += count;
   if (!requests_.empty()) requests_.front().condition.notify_all();

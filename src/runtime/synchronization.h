@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "runtime/runtime.h"
 
@@ -55,6 +56,8 @@ class Semaphore {
 
   // A `count` above the capacity takes the whole capacity.
   Task<Permit> acquire(uint64_t count = 1);
+  // Returns nullopt if acquire would wait.
+  std::optional<Permit> try_acquire(uint64_t count);
   bool is_idle() const { return available_ == capacity_ && requests_.empty(); }
 
  private:

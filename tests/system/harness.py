@@ -164,6 +164,13 @@ class Cluster:
         self.kill(name)
         self.start(name)
 
+    def restart_without_tracing(self, name):
+        """Afterwards the process may not read /proc/TID/syscall or the memory of the test."""
+        self.terminate(name)
+        subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace",
+                        *make_command("cluster", "start", self.directory, name)], check=True)
+        self.run_command("status")
+
     def down(self):
         self.run_command("down")
 

@@ -21,8 +21,10 @@ IO_SETUP, IO_DESTROY, IO_SUBMIT, IO_GETEVENTS = {
     "x86_64": (206, 207, 209, 208),
     "aarch64": (0, 1, 2, 4),
 }[platform.machine()]
-IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
-IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 22, 23, 55
+IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV = 0, 1, 8
+IORING_OP_NOP, IORING_OP_WRITEV, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 0, 2, 22, 23, 55
+IOSQE_IO_HARDLINK, IOSQE_ASYNC = 8, 16
+IORING_SETUP_SQPOLL = 2
 # Larger than struct io_uring of any liburing version.
 RING_STRUCTURE_SIZE = 1024
 
@@ -37,41 +39,87 @@ def get_address(buffer):
     return 8 if buffer is None else ctypes.addressof(buffer)
 
 
+def make_vector(buffers):
+    """Returns an array of struct iovec."""
+    return (ctypes.c_size_t * (2 * len(buffers)))(
+        *(value for buffer in buffers for value in (get_address(buffer), len(buffer))))
+
+
+def make_control_block(opcode, descriptor, buffer, size, offset, flags=0):
+    return ctypes.create_string_buffer(
+        struct.pack("QIIHhIQQq16x", 0, 0, flags, opcode, 0, descriptor, get_address(buffer), size, offset))
+
+
+def submit_control_blocks(blocks):
+    """Makes one io_submit call, and returns the byte count or the negated errno value of each block."""
+    context = ctypes.c_ulong()
+    invoke_system_call(IO_SETUP, len(blocks), ctypes.byref(context))
+    addresses = (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))
+    invoke_system_call(IO_SUBMIT, context, len(blocks), addresses)
+    events = ctypes.create_string_buffer(32 * len(blocks))
+    invoke_system_call(IO_GETEVENTS, context, len(blocks), len(blocks), events, None)
+    invoke_system_call(IO_DESTROY, context)
+    results = {address: result for _, address, result, _ in struct.iter_unpack("QQqq", events.raw)}
+    return [results[address] for address in addresses]
+
+
 def submit_libaio(is_write, descriptor, buffer, size, offset, flags=0):
     """Performs one request, and returns its byte count or its negated errno value."""
-    context = ctypes.c_ulong()
-    invoke_system_call(IO_SETUP, 1, ctypes.byref(context))
-    block = ctypes.create_string_buffer(
-        struct.pack("QIIHhIQQq16x", 0, 0, flags, IOCB_CMD_PWRITE if is_write else IOCB_CMD_PREAD, 0,
-                    descriptor, get_address(buffer), size, offset))
-    invoke_system_call(IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block))))
-    event = ctypes.create_string_buffer(32)
-    invoke_system_call(IO_GETEVENTS, context, 1, 1, event, None)
-    invoke_system_call(IO_DESTROY, context)
-    return struct.unpack("QQqq", event.raw)[2]
+    opcode = IOCB_CMD_PWRITE if is_write else IOCB_CMD_PREAD
+    return submit_control_blocks([make_control_block(opcode, descriptor, buffer, size, offset, flags)])[0]
 
 
-def submit_ring_entry(opcode, descriptor, offset, address=0, size=0):
-    """Performs one io_uring request, and returns its result or its negated errno value."""
-    library = ctypes.CDLL("liburing.so.2")
-    library.io_uring_get_sqe.restype = ctypes.c_void_p
-    ring = ctypes.create_string_buffer(RING_STRUCTURE_SIZE)
-    assert library.io_uring_queue_init(1, ring, 0) == 0
-    try:
-        entry = struct.pack("BBHiQQI36x", opcode, 0, 0, descriptor, offset, address, size)
-        ctypes.memmove(library.io_uring_get_sqe(ring), entry, len(entry))
-        assert library.io_uring_submit_and_wait(ring, 1) == 1
-        completion = ctypes.c_void_p()
-        assert library["__io_uring_get_cqe"](ring, ctypes.byref(completion), 0, 1, None) == 0
-        return struct.unpack("QiI", ctypes.string_at(completion, 16))[1]
-    finally:
-        library.io_uring_queue_exit(ring)
+def make_ring_entry(opcode, descriptor, offset, address=0, size=0, flags=0, entry_flags=0):
+    """`flags` are RWF_ flags, and `entry_flags` are IOSQE_ flags."""
+    return struct.pack("BBHiqQII", opcode, entry_flags, 0, descriptor, offset, address, size, flags)
 
 
-def submit_io_uring(is_write, descriptor, buffer, size, offset):
+class Ring(contextlib.AbstractContextManager):
+    """An io_uring instance."""
+
+    def __init__(self, entry_count=8, setup_flags=0):
+        self.library = ctypes.CDLL("liburing.so.2")
+        self.library.io_uring_get_sqe.restype = ctypes.c_void_p
+        self.ring = ctypes.create_string_buffer(RING_STRUCTURE_SIZE)
+        assert self.library.io_uring_queue_init(entry_count, self.ring, setup_flags) == 0
+        self.submitted_count = 0
+        self.results = []
+
+    def __exit__(self, *_):
+        self.library.io_uring_queue_exit(self.ring)
+
+    def submit_entries(self, *entries):
+        for entry in entries:
+            ctypes.memmove(self.library.io_uring_get_sqe(self.ring),
+                           entry + struct.pack("Q24x", self.submitted_count), 64)
+            self.submitted_count += 1
+        assert self.library.io_uring_submit(self.ring) >= 0
+
+    def wait_for_results(self):
+        """Returns the result or the negated errno value of each entry since the last call, in order."""
+        # The completions stay in the queue, which has room for twice `entry_count` of them.
+        completions = (ctypes.c_void_p * self.submitted_count)()
+        while self.library.io_uring_peek_batch_cqe(self.ring, completions, len(completions)) < len(completions):
+            self.library.io_uring_submit_and_wait(self.ring, len(completions))
+        previous_count = len(self.results)
+        self.results = sorted(struct.unpack("Qi", ctypes.string_at(address, 12)) for address in completions)
+        return [result for _, result in self.results[previous_count:]]
+
+    def run_entries(self, *entries):
+        self.submit_entries(*entries)
+        return self.wait_for_results()
+
+
+def submit_ring_entry(*arguments, **options):
+    """Performs one io_uring request with the parameters of make_ring_entry, and returns its result."""
+    with Ring() as ring:
+        return ring.run_entries(make_ring_entry(*arguments, **options))[0]
+
+
+def submit_io_uring(is_write, descriptor, buffer, size, offset, flags=0):
     """Like submit_libaio."""
     opcode = IORING_OP_WRITE if is_write else IORING_OP_READ
-    return submit_ring_entry(opcode, descriptor, offset, get_address(buffer), size)
+    return submit_ring_entry(opcode, descriptor, offset, get_address(buffer), size, flags)
 
 
 def call_fcntl_lock(descriptor, command, lock_type, start=0, length=0):

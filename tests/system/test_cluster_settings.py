@@ -64,7 +64,8 @@ REFUSED_CHANGES = [
 # Each value differs from the default.
 HARMLESS_VALUES = {
     "previous_lease_duration": "9s", "max_data_shards": 1, "operation_timeout": "2m", "flush_interval": "1m",
-    "scrub_interval": "0s", "metrics_port": 21000, "atomic_write_size": "128KiB", "logged_payload_limit": "32KiB",
+    "scrub_interval": "0s", "metrics_port": 21000, "atomic_write_size": "128KiB",
+    "fuse_request_size": "128KiB", "logged_payload_limit": "32KiB",
     "logged_shard_limit": 0, "log_size": "256KiB", "page_size": "4KiB", "data_cache_size": 0,
     "page_cache_size": "1MiB", "block_server_cache_size": 0, "inode_cache_count": 1,
     "append_relay_threshold": 1, "append_group_size": 2, "use_direct_io": False, "token_policy": "classic",

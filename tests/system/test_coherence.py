@@ -12,6 +12,11 @@ from records import count_records, make_record
 pytestmark = pytest.mark.sanitizer
 
 
+@pytest.fixture(params=["32MiB", "1MiB", "128KiB"])
+def cluster(request, make_cluster):
+    return make_cluster(fuse_request_size=request.param)
+
+
 @pytest.fixture
 def descriptors(cluster):
     """One file, open through each mount."""

@@ -29,27 +29,37 @@ def get_error_number(function, *arguments):
     return error.value.errno
 
 
-def mount_with_replaced_file(cluster, tmp_path, target, content, mode):
-    """Returns the error of a mount that sees a file with `content` and a binding `mode` at `target`."""
+def make_command_with_replaced_file(tmp_path, target, content, mode, *arguments):
+    """Returns a command that sees a file with `content` and a binding `mode` at `target`."""
     replacement = tmp_path / "replacement"
     replacement.write_text(content)
     replacement.chmod(mode)
-    result = subprocess.run(
-        ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh",
-         replacement, target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
-         *make_command("mount", cluster.config_path, tmp_path)], capture_output=True, text=True, timeout=60)
-    assert result.returncode == 1
-    return result.stderr
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh",
+            replacement, target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
+            *make_command(*arguments)]
 
 
-def test_mount_is_refused_if_the_kernel_would_split_writes(cluster, tmp_path):
-    message = mount_with_replaced_file(cluster, tmp_path, MAX_PAGES_LIMIT, "256\n", 0o444)
-    assert "max_pages_limit is 256" in message and "atomic_write_size" in message
+def test_mount_works_if_the_page_limit_cannot_be_raised(cluster, tmp_path):
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    command = make_command_with_replaced_file(tmp_path, MAX_PAGES_LIMIT, "256\n", 0o444,
+                                              "mount", cluster.config_path, mount_point)
+    data = os.urandom(3 * MIB)
+    with subprocess.Popen(command) as node:
+        try:
+            wait_until(lambda: f" {mount_point} " in Path(f"/proc/{node.pid}/mounts").read_text())
+            path = Path(f"/proc/{node.pid}/root{mount_point}/file")
+            path.write_bytes(data)
+            assert json.loads(os.getxattr(path, "system.gyrefs.statistics"))["split_call_count"] == 1
+        finally:
+            node.terminate()
+    assert (cluster.mounts[0] / "file").read_bytes() == data
 
 
 def test_inaccessible_device_is_named(cluster, tmp_path):
-    message = mount_with_replaced_file(cluster, tmp_path, "/dev/fuse", "", 0)
-    assert "/dev/fuse" in message and "0600" in message
+    command = make_command_with_replaced_file(tmp_path, "/dev/fuse", "", 0, "mount", cluster.config_path, tmp_path)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "/dev/fuse" in result.stderr and "0600" in result.stderr
 
 
 def test_mount_point_in_use_is_refused(cluster):

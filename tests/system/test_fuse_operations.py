@@ -20,7 +20,7 @@ from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, RENAM
 pytestmark = pytest.mark.sanitizer
 
 
-def test_largest_atomic_write_is_one_request(cluster):
+def test_write_of_16_mebibytes_is_one_request(cluster):
     data = memoryview(random.Random(1).randbytes(16 * MIB + 1))[1:]
     buffers = [data[offset:offset + 16 * KIB] for offset in range(0, len(data), 16 * KIB)]
     with open_descriptor(cluster.mounts[0] / "file") as descriptor:

@@ -4,11 +4,10 @@ import ctypes
 import errno
 import json
 import os
-import random
 import subprocess
 
 import pytest
-from harness import KIB, MIB, make_command, open_descriptor, run_concurrently, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import (IORING_OP_FTRUNCATE, RWF_NOAPPEND, submit_io_uring, submit_libaio,
                           submit_ring_entry)
 
@@ -26,10 +25,7 @@ def cluster(make_cluster):
 def tracing_cluster(request, cluster):
     """With "untraceable", node-0 may not read /proc/TID/syscall of the test."""
     if request.param == "untraceable":
-        cluster.terminate("node-0")
-        subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace",
-                        *make_command("cluster", "start", cluster.directory, "node-0")], check=True)
-        cluster.run_command("status")
+        cluster.restart_without_tracing("node-0")
     yield cluster
     assert ("caller_inspection_failure_count" in cluster.get_stats(0)) == (request.param == "untraceable")
 
@@ -137,22 +133,6 @@ def test_asynchronous_read_sees_remote_growth(cluster, submit):
             os.write(writer, b"second")
             wait_until(lambda: submit(False, reader, buffer, 100, 5) == 6)
     assert buffer.value == b"second"
-
-
-@pytest.mark.parametrize("file_size, read_size",
-                         [(5, 100), (5, 40 * MIB), (20 * MIB, 21 * MIB), (20 * MIB, 40 * MIB)])
-def test_io_uring_read_across_the_end_is_short(cluster, file_size, read_size):
-    local, remote = cluster.get_paths("file")
-    data = random.Random(1).randbytes(file_size)
-    remote.write_bytes(data)
-    buffer = ctypes.create_string_buffer(read_size)
-    with open_descriptor(local) as descriptor:
-        for _ in range(2):
-            assert submit_io_uring(False, descriptor, buffer, read_size, 0) == file_size
-            assert buffer[:file_size + 1] == data + b"\0"
-        # These calls look like the continuation of a short read.
-        for size in [read_size, read_size, read_size - file_size]:
-            assert os.pread(descriptor, size, 0) == data[:size]
 
 
 def test_ranks_of_two_mounts_extend_one_file(cluster):

@@ -39,7 +39,7 @@ TEST(ConfigFileTest, ReadsSettingsAndKeepsDefaults) {
   EXPECT_EQ(config->lease_duration, 2500ms);
   EXPECT_EQ(config->log_size, 2 * kMiB);
   EXPECT_FALSE(config->use_direct_io);
-  EXPECT_EQ(config->atomic_write_size, Config().atomic_write_size);
+  EXPECT_EQ(config->fuse_request_size, Config().fuse_request_size);
   EXPECT_EQ(config->managers.at(0).address, (Address{"m0", 7000}));
   EXPECT_EQ(config->block_servers.at(2).failure_group, "b2");
   EXPECT_EQ(config->block_servers.at(2).disk_size, 4 * kGiB);

@@ -5,22 +5,19 @@
 #include <sstream>
 
 #include "base/types.h"
-#include "fuse/caller_inspector.h"
+#include "fuse/caller_thread.h"
 #include "fuse/kernel_limits.h"
 #include "fuse/mount_point.h"
-#include "simulator/assertions.h"
 
 namespace gyrefs::fuse {
 namespace {
-
-using testing::HasSubstr;
 
 class KernelLimitsTest : public testing::Test {
  protected:
   void TearDown() override { unlink(path_.c_str()); }
 
-  Result<uint16_t> ensure_page_count(uint64_t page_count) {
-    return ensure_max_pages(page_count * getpagesize(), logger_, path_);
+  uint16_t choose_page_count(uint64_t page_count) {
+    return choose_request_limit(page_count * getpagesize(), logger_, path_).page_count;
   }
   uint64_t read_limit() const {
     uint64_t limit = 0;
@@ -34,19 +31,32 @@ class KernelLimitsTest : public testing::Test {
 
 TEST_F(KernelLimitsTest, RaisesLimitAndNeverLowersIt) {
   std::ofstream(path_) << "256\n";
-  const uint16_t max_pages = ensure_page_count(4096).value();
-  EXPECT_GT(max_pages, 4096);
-  EXPECT_EQ(read_limit(), max_pages);
-  EXPECT_GT(ensure_page_count(16).value(), 16);
-  EXPECT_EQ(read_limit(), max_pages);
+  EXPECT_EQ(choose_page_count(4096), 4096);
+  EXPECT_EQ(read_limit(), 4096);
+  EXPECT_EQ(choose_page_count(16), 16);
+  EXPECT_EQ(read_limit(), 4096);
 }
 
-TEST_F(KernelLimitsTest, AcceptsOnlySmallAtomicSizeOnOldKernel) {
-  EXPECT_THAT(std::string(ensure_page_count(256).status().message()), HasSubstr("Linux 6.13"));
-  EXPECT_EQ(ensure_page_count(255).value(), 256);
+TEST_F(KernelLimitsTest, UsesFixedLimitOfOldKernel) {
+  EXPECT_EQ(choose_page_count(4096), 256);
+  EXPECT_EQ(choose_page_count(32), 32);
 }
 
-TEST_F(KernelLimitsTest, RejectsSizeBeyondProtocol) { EXPECT_ERROR(EINVAL, ensure_page_count(65535)); }
+TEST(RequestLimitTest, CountsPagesOfEachBuffer) {
+  const uint64_t page_size = getpagesize();
+  const RequestLimit limit{4};
+  const std::array unaligned{CallerThread::make_buffer(page_size - 1, 10 * page_size)};
+  EXPECT_FALSE(limit.is_filled_by(2 * page_size + 1, unaligned));
+  EXPECT_FALSE(limit.can_be_filled_by(2 * page_size + 1, 1));
+  EXPECT_TRUE(limit.is_filled_by(2 * page_size + 2, unaligned));
+  EXPECT_TRUE(limit.can_be_filled_by(2 * page_size + 2, 1));
+
+  const std::vector small_buffers(8, CallerThread::make_buffer(page_size, 10));
+  EXPECT_FALSE(limit.is_filled_by(30, small_buffers));
+  EXPECT_TRUE(limit.is_filled_by(31, small_buffers));
+  EXPECT_FALSE(limit.can_be_filled_by(3, 8));
+  EXPECT_TRUE(limit.can_be_filled_by(4, 8));
+}
 
 TEST(MountTableTest, FindsTopmostMount) {
   const auto find = [](const std::string& path) {

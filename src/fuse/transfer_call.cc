@@ -1,0 +1,313 @@
+#include "fuse/transfer_call.h"
+
+#include <absl/strings/str_cat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/types.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// The number of bytes that are compared if only one submission is in question.
+constexpr size_t kSampleSize = 4 * kKiB;
+
+// How well a submission explains a transfer, in ascending order.
+enum class Fit : uint8_t {
+  // Its buffers are unreadable, too small, or hold other data.
+  kUnconfirmed,
+  // It is longer, and the request is not full: the kernel has met a bad address or RLIMIT_FSIZE.
+  kShortened,
+  kExact,
+};
+
+struct Candidate {
+  Submission submission;
+  Fit fit = Fit::kUnconfirmed;
+  std::vector<iovec> buffers;
+  uint64_t size = 0;
+};
+
+bool is_appending(const Submission& submission, const Transfer& transfer) {
+  return transfer.direction == Direction::kWrite &&
+         ((submission.flags & RWF_APPEND) != 0 ||
+          (transfer.has_append_descriptor && (submission.flags & Submission::kNoAppendFlag) == 0));
+}
+
+bool uses_position(const Submission& submission, const Transfer& transfer) {
+  return submission.offset == Submission::kFilePosition && !is_appending(submission, transfer);
+}
+
+bool is_plausible(const Submission& submission, const Transfer& transfer) {
+  return (submission.is_vector || submission.length >= transfer.size) &&
+         (submission.offset == transfer.offset || submission.offset == Submission::kFilePosition ||
+          is_appending(submission, transfer));
+}
+
+std::vector<Submission> filter_plausible(std::vector<Submission> submissions, const Transfer& transfer) {
+  std::erase_if(submissions,
+                [&](const Submission& submission) { return !is_plausible(submission, transfer); });
+  return submissions;
+}
+
+bool lacks_data(const Transfer& transfer) {
+  return transfer.direction == Direction::kWrite && transfer.data.size() < transfer.size;
+}
+
+// True if the request is the whole call of `submission`, as far as that shows without its buffers.
+bool is_single_request(const Submission& submission, const Transfer& transfer) {
+  if (lacks_data(transfer)) return false;
+  return submission.is_vector ? !transfer.limit.can_be_filled_by(transfer.size, submission.length)
+                              : submission.length == transfer.size;
+}
+
+// Returns nullopt if the descriptor is closed or unknown, or the kernel does not show its inode.
+std::optional<bool> has_same_file(const CallerThread& thread, const Submission& submission,
+                                  const Transfer& transfer) {
+  if (!submission.descriptor) return {};
+  // Unlike stat, this sends no request to the mount.
+  const std::string text = thread.read_file(absl::StrCat("fdinfo/", *submission.descriptor)).value_or("");
+  const std::optional<uint64_t> position = find_labelled_number(text, "pos:");
+  if (position && uses_position(submission, transfer) && *position != transfer.offset) return false;
+  const std::optional<uint64_t> inode_number = find_labelled_number(text, "ino:");
+  return inode_number ? std::optional(*inode_number == transfer.inode_number) : std::nullopt;
+}
+
+Candidate examine_submission(const CallerThread& thread, const Submission& submission,
+                             const Transfer& transfer, size_t compared_size) {
+  Candidate candidate{.submission = submission,
+                      .buffers = read_buffer_list(thread, submission).value_or(std::vector<iovec>())};
+  for (const iovec& buffer : candidate.buffers) candidate.size += buffer.iov_len;
+  if (candidate.size < transfer.size) return candidate;
+  if (const size_t size = std::min(compared_size, transfer.data.size()); size > 0) {
+    const auto bytes = thread.read_elements<uint8_t>(candidate.buffers, size);
+    if (!bytes.ok() || !std::ranges::equal(*bytes, std::span(transfer.data.data(), size))) return candidate;
+  }
+  const bool is_exact =
+      candidate.size == transfer.size || transfer.limit.is_filled_by(transfer.size, candidate.buffers);
+  candidate.fit = is_exact ? Fit::kExact : Fit::kShortened;
+  return candidate;
+}
+
+// Returns those of the plausible `submissions` that fit best.
+std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector<Submission> submissions,
+                                         const Transfer& transfer) {
+  std::ranges::sort(submissions);
+  submissions.erase(std::ranges::unique(submissions).begin(), submissions.end());
+  std::erase_if(submissions, [&](const Submission& submission) {
+    return !has_same_file(thread, submission, transfer).value_or(true);
+  });
+  std::vector<Candidate> candidates;
+  for (const Submission& submission : submissions) {
+    Candidate candidate =
+        examine_submission(thread, submission, transfer, submissions.size() > 1 ? SIZE_MAX : kSampleSize);
+    if (!candidates.empty() && candidate.fit > candidates[0].fit) candidates.clear();
+    if (candidates.empty() || candidate.fit == candidates[0].fit) candidates.push_back(std::move(candidate));
+  }
+  return candidates;
+}
+
+// The kernel counts a call of the read or write family when it returns.
+Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
+  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
+  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
+}
+
+// Sets the size and the buffers of `call`, whose submission is that of `candidate`.
+Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
+                     TransferCall& call) {
+  uint64_t size =
+      transfer.limit.is_filled_by(transfer.size, candidate.buffers) ? candidate.size : transfer.size;
+  if (transfer.direction == Direction::kWrite && size > transfer.size) {
+    ASSIGN_OR_RETURN(const std::string limits, thread.read_file("limits"));
+    const uint64_t file_size_limit = find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
+    size = std::clamp(file_size_limit - std::min(file_size_limit, transfer.offset), transfer.size, size);
+  }
+  call.size = size;
+  call.max_buffer_count = candidate.buffers.size();
+  call.buffers = std::move(candidate.buffers);
+  call.is_shortened_ring_write = call.interface == Interface::kIoUring &&
+                                 transfer.direction == Direction::kWrite && size < candidate.size;
+  return {};
+}
+
+// Returns nullopt if the registers are those of another call: io_uring also works when a call returns.
+Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thread,
+                                                         const Submission& submission,
+                                                         const Transfer& transfer) {
+  TransferCall call{.interface = Interface::kSystemCall,
+                    .size = transfer.size,
+                    .is_append = is_appending(submission, transfer)};
+  if (!is_plausible(submission, transfer)) return std::nullopt;
+  if (is_single_request(submission, transfer)) return call;
+
+  Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);
+  if (candidate.size < transfer.size) return std::nullopt;
+  // Equal data also identifies a write through a stacked file system, whose descriptor has another inode.
+  const bool is_confirmed = transfer.direction == Direction::kWrite ? candidate.fit != Fit::kUnconfirmed
+                                                                    : candidate.size == transfer.size;
+  if (!is_confirmed && !has_same_file(thread, submission, transfer).value_or(true)) return std::nullopt;
+  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidate), transfer, call));
+  if (call.size > transfer.size) {
+    call.submissions = {submission};
+    if (const auto count = count_finished_calls(thread, transfer.direction); count.ok()) {
+      call.finished_call_count = *count;
+    }
+  }
+  return call;
+}
+
+// Returns the value of `get_value` if that is the same for all `elements`.
+template <typename Element, typename Function,
+          typename Value = std::decay_t<std::invoke_result_t<Function, Element>>>
+std::optional<Value> find_common_value(const std::vector<Element>& elements, Function get_value) {
+  const auto differs = [&](const Element& element) { return get_value(element) != get_value(elements[0]); };
+  if (elements.empty() || std::ranges::any_of(elements, differs)) return {};
+  return get_value(elements[0]);
+}
+
+// True if all plausible `submissions` lead to the same handling of the request, so that none is examined.
+bool is_unambiguous(const std::vector<Submission>& submissions, const Transfer& transfer, bool is_complete) {
+  const std::optional<bool> is_append = find_common_value(
+      submissions, [&](const Submission& submission) { return is_appending(submission, transfer); });
+  if (!is_append) return false;
+  // An append must not be mistaken for a finished entry, nor the reverse.
+  if (!is_complete && *is_append != transfer.has_append_descriptor) return false;
+  if (!is_complete && !*is_append && transfer.may_be_append) return false;
+  return std::ranges::all_of(submissions, [&](const Submission& submission) {
+    return !uses_position(submission, transfer) && is_single_request(submission, transfer);
+  });
+}
+
+// Those of libaio include the current submission. Those of io_uring may not.
+Result<TransferCall> identify_submission(const CallerThread& thread, Interface interface,
+                                         const std::vector<Submission>& all_submissions,
+                                         const Transfer& transfer) {
+  const bool is_complete = interface == Interface::kLibaio;
+  TransferCall call{.interface = interface};
+  const std::vector<Submission> submissions = filter_plausible(all_submissions, transfer);
+  if (is_unambiguous(submissions, transfer, is_complete)) {
+    call.size = transfer.size;
+    call.is_append = is_appending(submissions[0], transfer);
+    return call;
+  }
+
+  std::vector<Candidate> candidates = select_candidates(thread, submissions, transfer);
+  if (candidates.empty()) return call;
+  const Fit fit = candidates[0].fit;
+  // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
+  const bool has_offset = std::ranges::any_of(
+      candidates, [&](const Candidate& candidate) { return !uses_position(candidate.submission, transfer); });
+  for (const Candidate& candidate : candidates) {
+    const Submission& submission = candidate.submission;
+    call.max_buffer_count = std::max(call.max_buffer_count, submission.get_buffer_count());
+    call.uses_ring_position |=
+        !is_complete && uses_position(submission, transfer) &&
+        has_same_file(thread, submission, transfer).value_or(fit == Fit::kExact && !has_offset);
+  }
+  if (!is_complete && fit == Fit::kUnconfirmed) return call;
+  call.is_append = find_common_value(
+      candidates, [&](const Candidate& candidate) { return is_appending(candidate.submission, transfer); });
+
+  const bool is_write = transfer.direction == Direction::kWrite;
+  // A read that is longer may be the one that this request continues.
+  if (!is_complete && !is_write && fit == Fit::kShortened) return call;
+  const std::optional<uint64_t> size = find_common_value(candidates, std::mem_fn(&Candidate::size));
+  if (size < transfer.size) return call;
+  // Writes that have the same first request can differ in the rest.
+  const bool needs_buffers = is_write && (size > transfer.size || lacks_data(transfer));
+  const auto get_address = [](const Candidate& candidate) { return candidate.submission.address; };
+  if (needs_buffers && !find_common_value(candidates, get_address)) return call;
+  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidates[0]), transfer, call));
+  if (call.size > transfer.size) call.submissions = all_submissions;
+  return call;
+}
+
+TransferCall make_kernel_call(const Transfer& transfer) {
+  return {
+      .interface = Interface::kKernel, .size = transfer.size, .is_append = transfer.has_append_descriptor};
+}
+
+Result<TransferCall> identify_ring_entry(const CallerThread& thread, const SystemCall& system_call,
+                                         const Transfer& transfer, bool uses_cache) {
+  ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction, uses_cache));
+  if (rings.is_kernel_thread && !uses_cache) {
+    return make_kernel_call(transfer);
+  }
+  const auto may_be_waiting = [&](const Submission& entry) {
+    return (rings.is_submitting || entry.is_deferred) && is_plausible(entry, transfer) &&
+           (entry.is_vector || entry.length == transfer.size ||
+            transfer.limit.can_be_filled_by(transfer.size, 1));
+  };
+  const size_t waiting_count = std::ranges::count_if(rings.submissions, may_be_waiting);
+  ASSIGN_OR_RETURN(TransferCall call,
+                   identify_submission(thread, Interface::kIoUring, rings.submissions, transfer));
+  // The polling thread of a ring has no user code either.
+  call.is_ring_worker = transfer.direction == Direction::kRead && system_call.has_no_user_code &&
+                        thread.read_file("comm").value_or("").starts_with("iou-wrk");
+  if (!call.is_ring_worker) call.waiting_entry_count = waiting_count;
+  return call;
+}
+
+bool is_kernel_transfer(const SystemCall& call) {
+  constexpr std::array kNumbers{SYS_sendfile, SYS_splice,   SYS_copy_file_range,
+                                SYS_execve,   SYS_execveat, SYS_finit_module};
+  return std::ranges::find(kNumbers, call.number) != kNumbers.end();
+}
+
+}  // namespace
+
+Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
+  ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
+  if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {
+    ASSIGN_OR_RETURN(std::optional<TransferCall> call, identify_system_call(thread, *submission, transfer));
+    if (call) return *std::move(call);
+  } else if (system_call.number == SYS_io_submit) {
+    ASSIGN_OR_RETURN(const auto submissions,
+                     read_libaio_submissions(thread, system_call, transfer.direction));
+    if (!filter_plausible(submissions, transfer).empty()) {
+      return identify_submission(thread, Interface::kLibaio, submissions, transfer);
+    }
+  } else if (is_kernel_transfer(system_call)) {
+    return make_kernel_call(transfer);
+  }
+  Result<TransferCall> call = identify_ring_entry(thread, system_call, transfer, true);
+  return call.ok() && call->size ? call : identify_ring_entry(thread, system_call, transfer, false);
+}
+
+Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer) {
+  ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
+  const std::optional<Submission> synchronous = decode_system_call(system_call, transfer.direction);
+  if (call.interface == Interface::kSystemCall) {
+    if (synchronous != call.submissions.at(0)) return false;
+    return !call.finished_call_count ||
+           count_finished_calls(thread, transfer.direction).value_or(UINT64_MAX) == call.finished_call_count;
+  }
+  // An asynchronous call has ended if a submission that is newer than its first request explains this one.
+  std::vector<Submission> submissions;
+  if (call.interface == Interface::kLibaio) {
+    if (system_call.number != SYS_io_submit) return false;
+    ASSIGN_OR_RETURN(submissions, read_libaio_submissions(thread, system_call, transfer.direction));
+  } else {
+    ASSIGN_OR_RETURN(RingContents rings, read_ring_submissions(thread, transfer.direction, true));
+    submissions = std::move(rings.submissions);
+    if (synchronous) submissions.push_back(*synchronous);
+  }
+  submissions = filter_plausible(std::move(submissions), transfer);
+  std::erase_if(submissions, [&](const Submission& submission) {
+    return std::ranges::find(call.submissions, submission) != call.submissions.end();
+  });
+  const std::vector<Candidate> candidates = select_candidates(thread, std::move(submissions), transfer);
+  return candidates.empty() || candidates[0].fit == Fit::kUnconfirmed;
+}
+
+Result<Buffer> copy_call_data(const CallerThread& thread, const TransferCall& call) {
+  const Buffer data = Buffer::allocate(call.size.value());
+  ASSIGN_OR_RETURN(const size_t size, thread.read_memory(call.buffers, {data.data(), data.size()}));
+  if (size < data.size()) return make_error(EFAULT);
+  return data;
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,41 @@
+#include "fuse/transfer_context.h"
+
+namespace gyrefs::fuse {
+
+Task<Result<TransferCall>> TransferContext::identify_call(const Request& request, Transfer transfer) {
+  Result<TransferCall> call = co_await session.callers.inspect_caller(
+      request, [transfer](const CallerThread& thread) { return fuse::identify_call(thread, transfer); });
+  if (call.ok()) co_return call;
+  if (get_error_number(call.status()) == ETIMEDOUT)
+    co_return make_error(EIO, "the caller's inspection timed out");
+  co_return TransferCall();
+}
+
+Task<Result<bool>> TransferContext::confirm_call(const Request& request, const SplitCall& split,
+                                                 Transfer transfer) {
+  const Result<bool> is_same = co_await session.callers.inspect_caller(
+      request, [call = split.call, transfer](const CallerThread& thread) {
+        return is_same_call(thread, *call, transfer);
+      });
+  if (!is_same.value_or(false)) split_calls.remove_call(request.header.pid);
+  co_return is_same.ok() ? is_same : make_error(EIO, "cannot inspect the caller of a split call");
+}
+
+Status TransferContext::refuse_call(const Request& request, int error_number, std::string_view reason) {
+  session.count_event("refused_call_count");
+  if (logged_reasons_.emplace(reason).second) {
+    session.logger.warn("refused a call of thread {} on inode {}: {}", request.header.pid, request.inode,
+                        reason);
+  }
+  return make_error(error_number, reason);
+}
+
+Status TransferContext::check_position(const Request& request, const TransferCall& call) {
+  if (!call.uses_ring_position) return {};
+  return refuse_call(
+      request, EINVAL,
+      "the kernel does not advance the file position after an io_uring request with the offset "
+      "-1; pass the offset");
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "fuse/session_context.h"
+#include "fuse/split_call_table.h"
+
+namespace gyrefs::fuse {
+
+// What DirectReader and DirectWriter share.
+class TransferContext {
+ public:
+  TransferContext(const SessionContext& session_context, RequestLimit request_limit)
+      : session(session_context), limit(request_limit), memory(session.runtime), split_calls(session) {}
+
+  // Returns a call of Interface::kUnknown if the thread cannot be inspected. Fails with EIO after a timeout.
+  Task<Result<TransferCall>> identify_call(const Request& request, Transfer transfer);
+  // Returns true if `transfer` belongs to `split`. Otherwise removes that call.
+  Task<Result<bool>> confirm_call(const Request& request, const SplitCall& split, Transfer transfer);
+  // Returns `error_number`, and logs `reason` the first time.
+  Status refuse_call(const Request& request, int error_number, std::string_view reason);
+  // Fails if the kernel would not advance the file position after `call`.
+  Status check_position(const Request& request, const TransferCall& call);
+
+  const SessionContext session;
+  const RequestLimit limit;
+  UserMemory memory;
+  SplitCallTable split_calls;
+
+ private:
+  std::set<std::string, std::less<>> logged_reasons_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,125 @@
+"""What a request does not say about an io_uring entry: its flags, its offset, and whether it continues a read."""
+
+import ctypes
+import errno
+import os
+import random
+
+import pytest
+from harness import KIB, MIB, open_descriptor
+from system_calls import (IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
+                          IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry, submit_io_uring)
+
+pytestmark = pytest.mark.sanitizer
+REMOTE_DATA = b"remote data\n"
+LOCAL_DATA = ctypes.create_string_buffer(b"local\n", 6)
+# The setup flags, the entry flags and the open flags with which each kind of thread performs an entry.
+RING_MODES = [(0, 0, 0), (0, 0, os.O_DIRECT), (0, IOSQE_ASYNC, 0), (IORING_SETUP_SQPOLL, 0, os.O_DIRECT)]
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, disk_size="128MiB", fuse_request_size="1MiB")
+
+
+def make_read(descriptor, buffer, offset=0, entry_flags=0):
+    return make_ring_entry(IORING_OP_READ, descriptor, offset, get_address(buffer), len(buffer), 0, entry_flags)
+
+
+def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
+    return make_ring_entry(IORING_OP_WRITE, descriptor, offset, get_address(buffer), len(buffer), flags,
+                           entry_flags)
+
+
+def test_read_across_the_end_is_short(cluster):
+    local, remote = cluster.get_paths("file")
+    for file_size, read_size in [(5, 100), (50, 100), (5, 3 * MIB), (2 * MIB, 2 * MIB + 9), (2 * MIB + 1, 5 * MIB)]:
+        data = random.Random(1).randbytes(file_size)
+        remote.write_bytes(data)
+        for setup_flags, entry_flags, open_flags in RING_MODES:
+            with open_descriptor(local, os.O_RDONLY | open_flags) as descriptor, Ring(8, setup_flags) as ring:
+                for _ in range(3):
+                    buffer = ctypes.create_string_buffer(read_size)
+                    assert ring.run_entries(make_read(descriptor, buffer, 0, entry_flags)) == [file_size]
+                    assert buffer[:file_size + 1] == data + b"\0"
+                # These calls look like the continuation of a short read.
+                for size in [read_size, read_size, read_size - file_size]:
+                    assert os.pread(descriptor, size, 0) == data[:size]
+
+
+def test_read_after_a_short_pread_is_no_continuation(cluster):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"x" * 4 * KIB)
+    buffer = ctypes.create_string_buffer(4 * KIB)
+    with open_descriptor(path) as descriptor, open_descriptor(cluster.mounts[0] / "copy") as target:
+        for pread_size, ring_size in [(8 * KIB, 4 * KIB), (32 * MIB, 100)]:
+            os.pread(descriptor, pread_size, 0)
+            assert submit_io_uring(False, descriptor, buffer, ring_size, 0) == ring_size
+        os.pread(descriptor, 32 * MIB, 0)
+        assert os.sendfile(target, descriptor, 0, 4 * KIB) == 4 * KIB
+
+
+@pytest.mark.parametrize("sizes", [(100, 95), (3 * MIB, 3 * MIB)])
+def test_read_that_equals_a_continuation_gets_no_repeated_data(cluster, sizes):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"first")
+    for setup_flags, first_flags in [(0, 0), (IORING_SETUP_SQPOLL, 0), (0, IOSQE_IO_HARDLINK)]:
+        buffers = [ctypes.create_string_buffer(size) for size in sizes]
+        with open_descriptor(path) as descriptor, Ring(8, setup_flags) as ring:
+            results = ring.run_entries(make_read(descriptor, buffers[0], 0, first_flags),
+                                       make_read(descriptor, buffers[1]))
+        assert (results[0], buffers[0].value) == (5, b"first")
+        assert (results[1], buffers[1].value) in [(5, b"first"), (-errno.EINTR, b"")]
+
+
+def test_read_of_an_untraceable_caller_is_exact(cluster):
+    cluster.restart_without_tracing("node-0")
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"first")
+    buffer = ctypes.create_string_buffer(3 * MIB)
+    with open_descriptor(path) as descriptor:
+        for size in (100, 3 * MIB):
+            assert submit_io_uring(False, descriptor, buffer, size, 0) == 5
+            assert buffer.value == b"first"
+        # Python repeats a call that fails with EINTR.
+        assert [os.pread(descriptor, size, 0) for size in (100, 95)] == [b"first"] * 2
+
+
+def test_offset_of_minus_one_is_refused(cluster):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(REMOTE_DATA)
+    buffer = ctypes.create_string_buffer(4)
+    for setup_flags, entry_flags, open_flags in RING_MODES:
+        with open_descriptor(local, os.O_RDWR | open_flags) as descriptor, Ring(8, setup_flags) as ring:
+            for position in (0, 3):
+                os.lseek(descriptor, position, os.SEEK_SET)
+                for entry in (make_read(descriptor, buffer, -1, entry_flags),
+                              make_write(descriptor, LOCAL_DATA, -1, 0, entry_flags)):
+                    assert ring.run_entries(entry) == [-errno.EINVAL]
+                    assert os.lseek(descriptor, 0, os.SEEK_CUR) == position
+    assert remote.read_bytes() == REMOTE_DATA
+
+
+def test_entries_of_other_files_do_not_affect_a_write(cluster, tmp_path):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local) as descriptor, open_descriptor(tmp_path / "other") as other, Ring() as ring:
+        remote.write_bytes(REMOTE_DATA)
+        assert ring.run_entries(make_write(other, LOCAL_DATA, -1), make_write(other, LOCAL_DATA, 0, os.RWF_APPEND),
+                                make_write(descriptor, LOCAL_DATA)) == [6] * 3
+    assert remote.read_bytes() == LOCAL_DATA.raw + REMOTE_DATA[6:]
+
+
+def test_append_flags_are_obeyed(cluster):
+    for index, (setup_flags, entry_flags, open_flags) in enumerate(RING_MODES):
+        local, remote = cluster.get_paths(str(index))
+        with (open_descriptor(local, os.O_WRONLY | os.O_CREAT | open_flags) as descriptor,
+              open_descriptor(local, os.O_WRONLY | os.O_APPEND | open_flags) as append_descriptor,
+              open_descriptor(remote, os.O_WRONLY | os.O_APPEND) as remote_descriptor):
+            with Ring(8, setup_flags) as ring:
+                for target, offset, flags in [(descriptor, 0, os.RWF_APPEND), (descriptor, -1, os.RWF_APPEND),
+                                              (append_descriptor, -1, 0)]:
+                    os.write(remote_descriptor, REMOTE_DATA)
+                    assert ring.run_entries(make_write(target, LOCAL_DATA, offset, flags, entry_flags)) == [6]
+                header = ctypes.create_string_buffer(b"HEADER", 6)
+                assert ring.run_entries(make_write(append_descriptor, header, 0, RWF_NOAPPEND, entry_flags)) == [6]
+        assert remote.read_bytes() == b"HEADER" + ((REMOTE_DATA + LOCAL_DATA.raw) * 3)[6:]

@@ -1,0 +1,177 @@
+"""Calls that the kernel splits into several requests take effect as a whole."""
+
+import ctypes
+import errno
+import functools
+import mmap
+import os
+import random
+import subprocess
+import sys
+
+import pytest
+from harness import KIB, MIB, open_descriptor, run_concurrently
+from records import count_records, make_record
+from system_calls import (IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITEV, LIBC, expect_error, get_address,
+                          make_control_block, make_vector, submit_control_blocks, submit_io_uring, submit_libaio,
+                          submit_ring_entry)
+
+pytestmark = pytest.mark.sanitizer
+REQUEST_SIZE = 128 * KIB
+APPEND_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+LIMITED_WRITE = """
+import os, resource, sys
+resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv[2]),) * 2)
+print(os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b"x" * 1000000))
+"""
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, fuse_request_size="128KiB")
+
+
+def split_into_buffers(data, buffer_count):
+    size = -(-len(data) // buffer_count)
+    parts = [data[offset:offset + size] for offset in range(0, len(data), size)]
+    return [ctypes.create_string_buffer(part, len(part)) for part in parts]
+
+
+def write_with_libaio(descriptor, buffers):
+    vector = make_vector(buffers)
+    return submit_control_blocks([make_control_block(IOCB_CMD_PWRITEV, descriptor, vector, len(buffers), 0)])[0]
+
+
+def write_with_io_uring(descriptor, buffers):
+    vector = make_vector(buffers)
+    return submit_ring_entry(IORING_OP_WRITEV, descriptor, 0, get_address(vector), len(buffers))
+
+
+def check_concurrent_appends(cluster, write, open_flags, record_size, buffer_count, record_count):
+    paths = cluster.get_paths(f"log-{write.__name__}-{buffer_count}")
+
+    def append_records(writer):
+        records = [make_record(writer, number, record_size) for number in range(record_count)]
+        buffer_lists = [split_into_buffers(record, buffer_count) for record in records]
+        with open_descriptor(paths[writer], open_flags) as descriptor:
+            for record, buffers in zip(records, buffer_lists):
+                assert write(descriptor, buffers) == len(record)
+
+    run_concurrently([functools.partial(append_records, writer) for writer in range(len(paths))])
+    assert count_records(paths[0].read_bytes(), len(paths)) == [record_count] * len(paths)
+
+
+def append_with_flag(descriptor, buffers):
+    return os.pwritev(descriptor, buffers, 0, os.RWF_APPEND)
+
+
+@pytest.mark.parametrize("record_size, buffer_count", [(MIB, 1), (3000, 300)])
+def test_concurrent_appends_are_contiguous(cluster, record_size, buffer_count):
+    for write in (os.writev, write_with_libaio, write_with_io_uring):
+        check_concurrent_appends(cluster, write, APPEND_FLAGS, record_size, buffer_count, 10)
+    check_concurrent_appends(cluster, append_with_flag, os.O_WRONLY | os.O_CREAT, record_size, buffer_count, 10)
+    assert cluster.get_stats(0)["split_call_count"] >= 40
+
+
+def test_appends_above_the_default_request_size_are_contiguous(make_cluster):
+    check_concurrent_appends(make_cluster(nodes=2), os.writev, APPEND_FLAGS, 33 * MIB, 1, 2)
+
+
+@pytest.mark.parametrize("submit", [submit_libaio, submit_io_uring])
+def test_asynchronous_calls_are_not_torn(cluster, submit):
+    size = MIB + 1
+    local, remote = cluster.get_paths("file")
+    local.write_bytes(bytes(size))
+    target = ctypes.create_string_buffer(size)
+    with open_descriptor(local) as writer, open_descriptor(remote) as reader:
+
+        def overwrite_file():
+            for value in range(40):
+                assert submit(True, writer, ctypes.create_string_buffer(bytes([value]) * size), size, 0) == size
+
+        def check_file():
+            assert submit(False, reader, target, size, 0) == size
+            assert target.raw.count(target[0]) == size
+
+        run_concurrently([overwrite_file], [check_file])
+
+
+def test_appends_of_one_io_submit_keep_their_data(cluster):
+    local, remote = cluster.get_paths("file")
+    contents = [bytes(8 * KIB) + random.Random(index).randbytes(300 * KIB) for index in range(3)]
+    buffers = [ctypes.create_string_buffer(content, len(content)) for content in contents]
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        blocks = [make_control_block(IOCB_CMD_PWRITE, descriptor, buffer, len(buffer), 0) for buffer in buffers]
+        assert submit_control_blocks(blocks) == [len(content) for content in contents]
+    assert remote.read_bytes() == b"".join(contents)
+
+
+def test_write_ends_at_the_file_size_limit(cluster):
+    local, remote = cluster.get_paths("file")
+    limit = 2 * REQUEST_SIZE + 1000
+    assert int(subprocess.check_output([sys.executable, "-c", LIMITED_WRITE, local, str(limit)])) == limit
+    assert remote.read_bytes() == b"x" * limit
+
+
+def map_buffer_with_guard(accessible_size, size):
+    """Returns a buffer of `size` bytes whose end is inaccessible."""
+    buffer = (ctypes.c_char * size).from_buffer(mmap.mmap(-1, size))
+    guard_address = ctypes.c_void_p(get_address(buffer) + accessible_size)
+    assert LIBC.mprotect(guard_address, size - accessible_size, 0) == 0
+    return buffer
+
+
+def test_write_from_a_partly_inaccessible_buffer_has_no_effect(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local) as descriptor:
+        with expect_error(errno.EFAULT):
+            os.write(descriptor, map_buffer_with_guard(2 * REQUEST_SIZE, 4 * REQUEST_SIZE))
+        assert remote.read_bytes() == b""
+        os.write(descriptor, b"next")
+    assert remote.read_bytes() == b"next"
+
+
+def test_read_after_a_read_that_ended_early_is_current(cluster):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(bytes(4 * REQUEST_SIZE))
+    buffer = map_buffer_with_guard(REQUEST_SIZE, 4 * REQUEST_SIZE)
+    with open_descriptor(local) as reader, open_descriptor(remote) as writer:
+        for value in b"abc":
+            os.pwrite(writer, bytes([value]) * 4 * REQUEST_SIZE, 0)
+            # Each call has the same arguments, and begins where the previous one would have gone on.
+            assert LIBC.read(reader, buffer, len(buffer)) == REQUEST_SIZE
+            assert buffer[:REQUEST_SIZE] == bytes([value]) * REQUEST_SIZE
+
+
+def test_append_from_a_changing_buffer_is_written_once(cluster):
+    local, remote = cluster.get_paths("file")
+    buffer = ctypes.create_string_buffer(8 * REQUEST_SIZE)
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        sizes = run_concurrently([lambda: [os.write(descriptor, buffer) for _ in range(10)]],
+                                 [lambda: ctypes.memset(buffer, random.randrange(256), len(buffer))])[0]
+    assert sizes == [len(buffer)] * 10
+    assert remote.stat().st_size == sum(sizes)
+
+
+def test_write_from_a_private_mapping_of_the_mount(cluster):
+    """The daemon's copy faults the pages in, so the daemon serves its own page READs."""
+    data = random.Random(1).randbytes(MIB)
+    (cluster.mounts[1] / "source").write_bytes(data)
+    with open_descriptor(cluster.mounts[0] / "source") as source:
+        with mmap.mmap(source, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            (cluster.mounts[0] / "target").write_bytes(mapping)
+    assert (cluster.mounts[1] / "target").read_bytes() == data
+
+
+def test_untraceable_caller_gets_no_torn_call(cluster):
+    cluster.restart_without_tracing("node-0")
+    local, remote = cluster.get_paths("file")
+    data = random.Random(1).randbytes(MIB)
+    with open_descriptor(local) as descriptor:
+        with expect_error(errno.EMSGSIZE):
+            os.write(descriptor, data)
+        assert remote.read_bytes() == b""
+        remote.write_bytes(data)
+        result = os.pread(descriptor, MIB, 0)
+        assert 0 < len(result) < REQUEST_SIZE and data.startswith(result)
+    assert local.read_bytes() == data
