@@ -36,7 +36,7 @@ Status ForecastWorker::create_directory() {
 }
 
 Status ForecastWorker::write_terrain() {
-  ASSIGN_OR_RETURN(File file, File::create_shared(layout_.get_terrain_path(), O_WRONLY));
+  ASSIGN_OR_RETURN(File file, File::create_shared(layout_.get_terrain_path(), O_RDWR));
   const DataPattern pattern = layout_.get_terrain_pattern();
   const uint64_t stride = workload_.rank_count * kTerrainChunkSize;
   for (uint64_t offset = rank_ * kTerrainChunkSize; offset < workload_.terrain_size; offset += stride) {
@@ -71,12 +71,13 @@ Status ForecastWorker::write_checkpoint() {
   const auto deadline = Clock::now() + std::chrono::microseconds(workload_.time_limit_us);
   ASSIGN_OR_RETURN(OutcomeFile outcome_file, OutcomeFile::create(layout_.get_outcome_path(rank_)));
   const auto open_for_writing = [&](const std::filesystem::path& path, int flags) {
-    return worker_.measure_latency("open", [&] { return File::create_shared(path, O_WRONLY | flags); });
+    return worker_.measure_latency("open", [&] { return File::create_shared(path, flags); });
   };
-  ASSIGN_OR_RETURN(File checkpoint, open_for_writing(layout_.get_checkpoint_path(rank_), 0));
+  // As MPI-IO and HDF5 do. Every rank's kernel must then be told each new size.
+  ASSIGN_OR_RETURN(File checkpoint, open_for_writing(layout_.get_checkpoint_path(rank_), O_RDWR));
   std::optional<File> log;
   if (workload_.has_progress_log) {
-    ASSIGN_OR_RETURN(File file, open_for_writing(layout_.get_log_path(), O_APPEND));
+    ASSIGN_OR_RETURN(File file, open_for_writing(layout_.get_log_path(), O_WRONLY | O_APPEND));
     log.emplace(std::move(file));
   }
   if (rank_ == layout_.get_straggler_rank()) {

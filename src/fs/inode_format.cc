@@ -39,6 +39,10 @@ void set_permissions(proto::Inode& record, Permissions permissions) {
   record.set_group_id(permissions.group_id);
 }
 
+WallTime get_next_time(const proto::Inode& record, WallTime now) {
+  return std::max(now, record.change_time() + 1);
+}
+
 void record_change(proto::Inode& record, WallTime time) {
   record.set_change_time(std::max(record.change_time(), time));
 }

@@ -50,6 +50,8 @@ Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::stri
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
 void set_permissions(proto::Inode& record, Permissions permissions);
+// Returns the time for a change that the metanode executes: `now`, unless a faster clock has passed that.
+WallTime get_next_time(const proto::Inode& record, WallTime now);
 // Advances the change time to `time`.
 void record_change(proto::Inode& record, WallTime time);
 // Applies the size and time of a change of the contents. A `time` of 0 leaves the times unchanged.

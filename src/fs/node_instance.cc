@@ -21,16 +21,18 @@ NodeInstance::NodeInstance(const Environment& environment, Membership& membershi
       inodes_(context_),
       write_log_(context_),
       flusher_(context_, server, inodes_, write_log_),
+      notifier_(context_, server, inodes_, flusher_),
+      publisher_(context_, flusher_, notifier_),
       append_router_(context_, server),
-      writer_(context_, inodes_, write_log_, flusher_, append_router_),
+      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_),
       reader_(context_, write_log_, flusher_),
-      metadata_(context_, inodes_, flusher_),
+      metadata_(context_, inodes_, flusher_, publisher_),
       directories_(context_, inodes_, metadata_),
-      files_(context_, inodes_, metadata_, flusher_),
+      files_(context_, inodes_, metadata_, flusher_, publisher_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
-      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_),
+      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_, notifier_),
       inspector_(context_, server, inodes_),
       tasks_(environment.tasks) {
   tasks_.spawn(watch_for_isolation());
@@ -52,8 +54,11 @@ Task<> NodeInstance::watch_for_isolation() {
 Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) {
   if (key.kind == TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
   const InodeReference inode = inodes_.find(key.inode);
-  if (key.kind == TokenKind::kData && inode != nullptr && GYREFS_GUARD(revoke_flush)) {
-    co_await flusher_.flush(inode);
+  // A new metanode looks for dirty writes, delegations and watchers among the holders of the open token.
+  if (inode != nullptr && (key.kind == TokenKind::kData || key.kind == TokenKind::kOpen)) {
+    if (GYREFS_GUARD(revoke_flush)) co_await flusher_.flush(inode);
+    if (GYREFS_GUARD(revoked_delegation)) inode->publication.drop_delegation();
+    if (key.kind == TokenKind::kOpen) inode->publication.is_registered = false;
   }
   if (retained_mode != TokenMode::kNone) co_return;
   if (key.kind == TokenKind::kAttributes && inode != nullptr) inode->drop_attributes();
@@ -135,13 +140,17 @@ Task<Status> NodeInstance::set_extended_attribute(InodeId inode, std::string nam
                                             std::move(caller));
 }
 
-Task<Result<FileHandle>> NodeInstance::open(InodeId inode, OpenMode /*mode*/) { return files_.open(inode); }
+Task<Result<FileHandle>> NodeInstance::open(InodeId inode, OpenMode mode) { return files_.open(inode, mode); }
 
 Task<Status> NodeInstance::close(FileHandle file) { co_return files_.close(file); }
 
 Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await reader_.read(open_file.inode, make_read_range(offset, size), open_file.read_ahead);
+  CO_ASSIGN_OR_RETURN(BufferList data, co_await reader_.read(open_file.inode, make_read_range(offset, size),
+                                                             open_file.read_ahead));
+  if (const uint64_t length = get_total_size(data); length > 0 && GYREFS_GUARD(read_publication))
+    CO_RETURN_IF_ERROR(co_await publisher_.publish_size(open_file.inode, offset + length));
+  co_return data;
 }
 
 Task<Result<BufferList>> NodeInstance::read_without_token(FileHandle file, uint64_t offset, uint64_t size) {
@@ -167,10 +176,9 @@ Task<Status> NodeInstance::clear_privileges(FileHandle file, Credentials caller)
 
 Task<Status> NodeInstance::flush(FileHandle file) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  // Every stat asks the holder of the highest write token, so its times are exact without a flush.
-  const Range highest =
-      tokens_.get_held_range({file.inode, TokenKind::kData}, TokenMode::kWrite, kInfinity - 1);
-  if (highest.is_empty()) co_await flusher_.flush(open_file.inode);
+  // A stat asks the only writer for its dirty bytes, so the block count is exact without a flush.
+  if (tokens_.get_held_range({file.inode, TokenKind::kData}, TokenMode::kWrite, 0) != kWholeRange)
+    co_await flusher_.flush(open_file.inode);
   co_return Status();
 }
 
@@ -192,7 +200,9 @@ Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hol
 
 Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, SeekTarget target) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await reader_.seek(open_file.inode, offset, target);
+  CO_ASSIGN_OR_RETURN(const uint64_t position, co_await reader_.seek(open_file.inode, offset, target));
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_size(open_file.inode, position));
+  co_return position;
 }
 
 Task<Status> NodeInstance::set_lock(FileHandle file, FileLock lock, Event* cancellation) {

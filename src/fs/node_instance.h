@@ -72,6 +72,8 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   InodeCache inodes_;
   WriteLog write_log_;
   Flusher flusher_;
+  SizeNotifier notifier_;
+  SizePublisher publisher_;
   AppendRouter append_router_;
   FileWriter writer_;
   FileReader reader_;

@@ -6,7 +6,6 @@ namespace gyrefs::fuse {
 namespace {
 
 constexpr Duration kRetentionDuration = 2s;
-constexpr Duration kSizeRefreshInterval = 1s;
 
 }  // namespace
 
@@ -32,30 +31,10 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
     node->record_attributes(*attributes);
     // The reply to CREATE carries the size.
     if (request.header.opcode == FUSE_OPEN) co_await context_.cache.synchronize_size(node);
-    if (!std::exchange(is_refreshing_sizes_, true)) tasks_.spawn(refresh_cached_sizes());
   }
   context_.files.set_minimum_cached_size(number, node->size.get_lower_bound());
   // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.
   co_return fuse_open_out{.fh = number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
-}
-
-// Asynchronous reads and sendfile stop at the cached size without a request.
-Task<> OpenRequests::refresh_cached_sizes() {
-  std::set<InodeId> inodes;
-  do {
-    co_await context_.runtime.sleep_for(kSizeRefreshInterval);
-    inodes.clear();
-    for (const auto& [number, file] : context_.files.get_files()) {
-      if (file.read_node != nullptr) inodes.insert(file.handle.inode);
-    }
-    if (inodes.empty()) is_refreshing_sizes_ = false;
-    for (const InodeId inode : inodes) {
-      const Result<Attributes> attributes = co_await context_.node.run(
-          [inode](FileSystem& file_system) { return file_system.get_attributes(inode); });
-      if (attributes.ok())
-        co_await context_.cache.update_size(inode, attributes->generation, attributes->size);
-    }
-  } while (!inodes.empty());
 }
 
 // The handle only keeps the inode alive after its removal.

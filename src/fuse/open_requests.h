@@ -23,11 +23,9 @@ class OpenRequests {
  private:
   Task<> release_after_delay(uint64_t number);
   Task<> release_locks(FileHandle file, OpenFileTable::LockOwner owner);
-  Task<> refresh_cached_sizes();
 
   SessionContext context_;
   LockRequests& locks_;
-  bool is_refreshing_sizes_ = false;
   TaskGroup tasks_;
 };
 

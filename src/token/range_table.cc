@@ -43,10 +43,8 @@ void RangeTable::raise_mode(HolderId holder, Range range, TokenMode mode) {
     for (const Range& gap : writes_.get_ranges(holder).get_gaps(range)) reads_.insert(holder, gap);
     return;
   }
-  const uint64_t previous_end = writes_.get_ranges(holder).get_end();
   reads_.erase(holder, range);
   writes_.insert(holder, range);
-  update_write_end(holder, previous_end);
 }
 
 void RangeTable::lower_mode(HolderId holder, Range range, TokenMode mode) {
@@ -56,16 +54,7 @@ void RangeTable::lower_mode(HolderId holder, Range range, TokenMode mode) {
   } else {
     reads_.erase(holder, range);
   }
-  const uint64_t previous_end = writes_.get_ranges(holder).get_end();
   writes_.erase(holder, range);
-  update_write_end(holder, previous_end);
-}
-
-void RangeTable::update_write_end(HolderId holder, uint64_t previous_end) {
-  const uint64_t end = writes_.get_ranges(holder).get_end();
-  if (end == previous_end) return;
-  write_ends_.erase({previous_end, holder});
-  if (end > 0) write_ends_.emplace(end, holder);
 }
 
 bool RangeTable::has_holder(HolderId holder) const {
@@ -115,13 +104,9 @@ Range RangeTable::widen_range(const HeldRange& request) const {
   return reads_.get_index().widen_range(request.range, range, request.holder);
 }
 
-std::vector<TokenWriter> RangeTable::list_writers(uint64_t offset) const {
-  std::vector<TokenWriter> writers;
-  for (const auto& [end, holder] : write_ends_) {
-    if (end <= offset) break;
-    writers.push_back({static_cast<Incarnation>(holder), end});
-  }
-  return writers;
+uint64_t RangeTable::get_end(HolderId holder, TokenMode mode) const {
+  const uint64_t write_end = writes_.get_ranges(holder).get_end();
+  return mode == TokenMode::kWrite ? write_end : std::max(write_end, reads_.get_ranges(holder).get_end());
 }
 
 }  // namespace gyrefs

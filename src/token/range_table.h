@@ -38,8 +38,8 @@ class RangeTable {
   std::set<HolderId> list_conflicting_holders(const HeldRange& request, size_t limit = SIZE_MAX) const;
   // Returns the maximal range around request.range that has no conflict.
   Range widen_range(const HeldRange& request) const;
-  // Returns the holders of write ranges that end above `offset`, in descending order of their ends.
-  std::vector<TokenWriter> list_writers(uint64_t offset) const;
+  // Returns the end of the last range that `holder` has in at least `mode`, or 0.
+  uint64_t get_end(HolderId holder, TokenMode mode) const;
 
  private:
   // The ranges that are held in exactly one mode, by holder and by offset.
@@ -56,11 +56,9 @@ class RangeTable {
   };
 
   bool visit_conflicts(const HeldRange& request, absl::FunctionRef<bool(const HeldRange&)> predicate) const;
-  void update_write_end(HolderId holder, uint64_t previous_end);
 
   Layer reads_;
   Layer writes_;
-  std::set<std::pair<uint64_t, HolderId>, std::greater<>> write_ends_;
 };
 
 }  // namespace gyrefs

@@ -6,7 +6,7 @@ namespace gyrefs {
 namespace {
 
 bool is_request(MessageType type) {
-  return type == MessageType::kAcquire || type == MessageType::kListWriters ||
+  return type == MessageType::kAcquire || type == MessageType::kListHolders ||
          type == MessageType::kFindConflict || type == MessageType::kBarrier;
 }
 

@@ -31,12 +31,6 @@ struct TokenKey {
   auto operator<=>(const TokenKey&) const = default;
 };
 
-struct TokenWriter {
-  Incarnation holder = kNoIncarnation;
-  // The end of the holder's last write range.
-  uint64_t end = 0;
-};
-
 // fcntl locks (POSIX and OFD) and flock locks do not conflict with each other.
 enum class LockFamily : uint8_t { kFcntl, kFlock };
 

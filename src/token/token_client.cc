@@ -56,13 +56,14 @@ class TokenClient::Implementation : ShardClient::Handler {
     co_return request;
   }
 
-  Task<std::vector<TokenWriter>> list_writers(InodeId inode, uint64_t offset) {
+  Task<std::set<Incarnation>> list_holders(TokenKey key, TokenMode mode, uint64_t offset) {
     const auto wait = begin_remote_wait();
-    TokenMessage answer = co_await queries_.call({.type = MessageType::kListWriters,
-                                                  .inode = inode,
-                                                  .kind = TokenKind::kData,
+    TokenMessage answer = co_await queries_.call({.type = MessageType::kListHolders,
+                                                  .inode = key.inode,
+                                                  .kind = key.kind,
+                                                  .mode = mode,
                                                   .range = {offset, kInfinity}});
-    co_return std::move(answer.writers);
+    co_return std::move(answer.holders);
   }
 
   std::unique_ptr<RemoteWait> begin_remote_wait() {
@@ -85,7 +86,7 @@ class TokenClient::Implementation : ShardClient::Handler {
   void handle_message(const TokenMessage& message) override {
     if (message.type == MessageType::kRevoke || message.type == MessageType::kRevokeIfUnpinned)
       ++revoke_count_;
-    if (message.type == MessageType::kWriters) {
+    if (message.type == MessageType::kHolders) {
       queries_.handle_answer(message);
     } else if (message.type == MessageType::kProbe) {
       if (is_waiting_for_others(message.get_key()))
@@ -165,8 +166,8 @@ Task<Incarnation> TokenClient::locate_metanode(InodeId inode) {
                                                          : request->located_holder;
 }
 
-Task<std::vector<TokenWriter>> TokenClient::list_writers(InodeId inode, uint64_t offset) {
-  return implementation_->list_writers(inode, offset);
+Task<std::set<Incarnation>> TokenClient::list_holders(TokenKey key, TokenMode mode, uint64_t offset) {
+  return implementation_->list_holders(key, mode, offset);
 }
 
 Task<> TokenClient::release(TokenKey key, Range range) {

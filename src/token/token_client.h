@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/range.h"
 #include "cluster/membership.h"
@@ -82,9 +83,9 @@ class TokenClient {
   // Never revokes. Waits while the holder is not active, or the token is changing hands. The result may be
   // outdated on arrival, but if it is this node, try_pin succeeds unless a revoke has begun.
   Task<Incarnation> locate_metanode(InodeId inode);
-  // Returns the holders, dead ones included, of kData write tokens that end above `offset`, as of some moment
-  // during the call, in descending order of their ends.
-  Task<std::vector<TokenWriter>> list_writers(InodeId inode, uint64_t offset);
+  // Returns the members, dead ones included, that hold at least `mode` on a range that ends above `offset`,
+  // as of some moment during the call.
+  Task<std::set<Incarnation>> list_holders(TokenKey key, TokenMode mode, uint64_t offset = 0);
 
   // Gives up `range` as a revoke would: waits for its pins and calls prepare_revoke. The server is informed
   // in the background, in batches. Returns at once if nothing in `range` is held.

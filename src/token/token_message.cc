@@ -33,11 +33,7 @@ void encode_message(const TokenMessage& message, proto::TokenStreamMessage& enco
   encoded.set_policy(static_cast<uint32_t>(message.policy));
   encoded.set_processed_count(message.processed_count);
   encoded.set_holder(message.holder);
-  for (const TokenWriter& writer : message.writers) {
-    proto::TokenWriterEntry& entry = *encoded.add_writers();
-    entry.set_holder(writer.holder);
-    entry.set_end(writer.end);
-  }
+  encoded.mutable_holders()->Add(message.holders.begin(), message.holders.end());
   encoded.set_family(static_cast<uint32_t>(message.family));
   encoded.set_owner(message.owner);
   encoded.set_process_id(message.process_id);
@@ -66,9 +62,7 @@ Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
   if (raises_mode && (message.mode == TokenMode::kNone || message.range.is_empty())) {
     return make_error(EINVAL, "token request or claim has mode kNone or an empty range");
   }
-  for (const proto::TokenWriterEntry& entry : encoded.writers()) {
-    message.writers.push_back({entry.holder(), entry.end()});
-  }
+  message.holders.insert(encoded.holders().begin(), encoded.holders().end());
   return message;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <set>
 
 #include "base/range.h"
 #include "base/result.h"
@@ -20,7 +20,7 @@ enum class MessageType : uint8_t {
   kRelease,       // The sender holds at most `mode` on `range`.
   kRefuseRevoke,  // Answers kRevokeIfUnpinned: the token is pinned.
   kStillWaiting,  // Answers kProbe: the sender waits for another process.
-  kListWriters,   // Answered with kWriters. The offset is `range.begin`.
+  kListHolders,   // Answered with kHolders: those with at least `mode` above `range.begin`.
   kFindConflict,  // Answered with kConflict.
   kBarrier,       // Answered with kDeny, which shows that earlier releases have taken effect.
 
@@ -32,7 +32,7 @@ enum class MessageType : uint8_t {
   kRevoke,            // Asks for the kRelease of `range` to `mode`.
   kRevokeIfUnpinned,  // Like kRevoke, but may be refused.
   kProbe,             // A revoke of the token is overdue.
-  kWriters,
+  kHolders,
   kConflict,  // The conflicting lock, or `mode` kNone.
 };
 
@@ -55,7 +55,7 @@ struct TokenMessage {
   // kGrant: how many of the client's messages the server had processed.
   uint64_t processed_count = 0;
   Incarnation holder = kNoIncarnation;
-  std::vector<TokenWriter> writers;
+  std::set<Incarnation> holders;
 
   LockFamily family{};
   uint64_t owner = 0;

@@ -25,9 +25,11 @@ void TokenQueue::handle_message(Incarnation client, const TokenMessage& message)
     case MessageType::kRefuseRevoke:
       if (waiters_.contains(message.request_id)) deny_request(waiters_.at(message.request_id));
       break;
-    case MessageType::kListWriters: {
-      TokenMessage reply = message.make_reply(MessageType::kWriters);
-      reply.writers = table_.list_writers(message.range.begin);
+    case MessageType::kListHolders: {
+      TokenMessage reply = message.make_reply(MessageType::kHolders);
+      for (const auto& [holder, state] : holders_) {
+        if (table_.get_end(holder, message.mode) > message.range.begin) reply.holders.insert(holder);
+      }
       context_.shards.send(client, std::move(reply));
       break;
     }
@@ -242,7 +244,9 @@ void TokenQueue::grant_request(Waiter& waiter) {
     if (required.mode == TokenMode::kWrite)
       range = read_waiters_.widen_range(required.range, range, waiter.id);
   }
-  holder.history.record_grant(required.range, range, required.mode);
+  // A kIfUncontended request only fills a cache, so the first conflict takes back all of its grant.
+  const bool is_speculative = waiter.request.policy == AcquirePolicy::kIfUncontended;
+  holder.history.record_grant(is_speculative ? Range() : required.range, range, required.mode);
   table_.raise_mode(waiter.client, range, required.mode);
   context_.shards.send_grant(waiter.client, waiter.request, range);
   remove_waiter(waiter);

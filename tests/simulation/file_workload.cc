@@ -4,7 +4,8 @@
 #include <numeric>
 
 #include "simulation/cells.h"
-#include "simulation/workload.h"
+#include "simulation/size_checker.h"
+#include "simulation/time_history.h"
 
 namespace gyrefs {
 namespace {
@@ -24,10 +25,11 @@ class FileWorkload final : public Workload {
   FileWorkload(Simulator& simulator, std::string name) : name_(std::move(name)) {
     cell_size_ = std::array<size_t, 5>{5, 61, 509, 1531, 4099}[simulator.get_random_below(5)];
     span_ = uint64_t{8} << simulator.get_random_below(5);
+    readable_fraction_ = std::array{0.1, 0.5, 1.0}[simulator.get_random_below(3)];
     // Each file omits some kinds of operation, which lets the others reach deeper states.
     for (const Step step : {&FileWorkload::write, &FileWorkload::append, &FileWorkload::read,
                             &FileWorkload::stat, &FileWorkload::truncate, &FileWorkload::allocate,
-                            &FileWorkload::change_mode, &FileWorkload::reopen}) {
+                            &FileWorkload::change_mode, &FileWorkload::set_time, &FileWorkload::reopen}) {
       steps_.insert(steps_.end(), simulator.get_random_below(3) * simulator.get_random_below(3), step);
     }
     steps_.insert(steps_.end(),
@@ -36,38 +38,48 @@ class FileWorkload final : public Workload {
   }
 
   void fail_calls(Incarnation incarnation) override {
-    history_.end_calls(std::bind_front(std::equal_to(), incarnation));
-    mode_history_.end_calls(std::bind_front(std::equal_to(), incarnation));
+    end_calls(std::bind_front(std::equal_to(), incarnation));
   }
 
   Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, name_, S_IFREG); }
 
   Task<> run_operation(Client& client) override {
-    FileHandle& file = client.files[inode_];
-    if (co_await client.ensure_open(inode_, file))
-      co_await (this->*steps_[client.get_random_below(steps_.size())])(client, file);
+    const bool is_readable = client.simulator.get_random_bool(readable_fraction_);
+    if (co_await sizes_.ensure_open(client, inode_,
+                                    is_readable ? OpenMode::kReadable : OpenMode::kUnreadable))
+      co_await (this->*steps_[client.get_random_below(steps_.size())])(client, client.files[inode_]);
   }
 
   Task<> read_final_state(Client& client) override {
     FileHandle& file = client.files[inode_];
-    if (!co_await client.ensure_open(inode_, file)) co_return client.report_violation("cannot open " + name_);
+    if (!co_await ensure_readable(client, file)) co_return client.report_violation("cannot open " + name_);
     co_await stat(client, file);
     co_await read_range(client, file, {0, last_size_ + span_ + 64});
   }
 
   void observe_view(const ClusterView& view) override {
-    history_.observe_view(view);
-    mode_history_.observe_view(view);
+    end_calls([&](Incarnation caller) { return view.get_state(caller) == MemberState::kRecovered; });
   }
 
   std::optional<std::string> find_violation(uint64_t& incomplete_count) const override {
-    const auto violation = history_.find_violation({}, incomplete_count);
+    auto violation = history_.find_violation({}, incomplete_count);
+    if (!violation) violation = times_.find_violation();
     return violation ? fmt::format("{} (cell size {}): {}", name_, cell_size_, *violation)
                      : mode_history_.find_violation(0, incomplete_count);
   }
 
  private:
   using Step = Task<> (FileWorkload::*)(Client&, FileHandle&);
+
+  void end_calls(const std::function<bool(Incarnation)>& has_ended) {
+    history_.end_calls(has_ended);
+    mode_history_.end_calls(has_ended);
+    std::erase_if(changes_in_doubt_, [&](const auto& entry) {
+      if (!has_ended(entry.second)) return false;
+      times_.end_change(entry.first, false);
+      return true;
+    });
+  }
 
   // In cells. Half of the ranges are near the end of the file.
   Range pick_range(const Client& client) const {
@@ -84,12 +96,45 @@ class FileWorkload final : public Workload {
     return cells;
   }
 
+  Task<bool> ensure_readable(Client& client, FileHandle& file) {
+    if (!client.watchers.contains(inode_)) co_await client.close(file);
+    co_return co_await sizes_.ensure_open(client, inode_, OpenMode::kReadable);
+  }
+
+  // Like Client::call, for an operation that changes the times.
+  template <typename Operation>
+  std::invoke_result_t<Operation, FileSystem&> call_change(Client& client, TimeHistory::Change kind,
+                                                           Operation operation,
+                                                           std::function<void(Incarnation)> on_start) {
+    std::optional<size_t> index;
+    const SizeVersion announced = sizes_.get_announced_version();
+    auto result = co_await client.call(operation, [&](Incarnation incarnation) {
+      index = times_.begin_change(kind);
+      changes_in_doubt_[*index] = incarnation;
+      on_start(incarnation);
+    });
+    if (index) {
+      changes_in_doubt_.erase(*index);
+      times_.end_change(*index, result.ok());
+    }
+    if constexpr (std::is_same_v<decltype(result), Result<Attributes>>) {
+      if (result.ok()) sizes_.check_attributes(client, *result, announced);
+    }
+    co_return result;
+  }
+
+  // `end_size` is the size in cells that the operation raises the file to, if any.
   template <typename State, typename Operation>
   Task<> modify(History<State>& history, Client& client, std::string description, Operation operation,
-                typename History<State>::Transition transition) {
+                typename History<State>::Transition transition, uint64_t end_size = 0,
+                TimeHistory::Change kind = TimeHistory::Change::kContents) {
+    const SizeVersion version{sizes_.get_generation(), end_size * cell_size_};
     const size_t id = history.begin(client.name + " " + description);
-    const Status status = get_status(co_await client.call(
-        operation, [&](Incarnation incarnation) { history.mark_in_doubt(id, incarnation, transition); }));
+    const Status status =
+        get_status(co_await call_change(client, kind, operation, [&](Incarnation incarnation) {
+          history.mark_in_doubt(id, incarnation, transition);
+        }));
+    if (status.ok() && end_size > 0) sizes_.check_watchers(client, version);
     if (!check_status(client, status)) co_return history.fail(id);
     history.finish(id, status.ok() ? transition : nullptr, false, status.ToString());
   }
@@ -124,7 +169,8 @@ class FileWorkload final : public Workload {
             state.cells[index] = last_read_ids_.contains(value) ? value : UINT32_MAX;
           }
           return true;
-        });
+        },
+        range.end);
     if (history_.has_returned(id)) *end_id = history_.get_next_id();
   }
 
@@ -138,10 +184,13 @@ class FileWorkload final : public Workload {
       };
     };
     const auto id = history_.begin(fmt::format("{} append {} from {}", client.name, cells.size(), cells[0]));
-    const auto offset = co_await client.call(
+    const uint64_t generation = sizes_.get_generation();
+    const auto offset = co_await call_change(
+        client, TimeHistory::Change::kContents,
         [&](FileSystem& fs) { return fs.append(file, encode_cells(cells, cell_size_)); },
         [&](Incarnation incarnation) { history_.mark_in_doubt(id, incarnation, make_transition({})); });
     if (offset.ok()) {
+      sizes_.check_watchers(client, {generation, *offset + cells.size() * cell_size_});
       history_.finish(id, make_transition(*offset), false, std::to_string(*offset / cell_size_));
     } else if (check_status(client, offset.status())) {
       history_.finish(id, nullptr, false, offset.status().ToString());
@@ -176,7 +225,8 @@ class FileWorkload final : public Workload {
             state.cells[index] = 0;
           }
           return true;
-        });
+        },
+        punches ? 0 : range.end);
   }
 
   Task<> change_mode(Client& client, FileHandle& /*file*/) {
@@ -187,7 +237,16 @@ class FileWorkload final : public Workload {
         [=](uint32_t& state) {
           state = mode;
           return true;
-        });
+        },
+        0, TimeHistory::Change::kMode);
+  }
+
+  Task<> set_time(Client& client, FileHandle& /*file*/) {
+    const WallTime time = ++last_explicit_time_;
+    co_await modify(
+        mode_history_, client, "utimes",
+        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = time}); }, nullptr, 0,
+        TimeHistory::Change::kExplicitTime);
   }
 
   Task<> reopen(Client& client, FileHandle& file) {
@@ -195,10 +254,15 @@ class FileWorkload final : public Workload {
     co_await client.close(file);
   }
 
-  Task<> read(Client& client, FileHandle& file) { return read_range(client, file, pick_range(client)); }
+  Task<> read(Client& client, FileHandle& file) {
+    if (!co_await ensure_readable(client, file)) co_return;
+    co_await read_range(client, file, pick_range(client));
+    if (!client.simulator.get_random_bool(readable_fraction_)) co_await client.close(file);
+  }
 
   Task<> read_range(Client& client, FileHandle& file, Range range) {
     const auto id = history_.begin(fmt::format("{} read [{}, {})", client.name, range.begin, range.end));
+    const uint64_t generation = sizes_.get_generation();
     const auto data = co_await client.call([&](FileSystem& fs) {
       return fs.read(file, range.begin * cell_size_, range.get_length() * cell_size_);
     });
@@ -206,6 +270,8 @@ class FileWorkload final : public Workload {
     if (!data.ok()) co_return;
     const std::optional<Cells> cells = decode_cells(*data, cell_size_);
     if (!cells) co_return client.report_violation(name_ + ": a read returned bytes that were never written");
+    if (!cells->empty())
+      sizes_.check_watchers(client, {generation, (range.begin + cells->size()) * cell_size_}, false);
     for (const uint32_t value : *cells) {
       if (value != 0) last_read_ids_[value] = std::max(last_read_ids_[value], id);
     }
@@ -217,11 +283,10 @@ class FileWorkload final : public Workload {
     history_.finish(id, transition, true, fmt::format("{}", *cells));
   }
 
-  // A size lies between the sizes at two moments of the call: it may reflect one of two concurrent
-  // extensions.
   Task<> stat(Client& client, FileHandle& /*file*/) {
-    const auto lower_id = history_.begin(client.name + " size is at least");
-    const auto upper_id = history_.begin(client.name + " size is at most");
+    const auto id = history_.begin(client.name + " size");
+    const TimeHistory::Moment begin = times_.get_moment();
+    const SizeVersion announced = sizes_.get_announced_version();
     const auto mode_id = mode_history_.begin(client.name + " mode");
     const auto attributes = co_await client.call([&](FileSystem& fs) { return fs.get_attributes(inode_); });
     check_status(client, attributes.status());
@@ -229,11 +294,11 @@ class FileWorkload final : public Workload {
     if (attributes->size % cell_size_ != 0) client.report_violation(name_ + ": the size splits a cell");
     const uint64_t size = last_size_ = attributes->size / cell_size_;
     const uint32_t mode = attributes->mode & ALLPERMS;
-    const std::string text = std::to_string(size);
+    sizes_.check_attributes(client, *attributes, announced);
+    times_.add_stat(begin, *attributes, client.name);
     history_.finish(
-        lower_id, [size](const FileState& state) { return state.cells.size() >= size; }, true, text);
-    history_.finish(
-        upper_id, [size](const FileState& state) { return state.cells.size() <= size; }, true, text);
+        id, [size](const FileState& state) { return state.cells.size() == size; }, true,
+        std::to_string(size));
     mode_history_.finish(
         mode_id, [mode](uint32_t state) { return state == mode; }, true, fmt::format("{:o}", mode));
   }
@@ -248,6 +313,13 @@ class FileWorkload final : public Workload {
   std::map<uint32_t, size_t> last_read_ids_;
   FileHistory history_;
   ModeHistory mode_history_;
+  // Of the handles.
+  double readable_fraction_;
+  SizeChecker sizes_;
+  TimeHistory times_;
+  // By the index in times_.
+  std::map<size_t, Incarnation> changes_in_doubt_;
+  WallTime last_explicit_time_ = 0;
 };
 
 }  // namespace

@@ -63,7 +63,7 @@ class ForecastScenario {
 
   Task<Status> run_rank(FileSystem& fs, size_t rank) {
     CO_ASSIGN_OR_RETURN(const FileHandle checkpoint, co_await fs.open(checkpoint_));
-    CO_ASSIGN_OR_RETURN(const FileHandle log, co_await fs.open(log_));
+    CO_ASSIGN_OR_RETURN(const FileHandle log, co_await fs.open(log_, OpenMode::kUnreadable));
     for (uint32_t index = rank; index < node_count_ * kStepCount; index += node_count_) {
       CO_RETURN_IF_ERROR(
           co_await fs.write(checkpoint, index * kRegionSize, encode_cells({index + 1}, kRegionSize)));

@@ -168,17 +168,21 @@ class Scenario {
     const Environment environment = process.get_environment();
     const auto server = create_server(process);
     Incarnation incarnation = kNoIncarnation;
+    KernelSizes kernel(simulator_, process);
     Node node(environment, *server, process.get_host(), MemberRole::kNode,
               [&](NodeInstance& instance) { return observe_incarnation(instance, incarnation); });
+    node.set_kernel_cache_listener(&kernel);
     co_await node.wait_until_ready();
     std::deque<Client> clients;
     for (uint64_t count = nodes_.size() > 3 ? 1 : 2; count > 0; --count) {
       clients.push_back({simulator_,
                          process,
                          node,
+                         kernel,
                          fmt::format("{}.{}", process.get_host(), count),
                          incarnation,
                          violations_,
+                         {},
                          {}});
     }
     if (phase_ == Phase::kSetUp && &process == nodes_.front()) {

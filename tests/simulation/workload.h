@@ -5,9 +5,20 @@
 #include "fs/node.h"
 #include "fs/node_instance.h"
 #include "simulation/history.h"
+#include "simulation/kernel_sizes.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs {
+
+struct Client;
+
+// A handle that can read.
+struct Watcher {
+  const Client* client = nullptr;
+  Incarnation incarnation = kNoIncarnation;
+  // Valid while `incarnation` lasts.
+  Membership* membership = nullptr;
+};
 
 // One application thread on a node. It ends with the node's process.
 struct Client {
@@ -38,14 +49,15 @@ struct Client {
   }
 
   // Opens `inode` unless `file` is a handle of the current incarnation. Returns false if that fails.
-  Task<bool> ensure_open(InodeId inode, FileHandle& file) {
+  Task<bool> ensure_open(InodeId inode, FileHandle& file, OpenMode mode = OpenMode::kReadable) {
     if (file.incarnation != kNoIncarnation && file.incarnation == current_incarnation) co_return true;
-    const auto opened = co_await call([&](FileSystem& file_system) { return file_system.open(inode); });
+    const auto opened = co_await call([&](FileSystem& file_system) { return file_system.open(inode, mode); });
     file = opened.value_or(FileHandle());
     co_return opened.ok() && file.incarnation == current_incarnation;
   }
 
   Task<> close(FileHandle& file) {
+    watchers.erase(file.inode);
     if (file.incarnation != current_incarnation) co_return;
     const FileHandle closed = std::exchange(file, {});
     // A node that rejoins meanwhile has no such handle any more.
@@ -68,11 +80,13 @@ struct Client {
   Simulator& simulator;
   Runtime& runtime;
   Node& node;
+  KernelSizes& kernel;
   std::string name;
   const Incarnation& current_incarnation;
   std::vector<std::string>& violations;
   // One for each workload that keeps a file open.
   std::map<InodeId, FileHandle> files;
+  std::map<InodeId, std::shared_ptr<const Watcher>> watchers;
   bool has_short_timeouts = false;
 };
 

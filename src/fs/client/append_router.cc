@@ -1,14 +1,13 @@
 #include "fs/client/append_router.h"
 
 #include "fs/client/metanode_client.h"
+#include "fs/client/relay_call.h"
 
 namespace gyrefs {
 namespace {
 
 // A node uses its relay for this long after a report of congestion.
 constexpr Duration kCongestionDuration = 2s;
-// The delay that a paused or unreachable relay adds to one append.
-constexpr Duration kRelayTimeout = 1s;
 // Bounds the size of a forwarded message. The cost of a larger request is mostly in its bytes.
 constexpr size_t kMaxRelayedRequestSize = 4 * kKiB;
 
@@ -32,7 +31,8 @@ Task<Result<proto::AppendReply>> AppendRouter::send_append(CachedInode& inode, p
     relay_request.set_metanode(inode.metanode);
     *request.mutable_lease() = leased_request.grant_lease(inode.metanode);
     *relay_request.mutable_append() = request;
-    const auto outcome = co_await call_with_timeout<proto::AppendOutcome>(find_relay(), relay_request);
+    const auto outcome =
+        co_await call_optional_member<proto::AppendOutcome>(context_, find_relay(), relay_request);
     if (outcome.ok() && outcome->has_reply()) {
       context_.count_event("relayed_append_count");
       reply = outcome->reply();
@@ -74,14 +74,6 @@ Incarnation AppendRouter::find_relay() {
   return relay_;
 }
 
-template <typename Reply, typename Request>
-Task<Result<Reply>> AppendRouter::call_with_timeout(Incarnation target, const Request& request) {
-  const Member* member = context_.membership.get_view().find_active_member(target);
-  // A call without an address fails at once.
-  return context_.membership.get_rpc_client().call<Reply>(
-      {member != nullptr ? member->address : Address(), target}, request, {.timeout = kRelayTimeout});
-}
-
 Task<Result<proto::AppendOutcome>> AppendRouter::relay_append(const proto::RelayAppendRequest& request,
                                                               CallContext& call) {
   // A handler is cancelled only together with batcher_, so `request` outlives the batch.
@@ -98,8 +90,8 @@ Task<Status> AppendRouter::forward_batch(InodeId id, const Batch& batch) {
     entry.set_sender(append->sender);
     *entry.mutable_append() = append->request->append();
   }
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call_with_timeout<proto::AppendGroupReply>(
-                                      batch.back()->request->metanode(), request));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call_optional_member<proto::AppendGroupReply>(
+                                      context_, batch.back()->request->metanode(), request));
   if (reply.outcomes_size() != request.entries_size()) {
     co_return make_error(EBADMSG, "the outcome count of an append group differs from its entry count");
   }

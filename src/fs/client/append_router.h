@@ -31,9 +31,6 @@ class AppendRouter {
 
   bool should_use_relay(const CachedInode& inode, const proto::AppendRequest& request) const;
   Incarnation find_relay();
-  // Unlike Membership::call_member, reports no unreachable peer, because the call is optional.
-  template <typename Reply, typename Request>
-  Task<Result<Reply>> call_with_timeout(Incarnation target, const Request& request);
 
   Task<Result<proto::AppendOutcome>> relay_append(const proto::RelayAppendRequest& request,
                                                   CallContext& call);

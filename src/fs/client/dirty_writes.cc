@@ -18,7 +18,9 @@ proto::DirtyState DirtyWrites::summarize(LogPosition durable_position) const {
   const auto last = std::find_if(writes_.rbegin(), writes_.rend(), [&](const Write& write) {
     return !GYREFS_GUARD(undurable_size) || write.record.sequence() <= durable_position;
   });
-  return last == writes_.rend() ? proto::DirtyState() : last->summary;
+  proto::DirtyState state = last == writes_.rend() ? proto::DirtyState() : last->summary;
+  if (!writes_.empty()) state.set_time(writes_.back().summary.time());
+  return state;
 }
 
 void DirtyWrites::update_summary(size_t index) {

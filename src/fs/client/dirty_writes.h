@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "proto/fs.pb.h"
+#include "proto/size.pb.h"
 #include "storage/recovery_log.h"
 
 namespace gyrefs {
@@ -21,7 +22,7 @@ class DirtyWrites {
   void pop_front(size_t count);
   bool is_empty() const { return writes_.empty(); }
   const std::deque<Write>& get_writes() const { return writes_; }
-  // Summarizes the writes up to `durable_position`. Later ones must not be visible yet (I4).
+  // Writes after `durable_position` must not be visible yet (I4), so only their times are included.
   proto::DirtyState summarize(LogPosition durable_position) const;
 
  private:

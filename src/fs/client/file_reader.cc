@@ -1,5 +1,6 @@
 #include "fs/client/file_reader.h"
 
+#include "fs/client/holder_call.h"
 #include "fs/client/metanode_client.h"
 #include "runtime/combinators.h"
 
@@ -144,7 +145,7 @@ Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap
 
 Task<Result<uint64_t>> FileReader::fetch_exact_size(InodeReference inode) {
   proto::GetInodeRequest request;
-  request.set_needs_exact_size(true);
+  request.set_scope(proto::GetInodeRequest::SIZE);
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await call_metanode<proto::GetInodeReply>(context_, *inode, request));
   co_return reply.inode().size();
@@ -153,9 +154,12 @@ Task<Result<uint64_t>> FileReader::fetch_exact_size(InodeReference inode) {
 // Returns the exact size, and makes the metanode's block map current from `offset` up to that size.
 Task<Result<uint64_t>> FileReader::flush_writers(InodeReference inode, uint64_t offset) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await fetch_exact_size(inode));
-  std::vector<Task<proto::DirtyState>> flushes;
-  for (const TokenWriter& writer : co_await context_.tokens.list_writers(inode->id, offset)) {
-    flushes.push_back(query_writer(context_, writer.holder, inode->id, true));
+  proto::FlushRequest request;
+  request.set_inode(inode->id);
+  std::vector<Task<std::optional<proto::FlushReply>>> flushes;
+  for (const Incarnation writer :
+       co_await context_.tokens.list_holders(inode->get_key(TokenKind::kData), TokenMode::kWrite, offset)) {
+    flushes.push_back(call_holder<proto::FlushReply>(context_, writer, request, HolderCall::kToWriter));
   }
   co_await collect_all(context_.runtime, std::move(flushes));
   co_return size;

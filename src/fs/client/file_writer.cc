@@ -1,6 +1,7 @@
 #include "fs/client/file_writer.h"
 
 #include "fs/client/file_reader.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs {
 
@@ -16,23 +17,24 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
     tasks_.spawn(prefetch_token(inode, range));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
-  Result<TokenPin> pin = co_await pin_for_logging(key, range, MetadataUse::kGrowth);
+  Result<TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
   if (!pin.ok()) {
     discard_payload(mappings);
     co_return pin.status();
   }
-  co_await log_write(inode, range, std::move(mappings), range.end, context_.runtime.get_wall_time());
+  const Status status = co_await log_modification(inode, range, std::move(mappings), range.end);
   pin->reset();
   context_.count_event("write_count");
   co_await inodes_.invalidate_pages(inode->id, range);
-  co_return Status();
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await publisher_.publish_size(inode, range.end);
 }
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
   CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
-  const Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  Mutex::Permit lock = co_await inode->request_mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
     co_return status;
@@ -71,17 +73,21 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   if (error_number == ECANCELED) co_return make_error(EIO, "the append timed out");
   if (!reply.ok()) co_return reply.status();
   context_.count_event("write_count");
+  lock.reset();
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_append(inode, *reply));
+  // The kernel would compute the new size from its cached one.
+  co_await inodes_.update_size(inode, {reply->generation(), reply->size()});
   co_return reply->offset();
 }
 
 Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
-    CO_ASSIGN_OR_RETURN(const TokenPin pin, co_await pin_for_logging(inode->get_key(TokenKind::kData),
-                                                                     remainder, MetadataUse::kDeallocation));
+    CO_ASSIGN_OR_RETURN(const TokenPin pin,
+                        co_await pin_for_logging(inode, remainder, MetadataUse::kDeallocation));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
-    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+    CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
     const Range step{remainder.begin, map.end()};
     remainder.begin = step.end;
     // Only the mapped part is logged: a cached hole must lie below the size.
@@ -89,7 +95,7 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
     if (!map.mappings().empty()) {
       holes.push_back({.range = step.intersect({0, Mapping::parse(*map.mappings().rbegin()).range.end})});
     }
-    co_await log_write(inode, step, std::move(holes), 0, context_.runtime.get_wall_time());
+    CO_RETURN_IF_ERROR(co_await log_modification(inode, step, std::move(holes), 0));
     co_await flusher_.flush(inode);
   }
   co_await inodes_.invalidate_pages(inode->id, range);
@@ -99,10 +105,10 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(const TokenPin pin, co_await pin_for_logging(inode->get_key(TokenKind::kData),
-                                                                   last_byte, MetadataUse::kGrowth));
-  co_await log_write(inode, last_byte, {}, size, context_.runtime.get_wall_time());
-  co_return Status();
+  CO_ASSIGN_OR_RETURN(TokenPin pin, co_await pin_for_logging(inode, last_byte, MetadataUse::kGrowth));
+  CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
+  pin.reset();
+  co_return co_await publisher_.publish_size(inode, size);
 }
 
 Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
@@ -120,12 +126,13 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_return Status();
 }
 
-Task<Result<TokenPin>> FileWriter::pin_for_logging(TokenKey key, Range range, MetadataUse use) {
+Task<Result<TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range, MetadataUse use) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(use));
     co_await log_.wait_for_space();
-    TokenPin pin = co_await context_.tokens.acquire(key, TokenMode::kWrite, range);
-    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+    TokenPin pin =
+        co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+    CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
     // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
     if (!log_.is_full() && context_.has_metadata_space(use)) co_return pin;
   }
@@ -144,6 +151,24 @@ void FileWriter::discard_payload(const std::vector<Mapping>& mappings) {
   for (const Mapping& mapping : mappings) {
     if (mapping.kind == Mapping::Kind::kExtent) context_.extents.discard(std::array{mapping.get_extent()});
   }
+}
+
+Task<Status> FileWriter::log_modification(InodeReference inode, Range range, std::vector<Mapping> mappings,
+                                          uint64_t minimum_size) {
+  const WallTime time = inode->publication.allocate_time(context_.runtime.get_wall_time());
+  std::optional<Status> status = Status();
+  TaskGroup report(context_.runtime);
+  TaskGroup watchdog(context_.runtime);
+  // Both start once log_write has made the write dirty, and waits for the log.
+  if (inode->publication.delegation == proto::DELEGATION_NONE) {
+    report.spawn(internal::store_result(publisher_.publish_time(inode, time), status));
+    watchdog.spawn(publisher_.report_stalled_write(inode));
+  }
+  co_await log_write(inode, range, std::move(mappings), minimum_size, time);
+  watchdog.cancel();
+  co_await report.join();
+  if (minimum_size > 0) inodes_.record_size(*inode, {inode->publication.generation, minimum_size});
+  co_return status.value();
 }
 
 Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapping> mappings,

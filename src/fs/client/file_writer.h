@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/client/append_router.h"
-#include "fs/client/flusher.h"
+#include "fs/client/size_publisher.h"
 
 namespace gyrefs {
 
@@ -9,12 +9,13 @@ namespace gyrefs {
 class FileWriter {
  public:
   FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher,
-             AppendRouter& append_router)
+             AppendRouter& append_router, SizePublisher& publisher)
       : context_(context),
         inodes_(inodes),
         log_(log),
         flusher_(flusher),
         append_router_(append_router),
+        publisher_(publisher),
         tasks_(context.tasks) {}
 
   Task<Status> write(InodeReference inode, uint64_t offset, Buffer data);
@@ -28,12 +29,15 @@ class FileWriter {
  private:
   // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
   // has not timed out.
-  Task<Result<TokenPin>> pin_for_logging(TokenKey key, Range range, MetadataUse use);
+  Task<Result<TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   void discard_payload(const std::vector<Mapping>& mappings);
   // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.
   Task<> log_write(InodeReference inode, Range range, std::vector<Mapping> mappings, uint64_t minimum_size,
                    WallTime time);
+  // Like log_write with a new modification time, which it publishes while the record is written.
+  Task<Status> log_modification(InodeReference inode, Range range, std::vector<Mapping> mappings,
+                                uint64_t minimum_size);
   Task<> prefetch_token(InodeReference inode, Range range);
 
   NodeContext context_;
@@ -41,6 +45,7 @@ class FileWriter {
   WriteLog& log_;
   Flusher& flusher_;
   AppendRouter& append_router_;
+  SizePublisher& publisher_;
   uint64_t last_append_sequence_ = 0;
   TaskGroup tasks_;
 };

@@ -16,7 +16,7 @@ constexpr uint64_t kMaxMappingBytesAfterFlush = 4 * kMiB;
 
 Flusher::Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log)
     : context_(context), inodes_(inodes), log_(log), service_(context, server), tasks_(context.tasks) {
-  service_.add_method(this, &Flusher::report_dirty_state);
+  service_.add_method(this, &Flusher::serve_flush);
 }
 
 Task<> Flusher::flush(InodeReference inode) {
@@ -131,16 +131,9 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
   records = {std::move(coalesced)};
 }
 
-Task<Result<proto::DirtyState>> Flusher::report_dirty_state(const proto::DirtyStateRequest& request,
-                                                            CallContext&) {
-  const InodeReference inode = inodes_.find(request.inode());
-  if (inode != nullptr && request.flush_first()) co_await flush(inode);
-  // A write that is not durable yet may have timed out, and must not appear after this answer (I14).
-  if (inode != nullptr && !inode->dirty.is_empty() && GYREFS_GUARD(dirty_state_durability))
-    co_await log_.wait_until_durable(inode->dirty.get_writes().back().record.sequence());
-  const proto::DirtyState state = inode == nullptr ? proto::DirtyState() : get_dirty_state(*inode);
-  if (GYREFS_GUARD(dirty_state_lease)) co_await context_.membership.wait_for_lease();
-  co_return state;
+Task<Result<proto::FlushReply>> Flusher::serve_flush(const proto::FlushRequest& request, CallContext&) {
+  if (const InodeReference inode = inodes_.find(request.inode())) co_await flush(inode);
+  co_return proto::FlushReply();
 }
 
 }  // namespace gyrefs

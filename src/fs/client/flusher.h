@@ -5,7 +5,7 @@
 
 namespace gyrefs {
 
-// Sends dirty writes to their metanodes in batches, and tells others what is still dirty.
+// Sends dirty writes to their metanodes in batches.
 class Flusher {
  public:
   Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log);
@@ -18,6 +18,11 @@ class Flusher {
   // Returns the node's data tokens on `range` in the background.
   void start_token_release(const InodeReference& inode, Range range);
 
+  // Waits until the dirty writes of `inode` are durable in the log.
+  Task<> wait_until_logged(const CachedInode& inode) {
+    return log_.wait_until_durable(
+        inode.dirty.is_empty() ? 0 : inode.dirty.get_writes().back().record.sequence());
+  }
   proto::DirtyState get_dirty_state(const CachedInode& inode) const {
     return inode.dirty.summarize(log_.get_durable_position());
   }
@@ -26,8 +31,7 @@ class Flusher {
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
   Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
-  Task<Result<proto::DirtyState>> report_dirty_state(const proto::DirtyStateRequest& request,
-                                                     CallContext& call);
+  Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, CallContext& call);
 
   NodeContext context_;
   InodeCache& inodes_;

@@ -95,4 +95,14 @@ Task<> InodeCache::invalidate_pages(InodeId id, Range range) {
   if (listener_ != nullptr) co_await listener_->invalidate_pages(id, range);
 }
 
+void InodeCache::record_size(const CachedInode& inode, SizeVersion version) {
+  if (listener_ != nullptr && inode.publication.reader_count > 0)
+    listener_->record_size(inode.id, version.generation, version.size);
+}
+
+Task<> InodeCache::update_size(InodeReference inode, SizeVersion version) {
+  if (listener_ != nullptr && inode->publication.reader_count > 0)
+    co_await listener_->update_size(inode->id, version.generation, version.size);
+}
+
 }  // namespace gyrefs

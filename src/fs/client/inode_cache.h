@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "fs/client/dirty_writes.h"
+#include "fs/client/size_publication.h"
 #include "fs/file_system.h"
 #include "fs/mapping.h"
 #include "fs/node_context.h"
@@ -56,6 +57,7 @@ struct CachedInode : ListHook {
   DirtyWrites dirty;
   Mutex flush_mutex;
   bool is_flush_scheduled = false;
+  SizePublication publication;
 
   // A node has one append or directory change per inode in flight, so that one SenderState suffices.
   Mutex request_mutex;
@@ -91,6 +93,9 @@ class InodeCache {
 
   void set_kernel_cache_listener(KernelCacheListener* listener) { listener_ = listener; }
   Task<> invalidate_pages(InodeId id, Range range);
+  // As in KernelCacheListener. Both do nothing unless the file is open for reading.
+  void record_size(const CachedInode& inode, SizeVersion version);
+  Task<> update_size(InodeReference inode, SizeVersion version);
 
  private:
   Task<> evict(InodeId id);

@@ -34,14 +34,17 @@ Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exa
   // With a token on the whole file, only this node can have dirty writes.
   const proto::DirtyState dirty = flusher_.get_dirty_state(*inode);
   proto::GetInodeRequest request;
-  request.set_needs_exact_size(needs_exact_size && !data_pin);
-  request.set_caller_is_dirty(dirty.time() != 0);
+  const bool is_exact = needs_exact_size && !data_pin;
+  if (is_exact) request.set_scope(proto::GetInodeRequest::EXACT);
   CO_ASSIGN_OR_RETURN(auto reply, co_await call_metanode<proto::GetInodeReply>(context_, *inode, request));
   proto::Inode& record = *reply.mutable_inode();
   if (data_pin) {
     record_modification(record, dirty.time(), dirty.end());
     record.set_allocated_bytes(record.allocated_bytes() + dirty.byte_count());
   }
+  inode->publication.observe_generation(record.generation());
+  inode->publication.observe_time(record.change_time());
+  if (is_exact) inode->publication.observe_announcement({record.generation(), record.size()});
   inode->type = record.mode() & S_IFMT;
   inode->is_stable = reply.is_stable();
   if (attribute_pin) inode->record = record;
@@ -49,7 +52,10 @@ Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exa
 }
 
 Task<Result<Attributes>> MetadataReader::get_attributes(InodeId id) {
+  const InodeReference inode = inodes_.get(id);
   CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await get_record(id, true));
+  if (S_ISREG(record.mode()))
+    CO_RETURN_IF_ERROR(co_await publisher_.publish_size(inode, {record.generation(), record.size()}));
   co_return make_attributes(id, record);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fs/client/flusher.h"
+#include "fs/client/size_publisher.h"
 #include "fs/inode_format.h"
 
 namespace gyrefs {
@@ -9,8 +9,8 @@ namespace gyrefs {
 // tokens once the inode has stopped changing, so that a busy directory or file causes no revokes.
 class MetadataReader {
  public:
-  MetadataReader(const NodeContext& context, InodeCache& inodes, Flusher& flusher)
-      : context_(context), inodes_(inodes), flusher_(flusher) {}
+  MetadataReader(const NodeContext& context, InodeCache& inodes, Flusher& flusher, SizePublisher& publisher)
+      : context_(context), inodes_(inodes), flusher_(flusher), publisher_(publisher) {}
 
   // Without `needs_exact_size`, the size and times may omit dirty writes.
   Task<Result<proto::Inode>> get_record(InodeId id, bool needs_exact_size);
@@ -36,6 +36,7 @@ class MetadataReader {
   NodeContext context_;
   InodeCache& inodes_;
   Flusher& flusher_;
+  SizePublisher& publisher_;
 };
 
 }  // namespace gyrefs

@@ -2,27 +2,6 @@
 
 namespace gyrefs {
 
-Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation holder, InodeId inode,
-                                     bool flush_first) {
-  proto::DirtyStateRequest request;
-  request.set_inode(inode);
-  request.set_flush_first(flush_first);
-  const auto remote_wait = context.tokens.begin_remote_wait();
-  remote_wait->peer = holder;
-  remote_wait->inode = inode;
-  while (!context.is_recovered(holder)) {
-    if (context.is_active(holder)) {
-      auto reply = co_await context.membership.call_member<proto::DirtyState>(holder, request);
-      if (reply.ok()) co_return *std::move(reply);
-      if (!GYREFS_GUARD(silent_holder)) break;
-    } else {
-      context.count_event("probe_size_waits_for_recovery");
-      co_await context.membership.get_view_condition().wait();
-    }
-  }
-  co_return proto::DirtyState();
-}
-
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
                         std::vector<proto::WriteRecord> records) {
   proto::WriteBatchRequest request;

@@ -36,11 +36,6 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
   return call_metanode<Reply>(context, inode, std::move(request), [](Request&, bool) {});
 }
 
-// Returns the dirty state of `holder`. If it is dead, waits until its writes are replayed: a silent holder is
-// never skipped.
-Task<proto::DirtyState> query_writer(const NodeContext& context, Incarnation holder, InodeId inode,
-                                     bool flush_first);
-
 // Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
 // deleted. Retries until it succeeds.
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,

@@ -7,30 +7,35 @@ constexpr uint64_t kMaxClosedMappingBytes = 4 * kKiB;
 
 }  // namespace
 
-Task<Result<FileHandle>> OpenFiles::open(InodeId id) {
+Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
   const InodeReference inode = inodes_.get(id);
   const Mutex::Permit lock = co_await inode->open_mutex.acquire();
-  Status status;
-  if (inode->open_count == 0) {
+  const bool is_first = inode->open_count++ == 0;
+  if (is_first)
     inode->open_pin = co_await context_.tokens.acquire(inode->get_key(TokenKind::kOpen), TokenMode::kRead);
+  if (mode == OpenMode::kReadable) ++inode->publication.reader_count;
+  // Either request fails if the inode is deleted.
+  Status status;
+  if (mode == OpenMode::kReadable && !inode->publication.is_registered) {
+    status = co_await publisher_.watch_size(inode);
+  } else if (is_first) {
     status = (co_await metadata_.get_record(id, false)).status();
   }
-  ++inode->open_count;
   // A handle that is created after the call has failed would never be closed.
   co_await context_.membership.wait_for_lease();
   status.Update(co_await context_.check_deadline());
   if (!status.ok()) {
-    drop_reference(inode);
+    drop_reference(inode, mode);
     co_return status;
   }
-  files_[++last_handle_id_] = {inode, std::make_shared<ReadAheadState>()};
+  files_[++last_handle_id_] = {inode, mode, std::make_shared<ReadAheadState>()};
   co_return FileHandle{id, context_.membership.get_incarnation(), last_handle_id_};
 }
 
 Status OpenFiles::close(FileHandle handle) {
   ASSIGN_OR_RETURN(const OpenFile file, find(handle));
   files_.erase(handle.id);
-  drop_reference(file.inode);
+  drop_reference(file.inode, file.mode);
   return {};
 }
 
@@ -43,7 +48,8 @@ Result<OpenFile> OpenFiles::find(FileHandle handle) const {
   return entry->second;
 }
 
-void OpenFiles::drop_reference(const InodeReference& inode) {
+void OpenFiles::drop_reference(const InodeReference& inode, OpenMode mode) {
+  if (mode == OpenMode::kReadable) --inode->publication.reader_count;
   if (--inode->open_count > 0) return;
   inode->open_pin.reset();
   if (inode->dirty.is_empty()) inode->trim_mappings(kMaxClosedMappingBytes, 0);

@@ -6,18 +6,19 @@
 namespace gyrefs {
 
 Appender::Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
-                   Compactor& compactor)
+                   Compactor& compactor, SizeAnnouncer& announcer)
     : context_(context),
       inodes_(inodes),
       owner_(owner),
       flusher_(flusher),
       compactor_(compactor),
+      announcer_(announcer),
       batcher_(context, std::bind_front(&Appender::commit_batch, this)) {}
 
 Task<Result<proto::AppendReply>> Appender::append(Incarnation sender, const proto::AppendRequest& request) {
   const auto group = std::make_shared<Group>();
   group->push_back({sender, &request});
-  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), group));
+  CO_RETURN_IF_ERROR(co_await execute_group(request.inode(), group));
   co_return std::move(group->front().reply);
 }
 
@@ -25,13 +26,25 @@ Task<Result<proto::AppendGroupReply>> Appender::append_group(const proto::Append
   const auto group = std::make_shared<Group>();
   group->reserve(request.entries_size());
   for (const auto& entry : request.entries()) group->push_back({entry.sender(), &entry.append()});
-  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), group));
+  CO_RETURN_IF_ERROR(co_await execute_group(request.inode(), group));
   proto::AppendGroupReply reply;
   for (Append& append : *group) {
     proto::AppendOutcome& outcome = *reply.add_outcomes();
     if (append.reply.ok()) *outcome.mutable_reply() = *std::move(append.reply);
   }
   co_return reply;
+}
+
+// The next batch is committed during the announcement.
+Task<Status> Appender::execute_group(InodeId id, std::shared_ptr<Group> group) {
+  CO_RETURN_IF_ERROR(co_await batcher_.submit(id, group));
+  for (Append& append : *group) {
+    if (append.size_state == nullptr) continue;
+    co_await announcer_.announce_size(id, append.size_state, append.sender,
+                                      {append.reply->generation(), append.reply->size()});
+    append.reply->set_is_announced(true);
+  }
+  co_return Status();
 }
 
 Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
@@ -56,6 +69,7 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
   CO_RETURN_IF_ERROR(co_await add_appends(inode, change, batch));
   CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), inode));
   context_.count_event("append_batch_count");
+  record_size(inode, batch);
   inode = {};
   pin.reset();
   co_await inodes_.invalidate_pages(id, tail);
@@ -64,6 +78,20 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
 
 Task<> Appender::check_lease(Append& append) {
   append.lease_status = co_await context_.request_leases.check_lease(append.sender, append.request->lease());
+}
+
+void Appender::record_size(const LockedInode& inode, const Batch& batch) {
+  const SizeVersion version{inode.record.generation(), inode.record.size()};
+  const std::shared_ptr<SizeState>& state = inode.get_size_state();
+  state->raise_size(version);
+  for (const auto& group : batch) {
+    for (Append& append : *group) {
+      if (!append.reply.ok()) continue;
+      append.reply->set_generation(version.generation);
+      append.reply->set_size(version.size);
+      if (state->generation == version.generation) append.size_state = state;
+    }
+  }
 }
 
 Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, const Batch& batch) {
@@ -117,7 +145,9 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   if (mappings.empty()) co_return Status();
   compactor_.observe_mappings(inode.get_id(), mappings);
   CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(mappings)));
-  record_modification(inode.record, context_.runtime.get_wall_time(), size);
+  // A stat on this node may have shown the time of a write that is still dirty.
+  const WallTime time = inode.cached->publication.allocate_time(context_.runtime.get_wall_time());
+  record_modification(inode.record, get_next_time(inode.record, time), size);
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include "fs/client/flusher.h"
 #include "fs/metanode/compactor.h"
 #include "fs/metanode/inode_owner.h"
+#include "fs/metanode/size_announcer.h"
 #include "fs/request_batcher.h"
 
 namespace gyrefs {
@@ -11,7 +12,7 @@ namespace gyrefs {
 class Appender {
  public:
   Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
-           Compactor& compactor);
+           Compactor& compactor, SizeAnnouncer& announcer);
 
   // Both return once the data is durable. `request` must stay valid until then, or until this is destroyed.
   Task<Result<proto::AppendReply>> append(Incarnation sender, const proto::AppendRequest& request);
@@ -23,13 +24,17 @@ class Appender {
     const proto::AppendRequest* request = nullptr;
     Result<proto::AppendReply> reply = proto::AppendReply();
     Status lease_status = Status();
+    // Null unless it has the size of `reply`. The sender then has that size announced itself.
+    std::shared_ptr<SizeState> size_state = nullptr;
   };
   // The appends of one message.
   using Group = std::vector<Append>;
   using Batch = RequestBatcher<Group>::Batch;
 
+  Task<Status> execute_group(InodeId id, std::shared_ptr<Group> group);
   Task<Status> commit_batch(InodeId id, const Batch& batch);
   Task<> check_lease(Append& append);
+  static void record_size(const LockedInode& inode, const Batch& batch);
   Task<Status> add_appends(LockedInode& inode, InodeChange& change, const Batch& batch);
 
   NodeContext context_;
@@ -37,6 +42,7 @@ class Appender {
   InodeOwner& owner_;
   Flusher& flusher_;
   Compactor& compactor_;
+  SizeAnnouncer& announcer_;
   RequestBatcher<Group> batcher_;
 };
 

@@ -78,7 +78,7 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
     set_permissions(inode.record, *permissions);
     inode.record.set_permission_version(inode.record.permission_version() + 1);
   }
-  apply_size_and_times(inode.record, changes, context_.runtime.get_wall_time());
+  apply_size_and_times(inode.record, changes, get_next_time(inode.record, context_.runtime.get_wall_time()));
   InodeChange change;
   change.update(inode);
   if (changes.size) {
@@ -110,7 +110,7 @@ Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string nam
   } else {
     change.transaction.erase(*inode.object, key);
   }
-  record_change(inode.record, context_.runtime.get_wall_time());
+  record_change(inode.record, get_next_time(inode.record, context_.runtime.get_wall_time()));
   change.update(inode);
   co_return co_await owner_.commit(std::move(change), inode);
 }

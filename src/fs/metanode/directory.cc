@@ -34,7 +34,7 @@ void add_entry(LockedInode& directory, InodeChange& change, const std::string& n
     record.set_link_count(record.link_count() + 1);
     child.record.set_parent(directory.get_id());
   }
-  record_modification(record, time);
+  record_modification(record, get_next_time(record, time));
   record_change(child.record, time);
   change.update(directory);
   change.update(child);
@@ -45,7 +45,7 @@ void remove_entry(LockedInode& directory, InodeChange& change, const std::string
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kName, name));
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()));
   if (S_ISDIR(entry.type())) directory.record.set_link_count(directory.record.link_count() - 1);
-  record_modification(directory.record, time);
+  record_modification(directory.record, get_next_time(directory.record, time));
   change.update(directory);
 }
 

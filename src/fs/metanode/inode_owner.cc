@@ -69,6 +69,8 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
     Slot& slot = slots_[new_id];
     created.object = slot.object = objects_.open_new(new_id);
     created.activity = &slot.activity;
+    // No node has had the inode open, so there is nothing to rebuild.
+    created.get_size_state()->generation = 0;
     created.cached->metanode = context_.membership.get_incarnation();
     created.lock = co_await created.object->lock();
     locked[new_id] = std::move(created);

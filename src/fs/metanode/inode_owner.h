@@ -6,6 +6,7 @@
 
 #include "fs/client/inode_cache.h"
 #include "fs/inode_format.h"
+#include "fs/metanode/size_state.h"
 #include "storage/object_store.h"
 
 namespace gyrefs {
@@ -15,6 +16,8 @@ struct InodeActivity {
   TimePoint last_change = TimePoint::min();
   Incarnation last_sender = kNoIncarnation;
   uint32_t consecutive_request_count = 0;
+  // Created on demand.
+  std::shared_ptr<SizeState> size_state;
 };
 
 // Exclusive access to an inode of which this node is the metanode. The role cannot move while it exists.
@@ -22,6 +25,10 @@ struct LockedInode {
   InodeId get_id() const { return cached->id; }
   Attributes get_attributes() const { return make_attributes(get_id(), record); }
   bool is_live() const { return object->exists() && !record.is_deleted(); }
+  const std::shared_ptr<SizeState>& get_size_state() const {
+    if (activity->size_state == nullptr) activity->size_state = std::make_shared<SizeState>();
+    return activity->size_state;
+  }
 
   // Returns the value of `key`, or nullopt.
   template <typename Message>

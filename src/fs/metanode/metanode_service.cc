@@ -16,14 +16,15 @@ constexpr size_t kMaxEntryReplyCount = 8192;
 
 MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes,
                                  InodeOwner& owner, Cleaner& cleaner, Flusher& flusher, FileWriter& writer,
-                                 MetadataReader& metadata)
+                                 MetadataReader& metadata, SizeNotifier& notifier)
     : context_(context),
       owner_(owner),
       cleaner_(cleaner),
       compactor_(context, inodes, writer),
       write_applier_(context, owner, compactor_),
-      appender_(context, inodes, owner, flusher, compactor_),
-      size_resolver_(context, owner),
+      announcer_(context, notifier),
+      appender_(context, inodes, owner, flusher, compactor_, announcer_),
+      size_resolver_(context, owner, notifier, announcer_),
       directory_editor_(context, inodes, owner, metadata),
       service_(context, server) {
   using Self = MetanodeService;
@@ -34,6 +35,9 @@ MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, 
                       &Self::serve<proto::AppendGroupRequest, proto::AppendGroupReply, &Self::append_group>);
   service_.add_method(this, &Self::serve<proto::GetMapRequest, proto::GetMapReply, &Self::get_map>);
   service_.add_method(this, &Self::serve<proto::GetInodeRequest, proto::GetInodeReply, &Self::get_inode>);
+  service_.add_method(
+      this, &Self::serve<proto::ReportWritesRequest, proto::ReportWritesReply, &Self::accept_report>);
+  service_.add_method(this, &Self::serve<proto::WatchRequest, proto::WatchReply, &Self::add_watcher>);
   service_.add_method(this,
                       &Self::serve<proto::ReadEntriesRequest, proto::ReadEntriesReply, &Self::read_entries>);
   service_.add_method(this,
@@ -91,16 +95,30 @@ Task<Result<proto::GetInodeReply>> MetanodeService::get_inode(const proto::GetIn
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
   proto::GetInodeReply reply;
   reply.set_is_stable(is_stable(inode));
-  if (request.needs_exact_size() && S_ISREG(inode.record.mode())) {
-    inode = {};
-    CO_ASSIGN_OR_RETURN(*reply.mutable_inode(),
-                        co_await size_resolver_.resolve(request.inode(),
-                                                        request.caller_is_dirty() ? caller : kNoIncarnation));
-  } else {
+  if (request.scope() == proto::GetInodeRequest::COMMITTED || !S_ISREG(inode.record.mode())) {
     co_await InodeOwner::unlock_durably(inode);
     *reply.mutable_inode() = std::move(inode.record);
+    co_return reply;
+  }
+  inode = {};
+  if (request.scope() == proto::GetInodeRequest::SIZE) {
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await size_resolver_.resolve_size(request.inode()));
+    reply.mutable_inode()->set_size(size);
+  } else {
+    CO_ASSIGN_OR_RETURN(*reply.mutable_inode(),
+                        co_await size_resolver_.resolve_record(request.inode(), caller));
   }
   co_return reply;
+}
+
+Task<Result<proto::ReportWritesReply>> MetanodeService::accept_report(
+    const proto::ReportWritesRequest& request, Incarnation caller) {
+  return size_resolver_.accept_report(request, caller);
+}
+
+Task<Result<proto::WatchReply>> MetanodeService::add_watcher(const proto::WatchRequest& request,
+                                                             Incarnation caller) {
+  return size_resolver_.add_watcher(request, caller);
 }
 
 Task<Result<proto::ReadEntriesReply>> MetanodeService::read_entries(const proto::ReadEntriesRequest& request,

@@ -12,7 +12,8 @@ namespace gyrefs {
 class MetanodeService {
  public:
   MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes, InodeOwner& owner,
-                  Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata);
+                  Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata,
+                  SizeNotifier& notifier);
 
   bool is_compacting() const { return !compactor_.is_idle(); }
 
@@ -29,6 +30,9 @@ class MetanodeService {
                                                      Incarnation caller);
   Task<Result<proto::GetMapReply>> get_map(const proto::GetMapRequest& request, Incarnation caller);
   Task<Result<proto::GetInodeReply>> get_inode(const proto::GetInodeRequest& request, Incarnation caller);
+  Task<Result<proto::ReportWritesReply>> accept_report(const proto::ReportWritesRequest& request,
+                                                       Incarnation caller);
+  Task<Result<proto::WatchReply>> add_watcher(const proto::WatchRequest& request, Incarnation caller);
   Task<Result<proto::ReadEntriesReply>> read_entries(const proto::ReadEntriesRequest& request,
                                                      Incarnation caller);
   Task<Result<proto::DrainFreesReply>> drain_frees(const proto::DrainFreesRequest& request,
@@ -42,6 +46,7 @@ class MetanodeService {
   Cleaner& cleaner_;
   Compactor compactor_;
   WriteApplier write_applier_;
+  SizeAnnouncer announcer_;
   Appender appender_;
   SizeResolver size_resolver_;
   DirectoryEditor directory_editor_;

@@ -1,84 +1,236 @@
 #include "fs/metanode/size_resolver.h"
 
-#include "fs/client/metanode_client.h"
-#include "runtime/combinators.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace gyrefs {
+namespace {
 
-SizeResolver::SizeResolver(const NodeContext& context, InodeOwner& owner)
-    : context_(context), owner_(owner), batcher_(context, std::bind_front(&SizeResolver::run_round, this)) {}
+// After a stat, a writer reports this many writes before it gets a delegation again. Frequent stats then need
+// no recall, and a writer that is much faster than they are sends few reports.
+constexpr uint32_t kReportCountAfterStat = 4;
 
-Task<Result<proto::Inode>> SizeResolver::resolve(InodeId id, Incarnation dirty_caller) {
-  const auto query = std::make_shared<Query>(Query{.dirty_caller = dirty_caller});
+proto::Delegation grant_delegation(SizeState& state, const proto::ReportWritesRequest& request,
+                                   Incarnation node) {
+  SizeState::Writer& writer = state.writers[node];
+  if (request.needs_delegation()) writer.pending_report_count = 0;
+  // A write that extends the file sends two reports, and counts once.
+  if (writer.pending_report_count > 0 && !request.has_required_size()) --writer.pending_report_count;
+  if (writer.pending_report_count > 0 || (state.is_recalling && GYREFS_GUARD(grant_during_recall)))
+    return proto::DELEGATION_NONE;
+  const bool is_unwatched =
+      !state.has_other_watcher(node) && state.get_announced_version(node).generation == state.generation;
+  writer.is_delegated = true;
+  return is_unwatched ? proto::DELEGATION_TIME_AND_SIZE : proto::DELEGATION_TIME;
+}
+
+}  // namespace
+
+SizeResolver::SizeResolver(const NodeContext& context, InodeOwner& owner, SizeNotifier& notifier,
+                           SizeAnnouncer& announcer)
+    : context_(context),
+      owner_(owner),
+      notifier_(notifier),
+      announcer_(announcer),
+      batcher_(context, std::bind_front(&SizeResolver::run_round, this)) {}
+
+Task<Result<uint64_t>> SizeResolver::resolve_size(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const Query query, co_await run_query(id, false));
+  co_return query.record.size();
+}
+
+Task<Result<proto::Inode>> SizeResolver::resolve_record(InodeId id, Incarnation caller) {
+  CO_ASSIGN_OR_RETURN(Query query, co_await run_query(id, true));
+  co_await announcer_.announce_size(id, query.state, caller,
+                                    {query.record.generation(), query.record.size()});
+  co_return std::move(query.record);
+}
+
+Task<Result<proto::ReportWritesReply>> SizeResolver::accept_report(const proto::ReportWritesRequest& request,
+                                                                   Incarnation caller) {
+  if (request.commits_time()) co_await owner_.wait_for_log_space();
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_report(request));
+  const std::shared_ptr<SizeState> state = inode.get_size_state();
+  const SizeVersion stored{inode.record.generation(), inode.record.size()};
+  proto::ReportWritesReply reply;
+  reply.set_generation(stored.generation);
+  reply.set_change_time(inode.record.change_time());
+  if (request.has_dirty()) {
+    if (request.generation() != stored.generation && GYREFS_GUARD(report_generation)) co_return reply;
+    state->add_dirty_state(caller, request.dirty());
+  }
+  if (request.has_dirty() || request.needs_delegation())
+    reply.set_delegation(grant_delegation(*state, request, caller));
+  if (request.commits_time()) {
+    CO_RETURN_IF_ERROR(co_await commit_times(inode));
+  } else if (request.required_size() > state->size) {
+    co_await InodeOwner::unlock_durably(inode);
+    state->raise_size(stored);
+  }
+  inode = {};
+
+  if (request.has_required_size()) {
+    const SizeVersion required{stored.generation, std::min(request.required_size(), state->size)};
+    co_await announcer_.announce_size(request.inode(), state, caller, required);
+  }
+  const SizeVersion announced = state->get_announced_version(caller);
+  if (announced.generation == stored.generation) reply.set_announced_size(announced.size);
+  co_return reply;
+}
+
+// Locks the inode at a time at which its size state has the generation of its record.
+Task<Result<LockedInode>> SizeResolver::lock_for_report(const proto::ReportWritesRequest& request) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+    const std::shared_ptr<SizeState> state = inode.get_size_state();
+    const bool is_current = state->generation == inode.record.generation();
+    if (is_current && !(request.needs_delegation() && state->is_recalling)) co_return inode;
+    inode = {};
+    if (is_current) {
+      co_await state->recall_finished.wait();
+    } else {
+      CO_RETURN_IF_ERROR(co_await run_query(request.inode(), false));
+    }
+  }
+}
+
+Task<Result<proto::WatchReply>> SizeResolver::add_watcher(const proto::WatchRequest& request,
+                                                          Incarnation caller) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  SizeState& state = *inode.get_size_state();
+  state.announced = state.get_announced_version(kNoIncarnation);
+  uint64_t& sequence = state.watchers[caller];
+  sequence = std::max(sequence, request.sequence());
+  inode = {};
+  CO_ASSIGN_OR_RETURN(const Query query, co_await run_query(request.inode(), false));
+  proto::WatchReply reply;
+  reply.set_generation(query.record.generation());
+  co_return reply;
+}
+
+Task<Result<SizeResolver::Query>> SizeResolver::run_query(InodeId id, bool needs_times) {
+  const auto query = std::make_shared<Query>(Query{.needs_times = needs_times});
   CO_RETURN_IF_ERROR(co_await batcher_.submit(id, query));
-  co_return std::move(query->record);
+  co_return std::move(*query);
 }
 
 Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Batch& queries) {
-  std::set<Incarnation> dirty_callers;
-  for (const auto& query : queries) dirty_callers.insert(query->dirty_caller);
-  dirty_callers.erase(kNoIncarnation);
-
+  const bool needs_times = std::ranges::any_of(queries, &Query::needs_times);
+  if (needs_times) co_await owner_.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
-  proto::DirtyState dirty;
-  bool searches_for_data = false;
-  for (bool is_current = false; !is_current;) {
-    const proto::Inode before = inode.record;
-    // The role is not pinned while holders are asked: the recovery of a dead one needs the metanode.
+  const std::shared_ptr<SizeState> state = inode.get_size_state();
+  CO_ASSIGN_OR_RETURN(const uint64_t dirty_byte_count, co_await recall_delegations(inode, needs_times));
+
+  // The state now includes every write that has returned, and this is the moment of the answer.
+  if (needs_times) {
+    for (auto& [node, writer] : state->writers) writer.pending_report_count = kReportCountAfterStat;
+    CO_RETURN_IF_ERROR(co_await commit_times(inode));
+  } else {
+    record_modification(inode.record, 0, state->size);
+    co_await InodeOwner::unlock_durably(inode);
+  }
+  state->raise_size({inode.record.generation(), inode.record.size()});
+  inode.record.set_allocated_bytes(inode.record.allocated_bytes() + dirty_byte_count);
+  for (const auto& query : queries) {
+    query->record = inode.record;
+    query->state = state;
+  }
+  co_return Status();
+}
+
+// Brings the size state up to date, and to the generation of the inode, which is unlocked meanwhile. Returns
+// the dirty bytes of the nodes that were asked.
+Task<Result<uint64_t>> SizeResolver::recall_delegations(LockedInode& inode, bool needs_times) {
+  const InodeId id = inode.get_id();
+  const std::shared_ptr<SizeState> state = inode.get_size_state();
+  state->is_recalling = true;
+  const absl::Cleanup end_recall = [&state] {
+    state->is_recalling = false;
+    state->recall_finished.notify_all();
+  };
+  while (true) {
+    const uint64_t generation = inode.record.generation();
+    std::set<Incarnation> nodes = select_writers(inode, needs_times);
+    if (nodes.empty() && state->generation == generation) co_return 0;
+    // The role is not pinned while nodes are asked: the recovery of a dead one needs the metanode.
+    co_await InodeOwner::unlock_durably(inode);
     inode = {};
+    if (!state->generation && GYREFS_GUARD(size_rebuild)) {
+      context_.count_event("size_rebuild_count");
+      nodes = co_await context_.tokens.list_holders({id, TokenKind::kOpen}, TokenMode::kRead);
+    }
+    for (const Incarnation node : nodes) {
+      if (state->writers.contains(node)) state->writers.at(node).is_dirty = false;
+    }
+    proto::SizeNotice recall;
+    recall.set_inode(id);
+    recall.set_generation(generation);
     context_.count_event("size_round_count");
-    dirty =
-        co_await query_writers(id, searches_for_data ? 0 : before.size(), dirty_callers, searches_for_data);
+    const SizeNotifier::Replies replies = co_await notifier_.notify_nodes(nodes, recall);
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
-    is_current = !GYREFS_GUARD(size_generation) || inode.record.generation() == before.generation();
-    if (!is_current) context_.count_event("probe_size_round_repeated");
-    // tar --sparse does not read a file without blocks, so the writers below the size must confirm that.
-    const bool has_only_holes = std::max(inode.record.size(), dirty.end()) > 0 &&
-                                inode.record.allocated_bytes() + dirty.byte_count() == 0;
-    if (has_only_holes && !std::exchange(searches_for_data, true)) is_current = false;
-  }
+    if (inode.get_size_state() != state) co_return make_error(EREMOTE);
+    if (inode.record.generation() != generation && GYREFS_GUARD(size_generation)) {
+      context_.count_event("probe_size_round_repeated");
+      continue;
+    }
 
+    if (state->generation != generation) {
+      // The first announcement of a generation can lower a kernel's size, so it must omit no flushed write.
+      co_await inode.object->wait_until_durable();
+      state->generation = generation;
+      state->size = inode.record.size();
+      state->writers.clear();
+    }
+    uint64_t byte_count = 0;
+    for (const proto::SizeNoticeReply& reply : replies) {
+      state->update_watcher(reply);
+      if (reply.has_dirty()) state->add_dirty_state(reply.node(), reply.dirty());
+      if (const auto writer = state->writers.find(reply.node()); writer != state->writers.end()) {
+        if (std::exchange(writer->second.is_delegated, false))
+          writer->second.pending_report_count = kReportCountAfterStat;
+      }
+      byte_count += reply.dirty().byte_count();
+    }
+    // The reported time of a write that was never logged must not appear after its writer's recovery.
+    std::erase_if(state->writers, [&](const auto& writer) { return context_.is_recovered(writer.first); });
+    co_return byte_count;
+  }
+}
+
+// Returns the nodes that may know something that the state lacks, or that rely on its generation.
+std::set<Incarnation> SizeResolver::select_writers(const LockedInode& inode, bool needs_times) const {
+  const SizeState& state = *inode.get_size_state();
+  const bool is_outdated = state.generation != inode.record.generation();
+  std::set<Incarnation> nodes;
+  std::set<Incarnation> dirty_nodes;
+  for (const auto& [node, writer] : state.writers) {
+    if (is_outdated || (writer.is_delegated && GYREFS_GUARD(delegation_recall)) || !context_.is_active(node))
+      nodes.insert(node);
+    if (needs_times && writer.is_dirty) dirty_nodes.insert(node);
+  }
+  // The allocated bytes are exact for one writer. tar --sparse does not read a file that has none.
+  if (dirty_nodes.size() == 1 || inode.record.allocated_bytes() == 0) nodes.merge(dirty_nodes);
+  if (is_outdated) {
+    for (const auto& [node, sequence] : state.watchers) nodes.insert(node);
+  }
+  return nodes;
+}
+
+// Stores the size state in the record, and unlocks the inode durably. A time is shown only after that, so
+// that it survives the writer together with the metanode, and later writes get later times.
+Task<Status> SizeResolver::commit_times(LockedInode& inode) {
+  const SizeState& state = *inode.get_size_state();
+  WallTime time = 0;
+  for (const auto& [node, writer] : state.writers) time = std::max(time, writer.time);
   const std::string committed = inode.record.SerializeAsString();
-  record_modification(inode.record, dirty.time(), dirty.end());
+  record_modification(inode.record, time, state.size);
   if (GYREFS_GUARD(size_commit) && inode.record.SerializeAsString() != committed) {
     InodeChange change;
     change.update(inode);
     CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
   }
   co_await InodeOwner::unlock_durably(inode);
-  inode.record.set_allocated_bytes(inode.record.allocated_bytes() + dirty.byte_count());
-  for (const auto& query : queries) query->record = inode.record;
   co_return Status();
-}
-
-// Asks `holders`, and then ever more writers in descending order, until no token ends above the known size.
-// With `searches_for_data`, it also continues until one has a dirty byte.
-Task<proto::DirtyState> SizeResolver::query_writers(InodeId id, uint64_t offset,
-                                                    std::set<Incarnation> holders, bool searches_for_data) {
-  std::vector<TokenWriter> writers{{context_.membership.get_incarnation(), kInfinity}};
-  if (context_.tokens.get_held_range({id, TokenKind::kData}, TokenMode::kRead, offset).end != kInfinity) {
-    writers = co_await context_.tokens.list_writers(id, offset);
-  }
-  proto::DirtyState total;
-  auto writer = writers.begin();
-  for (size_t step_count = 2;; step_count *= 4) {
-    const uint64_t known_end = searches_for_data && total.byte_count() == 0 ? 0 : total.end();
-    for (size_t count = 0; count < step_count && writer != writers.end() && writer->end > known_end;
-         ++count) {
-      holders.insert((writer++)->holder);
-    }
-    if (holders.empty()) co_return total;
-    std::vector<Task<proto::DirtyState>> calls;
-    for (const Incarnation holder : std::exchange(holders, {})) {
-      calls.push_back(query_writer(context_, holder, id, false));
-    }
-    for (const proto::DirtyState& state : co_await collect_all(context_.runtime, std::move(calls))) {
-      total.set_end(std::max(total.end(), state.end()));
-      total.set_time(std::max(total.time(), state.time()));
-      total.set_byte_count(total.byte_count() + state.byte_count());
-    }
-  }
 }
 
 }  // namespace gyrefs

@@ -1,33 +1,46 @@
 #pragma once
 
 #include "fs/metanode/inode_owner.h"
+#include "fs/metanode/size_announcer.h"
 #include "fs/request_batcher.h"
 
 namespace gyrefs {
 
-// Finds the exact size of a file without revoking a token: it asks the holders of the highest write tokens
-// for the end of their dirty writes. It commits what it learns, so that no later answer can be lower.
+// Keeps the exact size and times of a file at its metanode, without revoking a token. A writer either reports
+// a write before that returns, or holds a delegation, which is recalled when the values are needed.
 class SizeResolver {
  public:
-  SizeResolver(const NodeContext& context, InodeOwner& owner);
+  SizeResolver(const NodeContext& context, InodeOwner& owner, SizeNotifier& notifier,
+               SizeAnnouncer& announcer);
 
-  // Returns the record, including every write that returned before the call, and the time of the dirty writes
-  // of `dirty_caller`, if that is an incarnation. Its allocated bytes are an estimate, but 0 only without
-  // data.
-  Task<Result<proto::Inode>> resolve(InodeId id, Incarnation dirty_caller);
+  // Returns the size at one moment during the call. Waits for no watcher, so the caller may hold a pin.
+  Task<Result<uint64_t>> resolve_size(InodeId id);
+  // Returns the record at one moment during the call, once its size is announced. Its allocated bytes are an
+  // estimate, but 0 only without data.
+  Task<Result<proto::Inode>> resolve_record(InodeId id, Incarnation caller);
+  Task<Result<proto::ReportWritesReply>> accept_report(const proto::ReportWritesRequest& request,
+                                                       Incarnation caller);
+  // Returns once no other node can extend the file without an announcement to `caller`.
+  Task<Result<proto::WatchReply>> add_watcher(const proto::WatchRequest& request, Incarnation caller);
 
  private:
   struct Query {
-    Incarnation dirty_caller = kNoIncarnation;
+    bool needs_times = false;
     proto::Inode record;
+    std::shared_ptr<SizeState> state;
   };
 
+  Task<Result<LockedInode>> lock_for_report(const proto::ReportWritesRequest& request);
+  Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const RequestBatcher<Query>::Batch& queries);
-  Task<proto::DirtyState> query_writers(InodeId id, uint64_t offset, std::set<Incarnation> holders,
-                                        bool searches_for_data);
+  Task<Result<uint64_t>> recall_delegations(LockedInode& inode, bool needs_times);
+  std::set<Incarnation> select_writers(const LockedInode& inode, bool needs_times) const;
+  Task<Status> commit_times(LockedInode& inode);
 
   NodeContext context_;
   InodeOwner& owner_;
+  SizeNotifier& notifier_;
+  SizeAnnouncer& announcer_;
   RequestBatcher<Query> batcher_;
 };
 

@@ -42,9 +42,9 @@ std::string TestNode::read_file(InodeId inode) {
   return std::string(concatenate_buffers(data).get_view());
 }
 
-FileHandle TestNode::get_handle(InodeId inode) {
+FileHandle TestNode::get_handle(InodeId inode, OpenMode mode) {
   if (!handles_.contains(inode))
-    handles_[inode] = run([=](FileSystem& fs) { return fs.open(inode); }).value();
+    handles_[inode] = run([=](FileSystem& fs) { return fs.open(inode, mode); }).value();
   return handles_[inode];
 }
 

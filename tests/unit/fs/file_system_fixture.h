@@ -43,8 +43,8 @@ class TestNode {
   InodeId create_file(const std::string& name);
   void write(InodeId inode, uint64_t offset, const std::string& data);
   std::string read_file(InodeId inode);
-  // The file stays open.
-  FileHandle get_handle(InodeId inode);
+  // The file stays open, in the mode of the first call.
+  FileHandle get_handle(InodeId inode, OpenMode mode = OpenMode::kReadable);
   // Replaces the root block of `inode`, which no node may have open, and returns the previous value.
   std::string exchange_root_block(InodeId inode, const std::string& value);
   // Leaves the cluster, and ends the process.

@@ -49,7 +49,8 @@ class LateEffectTest : public FileSystemFixture {
   TestNode& sender_ = nodes_[1];
   TestNode& metanode_ = nodes_[2];
   const InodeId inode_ = metanode_.create_file("log");
-  const FileHandle file_ = sender_.get_handle(inode_);
+  // A change of the size would wait for an unreachable watcher.
+  const FileHandle file_ = sender_.get_handle(inode_, OpenMode::kUnreadable);
   const std::string contents_ = "first record";
   // Needs an extent, which fsck reports if it leaks.
   const std::string large_data_ = std::string(100'000, 'a');

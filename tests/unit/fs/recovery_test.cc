@@ -218,7 +218,8 @@ TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
 }
 
 TEST_F(RecoveryTest, AppendThatIsRetriedAcrossAMetanodeFailoverAppearsOnce) {
-  const FileHandle file = writer_.get_handle(inode_);
+  // The observer's read would wait for an unreachable watcher.
+  const FileHandle file = writer_.get_handle(inode_, OpenMode::kUnreadable);
   ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("first ")); }));
   // The metanode commits the append, and its reply is lost.
   network_.partition_one_way(metanode_.get_host(), writer_.get_host());

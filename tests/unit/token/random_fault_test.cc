@@ -187,10 +187,9 @@ class RandomScenario {
   // A node that has pinned a write range must appear in the list.
   Task<> check_writer_list(TestMember& member, TestMember::Interval data) {
     const TokenPin pin = co_await member.tokens.acquire(data.key, kWrite, data.range);
-    const auto writers = co_await member.tokens.list_writers(data.key.inode, data.range.begin);
-    const auto writer = std::ranges::find(writers, member.get_incarnation(), &TokenWriter::holder);
-    if (writer == writers.end() || writer->end < data.range.end)
-      cluster_.checker.add_violation("list_writers omits a writer");
+    const auto writers = co_await member.tokens.list_holders(data.key, kWrite, data.range.end - 1);
+    if (!writers.contains(member.get_incarnation()))
+      cluster_.checker.add_violation("list_holders omits a writer");
   }
 
   Task<> use_lock(TestMember& member, uint64_t owner) {

@@ -63,8 +63,11 @@ TEST(RangeTableTest, MatchesByteModel) {
         modes[offset] = std::min(modes[offset], retained);
     }
     ASSERT_EQ(table.has_holder(request.holder), std::ranges::max(modes) != TokenMode::kNone);
-    ASSERT_EQ(table.list_writers(begin).size(),
-              list_conflicts(model, {0, TokenMode::kRead, {begin, kInfinity}}).size());
+    for (const TokenMode mode : {TokenMode::kRead, TokenMode::kWrite}) {
+      const auto last =
+          std::find_if(modes.rbegin(), modes.rend(), [&](TokenMode held) { return held >= mode; });
+      ASSERT_EQ(table.get_end(request.holder, mode), modes.rend() - last);
+    }
   }
 }
 
@@ -78,7 +81,7 @@ TEST(RangeTableTest, HoldsMillionInterleavedRanges) {
     ASSERT_FALSE(table.find_conflict(request));
     table.raise_mode(request.holder, request.range, request.mode);
   }
-  EXPECT_EQ(table.list_writers(0).size(), kWriterCount);
+  EXPECT_EQ(table.get_end(kWriterCount, TokenMode::kWrite), kRangeCount * 1000);
   EXPECT_EQ(table.list_conflicting_holders({kWriterCount + 1, TokenMode::kRead, {500, 2500}}),
             (std::set<HolderId>{1, 2, 3}));
 }

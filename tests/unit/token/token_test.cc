@@ -132,17 +132,19 @@ TEST_F(TokenTest, ReleaseCoversScatteredRangesWithOneCall) {
   EXPECT_EQ(get_node(0).revoke_history[0].range, (Range{10, 95}));
   EXPECT_EQ(get_tokens(0).get_range_count(kData), 0);
   simulator.run_for(50ms);
-  EXPECT_THAT(run(1, get_tokens(1).list_writers(kInode, 0)), IsEmpty());
+  EXPECT_THAT(run(1, get_tokens(1).list_holders(kData, kWrite)), IsEmpty());
 }
 
-TEST_F(TokenTest, ListsWritersInDescendingOrderOfEnds) {
+TEST_F(TokenTest, ListsHoldersOfModeAboveOffset) {
   acquire_pin(0, kData, kWrite, {0, 1});
   acquire_pin(1, kData, kWrite, {20, 30});
   acquire_pin(0, kData, kWrite, {40, 50});
   acquire_pin(2, kData, kWrite, {5, 10});
-  EXPECT_THAT(run(2, get_tokens(2).list_writers(kInode, 10)),
-              ElementsAre(testing::FieldsAre(get_node(0).get_incarnation(), 50),
-                          testing::FieldsAre(get_node(1).get_incarnation(), 30)));
+  acquire_pin(2, kData, kRead, {60, 70});
+  EXPECT_THAT(run(2, get_tokens(2).list_holders(kData, kWrite, 10)),
+              testing::UnorderedElementsAre(get_node(0).get_incarnation(), get_node(1).get_incarnation()));
+  EXPECT_THAT(run(2, get_tokens(2).list_holders(kData, kRead, 30)),
+              testing::UnorderedElementsAre(get_node(0).get_incarnation(), get_node(2).get_incarnation()));
 }
 
 TEST_F(TokenTest, UncontendedAcquireNeverRevokes) {
@@ -203,7 +205,7 @@ TEST_P(DeadHolderTest, ReleasesTokensAtTheirRecoverySteps) {
   cluster.wait_for_state(holder, MemberState::kFenced);
 
   const auto data = start_acquire(1, kData, kRead, {0, 10});
-  const auto writers = start(2, get_tokens(2).list_writers(kInode, 0));
+  const auto writers = start(2, get_tokens(2).list_holders(kData, kWrite));
   const auto metanode = start(2, get_tokens(2).locate_metanode(kInode));
   simulator.run_for(1s);
   EXPECT_FALSE(*data || *metanode);
@@ -212,7 +214,7 @@ TEST_P(DeadHolderTest, ReleasesTokensAtTheirRecoverySteps) {
   EXPECT_EQ(*metanode, get_node(2).get_incarnation());
   EXPECT_FALSE(*data);
   // A rebuilt shard does not know the dead writer, so it must not answer yet.
-  EXPECT_EQ(writers->value_or(std::vector<TokenWriter>()).size(), GetParam() ? 0 : 1);
+  EXPECT_EQ(writers->value_or(std::set<Incarnation>()).size(), GetParam() ? 0 : 1);
   EXPECT_NE(writers->has_value(), GetParam());
   advance_member(holder, MemberState::kRecovered);
   EXPECT_TRUE(*data && *writers);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "fs/node_context.h"
+
+namespace gyrefs {
+
+// The delay that a paused or unreachable relay adds to one request.
+constexpr Duration kRelayTimeout = 1s;
+
+// Makes a call to or from a relay. Unlike Membership::call_member, it reports no unreachable peer, because
+// the request can also be sent without the relay.
+template <typename Reply, typename Request>
+Task<Result<Reply>> call_optional_member(const NodeContext& context, Incarnation target,
+                                         const Request& request, Duration timeout = kRelayTimeout) {
+  const Member* member = context.membership.get_view().find_active_member(target);
+  // A call without an address fails at once.
+  return context.membership.get_rpc_client().call<Reply>(
+      {member != nullptr ? member->address : Address(), target}, request, {.timeout = timeout});
+}
+
+}  // namespace gyrefs

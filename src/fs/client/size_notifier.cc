@@ -1,0 +1,100 @@
+#include "fs/client/size_notifier.h"
+
+#include "fs/client/holder_call.h"
+#include "fs/client/relay_call.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs {
+
+SizeNotifier::SizeNotifier(const NodeContext& context, RpcServer& server, InodeCache& inodes,
+                           Flusher& flusher)
+    : context_(context), inodes_(inodes), flusher_(flusher), service_(context, server) {
+  service_.add_method(this, &SizeNotifier::answer_notice);
+  service_.add_method(this, &SizeNotifier::relay_notice);
+}
+
+Task<SizeNotifier::Replies> SizeNotifier::notify_nodes(const std::set<Incarnation>& nodes,
+                                                       const proto::SizeNotice& notice) {
+  const size_t group_size = context_.config.append_group_size;
+  Replies replies;
+  std::vector<Task<>> calls;
+  std::vector<Incarnation> group;
+  for (const Incarnation node : nodes) {
+    if (nodes.size() <= group_size) {
+      calls.push_back(notify_node(node, notice, replies));
+      continue;
+    }
+    group.push_back(node);
+    if (group.size() == group_size || node == *nodes.rbegin())
+      calls.push_back(notify_group(std::exchange(group, {}), notice, replies));
+  }
+  co_await run_all(context_.runtime, std::move(calls));
+  co_return replies;
+}
+
+Task<> SizeNotifier::notify_group(std::vector<Incarnation> nodes, const proto::SizeNotice& notice,
+                                  Replies& replies) {
+  proto::RelayNoticeRequest request;
+  *request.mutable_notice() = notice;
+  request.mutable_nodes()->Add(nodes.begin(), nodes.end());
+  context_.count_event("size_notice_count");
+  auto relayed = co_await call_optional_member<proto::RelayNoticeReply>(context_, nodes.front(), request);
+  if (relayed.ok()) {
+    for (proto::SizeNoticeReply& reply : *relayed->mutable_replies()) {
+      if (context_.is_active(reply.node()) && std::erase(nodes, reply.node()) > 0)
+        replies.push_back(std::move(reply));
+    }
+  }
+  std::vector<Task<>> calls;
+  for (const Incarnation node : nodes) {
+    context_.count_event("probe_size_notice_not_relayed");
+    calls.push_back(notify_node(node, notice, replies));
+  }
+  co_await run_all(context_.runtime, std::move(calls));
+}
+
+Task<> SizeNotifier::notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies) {
+  context_.count_event("size_notice_count");
+  std::optional<proto::SizeNoticeReply> reply = co_await call_holder<proto::SizeNoticeReply>(
+      context_, node, notice, notice.has_size() ? HolderCall::kToWatcher : HolderCall::kToWriter);
+  if (reply) replies.push_back(*std::move(reply));
+}
+
+Task<Result<proto::RelayNoticeReply>> SizeNotifier::relay_notice(const proto::RelayNoticeRequest& request,
+                                                                 CallContext&) {
+  std::vector<Task<Result<proto::SizeNoticeReply>>> calls;
+  for (const Incarnation node : request.nodes()) {
+    context_.count_event("relayed_size_notice_count");
+    calls.push_back(
+        call_optional_member<proto::SizeNoticeReply>(context_, node, request.notice(), kRelayTimeout / 2));
+  }
+  proto::RelayNoticeReply relayed;
+  for (auto& reply : co_await collect_all(context_.runtime, std::move(calls))) {
+    if (reply.ok()) *relayed.add_replies() = *std::move(reply);
+  }
+  co_return relayed;
+}
+
+Task<Result<proto::SizeNoticeReply>> SizeNotifier::answer_notice(const proto::SizeNotice& notice,
+                                                                 CallContext&) {
+  proto::SizeNoticeReply reply;
+  reply.set_node(context_.membership.get_incarnation());
+  reply.set_watch_sequence(watch_sequence_);
+  if (const InodeReference inode = inodes_.find(notice.inode())) {
+    SizePublication& publication = inode->publication;
+    publication.observe_generation(notice.generation());
+    reply.set_is_watching(publication.reader_count > 0);
+    publication.is_registered &= reply.is_watching();
+    if (notice.has_size()) {
+      co_await inodes_.update_size(inode, {notice.generation(), notice.size()});
+    } else {
+      publication.drop_delegation();
+      // A write that is not durable yet may have timed out, and must not appear after this answer (I14).
+      if (GYREFS_GUARD(dirty_state_durability)) co_await flusher_.wait_until_logged(*inode);
+      if (!inode->dirty.is_empty()) *reply.mutable_dirty() = flusher_.get_dirty_state(*inode);
+    }
+  }
+  co_return reply;
+}
+
+}  // namespace gyrefs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+
+#include "fs/client/flusher.h"
+
+namespace gyrefs {
+
+// Sends, relays and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
+//
+// A notice for more than Config::append_group_size nodes passes through the first node of each group. A relay
+// keeps no state and never retries: the metanode itself calls each node whose reply is missing.
+class SizeNotifier {
+ public:
+  using Replies = std::vector<proto::SizeNoticeReply>;
+
+  SizeNotifier(const NodeContext& context, RpcServer& server, InodeCache& inodes, Flusher& flusher);
+
+  // Returns once each of `nodes` has answered or is dead. A recall also waits for the replay of dead nodes.
+  Task<Replies> notify_nodes(const std::set<Incarnation>& nodes, const proto::SizeNotice& notice);
+  uint64_t allocate_watch_sequence() { return ++watch_sequence_; }
+
+ private:
+  Task<> notify_group(std::vector<Incarnation> nodes, const proto::SizeNotice& notice, Replies& replies);
+  Task<> notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies);
+  Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request, CallContext&);
+  Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, CallContext&);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  Flusher& flusher_;
+  uint64_t watch_sequence_ = 0;
+  RpcService service_;
+};
+
+}  // namespace gyrefs

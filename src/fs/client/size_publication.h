@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+#include "fs/size_version.h"
+#include "proto/size.pb.h"
+
+namespace gyrefs {
+
+// What a node knows about the publication of one file's size and times. See docs/internals/sizes.md.
+struct SizePublication {
+  // True if a call may show `version` without a message to the metanode.
+  bool is_published(SizeVersion version) const {
+    return version <= announced ||
+           (delegation == proto::DELEGATION_TIME_AND_SIZE && version.generation <= announced.generation);
+  }
+  void observe_generation(uint64_t value) { generation = std::max(generation, value); }
+  void observe_announcement(SizeVersion version) {
+    observe_generation(version.generation);
+    announced = std::max(announced, version);
+  }
+  void observe_time(WallTime time) { latest_time = std::max(latest_time, time); }
+  // Returns the modification time for a new write.
+  WallTime allocate_time(WallTime now) { return latest_time = std::max(now, latest_time + 1); }
+  void drop_delegation() {
+    delegation = proto::DELEGATION_NONE;
+    ++drop_count;
+  }
+
+  // The highest known generation of the inode.
+  uint64_t generation = 0;
+  // Every other watcher has this version or a later one.
+  SizeVersion announced;
+  // The highest known change time. The next write gets a later time, whatever the clock says.
+  WallTime latest_time = 0;
+
+  // Lasts until a recall, or until the node gives up a data token or the open token.
+  proto::Delegation delegation = proto::DELEGATION_NONE;
+  // Invalidates the delegations in replies that are still in flight.
+  uint64_t drop_count = 0;
+
+  // The handles that can read.
+  uint64_t reader_count = 0;
+  // The metanode lists this node as a watcher. Outlasts the readers until the next notice.
+  bool is_registered = false;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,86 @@
+#include "fs/client/size_publisher.h"
+
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs {
+
+Task<Status> SizePublisher::admit_write(InodeReference inode) {
+  // Within this time a report arrives, or the writer or the metanode loses its lease.
+  const Duration delivery_time = 3 * context_.config.lease_duration;
+  const TimePoint deadline = co_await GetCallDeadline();
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+    const bool is_urgent =
+        context_.runtime.get_time() + delivery_time > deadline && GYREFS_GUARD(urgent_write);
+    if (!is_urgent || inode->publication.delegation != proto::DELEGATION_NONE) co_return Status();
+    CO_RETURN_IF_ERROR(co_await request_delegation(inode));
+  }
+}
+
+Task<> SizePublisher::report_stalled_write(InodeReference inode) {
+  co_await context_.runtime.sleep_for(context_.config.lease_duration);
+  if (GYREFS_GUARD(stalled_write)) (co_await request_delegation(inode)).IgnoreError();
+}
+
+Task<Status> SizePublisher::request_delegation(InodeReference inode) {
+  context_.count_event("probe_delegation_requested");
+  proto::ReportWritesRequest request;
+  request.set_needs_delegation(true);
+  co_return (co_await send_report(inode, std::move(request))).status();
+}
+
+Task<Status> SizePublisher::publish_time(InodeReference inode, WallTime time) {
+  CO_ASSIGN_OR_RETURN(const WallTime change_time, co_await send_report(inode, {}));
+  if (change_time < time || !GYREFS_GUARD(skewed_time)) co_return Status();
+  // A stat may have shown change_time, from a faster clock, before this write began.
+  context_.count_event("probe_write_time_raised");
+  co_return (co_await send_report(inode, {}, inode->publication.allocate_time(time))).status();
+}
+
+Task<Status> SizePublisher::publish_size(InodeReference inode, SizeVersion version) {
+  if (inode->publication.is_published(version)) co_return Status();
+  proto::ReportWritesRequest request;
+  request.set_required_size(version.size);
+  co_return (co_await send_report(inode, std::move(request))).status();
+}
+
+Task<Status> SizePublisher::publish_append(InodeReference inode, const proto::AppendReply& reply) {
+  const SizeVersion version{reply.generation(), reply.size()};
+  if (reply.is_announced()) inode->publication.observe_announcement(version);
+  return publish_size(inode, version);
+}
+
+Task<Status> SizePublisher::watch_size(InodeReference inode) {
+  proto::WatchRequest request;
+  request.set_sequence(notifier_.allocate_watch_sequence());
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_metanode<proto::WatchReply>(context_, *inode, request));
+  inode->publication.observe_generation(reply.generation());
+  inode->publication.is_registered = true;
+  co_return Status();
+}
+
+Task<Result<WallTime>> SizePublisher::send_report(InodeReference inode, proto::ReportWritesRequest request,
+                                                  WallTime forced_time) {
+  SizePublication& publication = inode->publication;
+  request.set_commits_time(forced_time != 0);
+  while (true) {
+    const uint64_t drop_count = publication.drop_count;
+    request.set_generation(publication.generation);
+    request.clear_dirty();
+    if (!inode->dirty.is_empty()) *request.mutable_dirty() = flusher_.get_dirty_state(*inode);
+    if (forced_time != 0) request.mutable_dirty()->set_time(forced_time);
+    context_.count_event("size_report_count");
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await call_metanode<proto::ReportWritesReply>(context_, *inode, request));
+    publication.observe_generation(reply.generation());
+    publication.observe_time(reply.change_time());
+    if (reply.has_announced_size())
+      publication.observe_announcement({reply.generation(), reply.announced_size()});
+    if (publication.drop_count == drop_count || !GYREFS_GUARD(crossing_recall))
+      publication.delegation = std::max(publication.delegation, reply.delegation());
+    if (!request.has_dirty() || reply.generation() == request.generation()) co_return reply.change_time();
+    context_.count_event("probe_size_report_repeated");
+  }
+}
+
+}  // namespace gyrefs

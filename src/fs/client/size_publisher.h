@@ -1,0 +1,46 @@
+#pragma once
+
+#include "fs/client/flusher.h"
+#include "fs/client/size_notifier.h"
+
+namespace gyrefs {
+
+// Tells the metanode of sizes and times before a call shows them, unless a delegation makes that unnecessary.
+class SizePublisher {
+ public:
+  SizePublisher(const NodeContext& context, Flusher& flusher, SizeNotifier& notifier)
+      : context_(context), flusher_(flusher), notifier_(notifier) {}
+
+  // Like NodeContext::check_deadline, for a write that holds its pin and is logged next. A write that may
+  // time out before the metanode learns of it gets a delegation first, so that every stat waits for it (I14).
+  Task<Status> admit_write(InodeReference inode);
+  // Does the same after a lease period, unless it is cancelled because the write is durable.
+  Task<> report_stalled_write(InodeReference inode);
+  // Returns once every later stat shows a new time for the dirty write that has `time`. The caller holds its
+  // write pin, and had no delegation when it logged the write.
+  Task<Status> publish_time(InodeReference inode, WallTime time);
+  // Returns once every later stat includes `version`, and every other watcher has passed it to its kernel.
+  // The caller holds no pin.
+  Task<Status> publish_size(InodeReference inode, SizeVersion version);
+  // The same for a size that a write or a read of this node has just reached.
+  Task<Status> publish_size(InodeReference inode, uint64_t size) {
+    return publish_size(inode, {inode->publication.generation, size});
+  }
+  // The same for the size after an append.
+  Task<Status> publish_append(InodeReference inode, const proto::AppendReply& reply);
+  // Registers this node as a watcher. The caller holds the open token, and has counted its reader.
+  Task<Status> watch_size(InodeReference inode);
+
+ private:
+  Task<Status> request_delegation(InodeReference inode);
+  // Adds the node's dirty state to `request`, and repeats it until the metanode accepts that. Returns the
+  // change time of the reply. A `forced_time` other than 0 is reported in place of the dirty time.
+  Task<Result<WallTime>> send_report(InodeReference inode, proto::ReportWritesRequest request,
+                                     WallTime forced_time = 0);
+
+  NodeContext context_;
+  Flusher& flusher_;
+  SizeNotifier& notifier_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "fs/file_system.h"
+#include "fs/size_version.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs {
+
+// A model of the file sizes that one node's kernel has cached.
+class KernelSizes final : public KernelCacheListener {
+ public:
+  KernelSizes(Simulator& simulator, Runtime& runtime) : simulator_(simulator), runtime_(runtime) {}
+
+  SizeVersion get_version(InodeId inode) { return versions_[inode]; }
+  // Excludes what the node has recorded for its own calls.
+  SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
+
+  Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
+  void invalidate_all_pages() override {}
+  void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    versions_[inode] = std::max(versions_[inode], {generation, size});
+  }
+  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    announced_versions_[inode] = std::max(announced_versions_[inode], {generation, size});
+    co_await runtime_.sleep_for(
+        simulator_.get_random_duration(1us, simulator_.get_random_bool(0.1) ? 5ms : 50us));
+    record_size(inode, generation, size);
+  }
+
+ private:
+  Simulator& simulator_;
+  Runtime& runtime_;
+  std::map<InodeId, SizeVersion> versions_;
+  std::map<InodeId, SizeVersion> announced_versions_;
+};
+
+}  // namespace gyrefs

@@ -1,0 +1,64 @@
+#include "simulation/size_checker.h"
+
+namespace gyrefs {
+
+Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, OpenMode mode) {
+  inode_ = inode;
+  FileHandle& file = client.files[inode];
+  if (file.incarnation != kNoIncarnation && file.incarnation == client.current_incarnation) co_return true;
+  client.watchers.erase(inode);
+  if (!co_await client.ensure_open(inode, file, mode)) co_return false;
+  if (mode == OpenMode::kUnreadable) co_return true;
+  Membership* membership = nullptr;
+  const auto attributes = co_await client.call([&](FileSystem& fs) {
+    membership = &static_cast<NodeInstance&>(fs).get_context().membership;
+    return fs.get_attributes(inode);
+  });
+  if (!attributes.ok() || file.incarnation != client.current_incarnation) {
+    co_await client.close(file);
+    co_return false;
+  }
+  client.kernel.record_size(inode, attributes->generation, attributes->size);
+  std::erase_if(watchers_, std::mem_fn(&std::weak_ptr<const Watcher>::expired));
+  watchers_.push_back(client.watchers[inode] =
+                          std::make_shared<const Watcher>(&client, file.incarnation, membership));
+  co_return true;
+}
+
+SizeVersion SizeChecker::get_announced_version() const {
+  SizeVersion version;
+  for (const auto& entry : watchers_) {
+    if (const auto watcher = entry.lock())
+      version = std::max(version, watcher->client->kernel.get_announced_version(inode_));
+  }
+  return version;
+}
+
+void SizeChecker::check_attributes(const Client& client, const Attributes& attributes,
+                                   SizeVersion announced) {
+  const SizeVersion version{attributes.generation, attributes.size};
+  generation_ = std::max(generation_, version.generation);
+  if (version < announced) {
+    client.report_violation(fmt::format("the size is {} in generation {} after the announcement of {} in {}",
+                                        version.size, version.generation, announced.size,
+                                        announced.generation));
+  }
+  check_watchers(client, version, false);
+}
+
+void SizeChecker::check_watchers(const Client& client, SizeVersion version, bool includes_own_node) const {
+  for (const auto& entry : watchers_) {
+    const auto watcher = entry.lock();
+    if (watcher == nullptr || watcher->client->current_incarnation != watcher->incarnation ||
+        !watcher->membership->has_lease() || (!includes_own_node && &watcher->client->node == &client.node)) {
+      continue;
+    }
+    if (const SizeVersion cached = watcher->client->kernel.get_version(inode_); cached < version) {
+      client.report_violation(fmt::format("the kernel of {} has size {} in generation {}, expected {} in {}",
+                                          watcher->client->name, cached.size, cached.generation, version.size,
+                                          version.generation));
+    }
+  }
+}
+
+}  // namespace gyrefs
