@@ -17,10 +17,11 @@ Task<> set_event_at(Runtime& runtime, TimePoint deadline, std::shared_ptr<Event>
   event->set();
 }
 
-// An interrupted caller cannot be killed before it has its answer, even if no token server answers.
+// An interrupted caller cannot be killed before it has its answer, even if the node has no lease with
+// which to confirm it. LockClient has withdrawn the request by then.
 Task<Status> fail_after_cancellation(Environment environment, std::shared_ptr<Event> cancellation) {
   co_await cancellation->wait();
-  co_await environment.runtime.sleep_for(environment.config.operation_timeout);
+  co_await environment.runtime.sleep_for(2 * LockClient::kCancellationTimeout);
   co_return make_error(EIO, "the cancellation of a lock request timed out");
 }
 
@@ -35,7 +36,7 @@ Task<Reply> LockRequests::test_lock(const Request& request) {
   co_return make_reply(encode_lock(conflict));
 }
 
-Task<Reply> LockRequests::set_lock(const Request& request) {
+Task<Reply> LockRequests::set_lock(Request& request) {
   const auto input = request.get_argument<fuse_lk_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
   const FileLock lock = decode_lock(file.inode, input);
@@ -43,6 +44,7 @@ Task<Reply> LockRequests::set_lock(const Request& request) {
   Status status;
   if (request.header.opcode == FUSE_SETLKW && lock.mode != TokenMode::kNone) {
     status = co_await wait_for_lock(unique, file, lock, TimePoint::max());
+    request.deadline = context_.runtime.get_time() + context_.config.operation_timeout;
   } else {
     status = co_await context_.call(request, &FileSystem::set_lock, file, lock, nullptr);
     if (lock.family == LockFamily::kFlock && get_error_number(status) == EAGAIN) {
@@ -52,14 +54,14 @@ Task<Reply> LockRequests::set_lock(const Request& request) {
   }
   // Without a pending signal, the kernel would return its internal ERESTARTSYS to the application.
   if (is_shutting_down_ && get_error_number(status) == EINTR) status = make_error(ENOTCONN);
-  // After a timeout the lock may still be granted.
+  // A call that fails with EIO may have acquired the lock.
   if (lock.mode != TokenMode::kNone && (status.ok() || get_error_number(status) == EIO)) {
     context_.files.add_lock_owner(input.fh, {lock.family, lock.owner});
   }
   // The position after an append follows from the cached size, which only readers are kept informed of.
   if (status.ok() && lock.mode != TokenMode::kNone && request.node->reader_count == 0) {
-    const Result<Attributes> attributes = co_await context_.node.run(
-        [file](FileSystem& file_system) { return file_system.get_attributes(file.inode); });
+    const Result<Attributes> attributes =
+        co_await context_.call(request, &FileSystem::get_attributes, file.inode);
     CO_RETURN_IF_ERROR(attributes);
     request.node->record_attributes(*attributes);
     co_await context_.cache.synchronize_size(request.node);
@@ -68,21 +70,18 @@ Task<Reply> LockRequests::set_lock(const Request& request) {
 }
 
 Task<Status> LockRequests::wait_for_lock(uint64_t unique, FileHandle file, FileLock lock,
-                                         TimePoint deadline) {
+                                         TimePoint cancellation_time) {
   const auto cancellation = std::make_shared<Event>();
   if (is_shutting_down_ || std::erase(unmatched_interrupts_, unique) > 0) cancellation->set();
   lock_waits_[unique] = cancellation;
   const absl::Cleanup end_wait = [this, unique] { lock_waits_.erase(unique); };
-  const bool has_deadline = deadline != TimePoint::max();
   TaskGroup timer(context_.runtime);
-  if (has_deadline) timer.spawn(set_event_at(context_.runtime, deadline, cancellation));
+  timer.spawn(set_event_at(context_.runtime, cancellation_time, cancellation));
   const auto request_lock = [=](FileSystem& file_system) {
     return file_system.set_lock(file, lock, cancellation.get());
   };
-  co_return co_await run_until_first(
-      context_.runtime,
-      has_deadline ? context_.node.run(request_lock) : context_.node.run(request_lock, TimePoint::max()),
-      fail_after_cancellation(context_, cancellation));
+  co_return co_await run_until_first(context_.runtime, context_.node.run(request_lock, TimePoint::max()),
+                                     fail_after_cancellation(context_, cancellation));
 }
 
 Task<Status> LockRequests::release_locks(FileHandle file, OpenFileTable::LockOwner owner,

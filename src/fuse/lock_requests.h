@@ -12,14 +12,15 @@ class LockRequests {
   explicit LockRequests(const SessionContext& context) : context_(context) {}
 
   Task<Reply> test_lock(const Request& request);
-  Task<Reply> set_lock(const Request& request);
+  Task<Reply> set_lock(Request& request);
   Task<Status> release_locks(FileHandle file, OpenFileTable::LockOwner owner, TimePoint deadline);
   void interrupt_request(uint64_t unique);
   // Makes present and future waits fail with ENOTCONN.
   void shut_down();
 
  private:
-  Task<Status> wait_for_lock(uint64_t unique, FileHandle file, FileLock lock, TimePoint deadline);
+  // Gives up with EINTR at `cancellation_time`, or after an interrupt.
+  Task<Status> wait_for_lock(uint64_t unique, FileHandle file, FileLock lock, TimePoint cancellation_time);
 
   SessionContext context_;
   // The cancellation event of each lock request that waits.

@@ -7,7 +7,6 @@
 namespace gyrefs::fuse {
 namespace {
 
-constexpr Duration kFailFastPeriod = 500ms;
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
 constexpr Duration kShutdownStepTimeout = 5s;
@@ -54,8 +53,8 @@ void Session::dispatch_request(Request request) {
   }
   const TimePoint now = environment_.runtime.get_time();
   request.inode = request.node->attributes.inode;
-  request.deadline = now + environment_.config.operation_timeout;
   threads_.begin_request(request, now);
+  request.deadline = call_timer_.begin_request(request, threads_.get_state(request).call, now);
   request_tasks_.spawn(serve_request(std::move(request)));
 }
 
@@ -94,10 +93,7 @@ Task<> Session::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
-  const bool releases_state =
-      header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR || header.opcode == FUSE_FLUSH;
-  Reply reply = !releases_state && has_recent_timeout(request.inode) ? make_error(EIO)
-                                                                     : co_await handle_request(request);
+  Reply reply = co_await handle_request(request);
   std::move(fail_request).Cancel();
   // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
   const bool ignores_handle = header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR ||
@@ -106,11 +102,8 @@ Task<> Session::serve_request(Request request) {
                               header.opcode == FUSE_REMOVEXATTR;
   if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(request.inode))
     reply = make_error(EIO);
-  const TimePoint now = environment_.runtime.get_time();
-  if (!reply.ok() && get_error_number(reply.status()) == EIO && now >= request.deadline) {
-    std::erase_if(timeout_times_, [&](const auto& entry) { return now > entry.second + kFailFastPeriod; });
-    timeout_times_[request.inode] = now;
-  }
+  call_timer_.end_request(request, reply, threads_.get_state(request).call, start_time,
+                          environment_.runtime.get_time());
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
@@ -131,13 +124,6 @@ Task<> Session::serve_request(Request request) {
                        : header.opcode == FUSE_WRITE ? write_latency_
                                                      : metadata_latency_;
   latency.record(environment_.runtime.get_time() - start_time);
-}
-
-// The kernel queues appends, extending writes and directory changes behind its inode lock. Each would wait
-// for a timeout of its own, so those that follow one fail at once.
-bool Session::has_recent_timeout(InodeId inode) const {
-  const auto entry = timeout_times_.find(inode);
-  return entry != timeout_times_.end() && environment_.runtime.get_time() <= entry->second + kFailFastPeriod;
 }
 
 Task<Reply> Session::handle_request(Request& request) {

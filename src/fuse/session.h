@@ -23,7 +23,6 @@ class Session {
   void forget_lookups(const Request& request);
   Task<> serve_request(Request request);
   Task<Reply> handle_request(Request& request);
-  bool has_recent_timeout(InodeId inode) const;
   Task<bool> wait_for_requests();
 
   Environment environment_;
@@ -50,8 +49,7 @@ class Session {
   uint64_t& read_bytes_ = environment_.metrics.get_counter("read_bytes");
   uint64_t& write_bytes_ = environment_.metrics.get_counter("write_bytes");
   uint64_t& io_error_count_ = environment_.metrics.get_counter("io_error_count");
-  // When a request for each inode last timed out.
-  std::map<InodeId, TimePoint> timeout_times_;
+  CallTimer call_timer_{environment_.config.operation_timeout};
   bool is_shutting_down_ = false;
   TaskGroup request_tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "fuse/call_timer.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
 
@@ -19,6 +20,7 @@ struct ThreadState {
   void record_lookup(const Location& location, NodeId result);
 
   TimePoint request_time;
+  CallState call;
   // The last request read security.capability of this node id.
   NodeId capability_check = 0;
   // The number of further lookups that keep their file alive, after an ESTALE.

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "fuse/request.h"
+
+namespace gyrefs::fuse {
+
+// A set of FUSE opcodes, with one bit for each.
+using OpcodeSet = uint64_t;
+
+// What CallTimer knows about the latest system call of one thread.
+struct CallState {
+  // The call's timeout counts from this time.
+  TimePoint start_time = TimePoint::min();
+  // The end of the call's last stall.
+  TimePoint stall_end = TimePoint::min();
+  // The time of the last reply to the thread.
+  TimePoint reply_time = TimePoint::min();
+  // The requests that can follow that reply in the same system call.
+  OpcodeSet continuing_opcodes = 0;
+};
+
+// Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
+//
+// The kernel does not say which requests form a call, or how long a caller has waited for one of its locks.
+// So a request shares the timeout of the stalls that its thread has just had, if the thread's last request
+// can have been followed by this one. It also shares that of another thread's stall that has just ended, for
+// the time in which its own thread was silent. A thread whose requests are answered promptly is never
+// affected.
+class CallTimer {
+ public:
+  // A wait of at least this duration is a stall, and two stalls with at most this time between them are
+  // consecutive.
+  static constexpr Duration kStallDuration = 1s;
+
+  explicit CallTimer(Duration timeout);
+
+  // Returns the deadline of `request`. `call` belongs to its thread.
+  TimePoint begin_request(const Request& request, CallState& call, TimePoint now);
+  // Records the reply to a request that has waited since `begin`.
+  void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
+                   TimePoint now);
+
+ private:
+  struct Stall {
+    TimePoint call_start;
+    TimePoint end;
+  };
+
+  // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
+  TimePoint find_lock_holder_start(TimePoint now);
+
+  bool has_recent_timeout(const Request& request, TimePoint now) const;
+
+  const Duration timeout_;
+  // The least time for a request of a call that has used up timeout_, unless the request is bound to stall.
+  const Duration grace_period_;
+  // Both members ascend.
+  std::vector<Stall> recent_stalls_;
+  // The time of the last timeout under each kernel lock, by inode.
+  std::map<InodeId, TimePoint> timeout_times_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,89 @@
+"""A call that times out has no later effect, and the timeout applies to a whole system call."""
+import errno
+import fcntl
+import os
+import select
+import signal
+import time
+from pathlib import Path
+
+from harness import KIB, open_descriptor, run_concurrently, wait_until
+from system_calls import expect_error
+
+
+def test_append_that_timed_out_has_no_later_effect(make_cluster):
+    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    sender_path, metanode_path, observer_path = cluster.get_paths("log")
+    metanode_path.write_bytes(b"first ")
+    # A change of the mode moves the metanode role.
+    metanode_path.chmod(0o666)
+    with open_descriptor(sender_path, os.O_WRONLY | os.O_APPEND) as descriptor:
+        os.write(descriptor, b"second ")
+        cluster.pause("node-1")
+        try:
+            with expect_error(errno.EIO):
+                os.write(descriptor, bytes(100 * KIB))
+        finally:
+            cluster.resume("node-1")
+        os.write(descriptor, b"third")
+    assert observer_path.read_bytes() == b"first second third"
+
+
+def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
+    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    depth = 12
+    cluster.mounts[1].joinpath(*["directory"] * depth).mkdir(parents=True)
+    for index in range(1, depth + 1):
+        cluster.mounts[1 + index % 2].joinpath(*["directory"] * index).chmod(0o750)
+    paused_names = ["node-1", "node-2"]
+
+    def pause_other_metanode():
+        """Lets the resolution advance by one component, after a stall that is shorter than the timeout."""
+        time.sleep(1.3)
+        cluster.pause(paused_names[1])
+        cluster.resume(paused_names[0])
+        paused_names.reverse()
+
+    def resolve_path():
+        with expect_error(errno.EIO):
+            cluster.mounts[0].joinpath(*["directory"] * depth).stat()
+
+    cluster.pause(paused_names[0])
+    try:
+        run_concurrently([resolve_path], background=[pause_other_metanode])
+    finally:
+        cluster.resume(*paused_names)
+    assert cluster.mounts[0].joinpath(*["directory"] * depth).is_dir()
+
+
+def test_signal_ends_a_lock_wait_without_a_manager_and_leaves_no_lock(make_cluster):
+    cluster = make_cluster(nodes=2, operation_timeout="1h")
+    managers = [name for name in cluster.pids if name.startswith("manager")]
+    holder_path, waiter_path = cluster.get_paths("file")
+    read_end, write_end = os.pipe()
+    with open_descriptor(holder_path) as holder:
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        waiter_pid = os.fork()
+        if waiter_pid == 0:
+            try:
+                signal.signal(signal.SIGINT, signal.default_int_handler)
+                descriptor = os.open(waiter_path, os.O_WRONLY)
+                os.write(write_end, b"x")
+                fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            finally:
+                os.write(write_end, b"x")
+                time.sleep(3600)
+        try:
+            os.read(read_end, 1)
+            wait_until(lambda: "request_wait_answer" in Path(f"/proc/{waiter_pid}/wchan").read_text())
+            cluster.pause(*managers)
+            try:
+                os.kill(waiter_pid, signal.SIGINT)
+                assert select.select([read_end], [], [], 60)[0], "the lock call has not returned after 60 s"
+            finally:
+                cluster.resume(*managers)
+            fcntl.lockf(holder, fcntl.LOCK_UN)
+            fcntl.lockf(holder, fcntl.LOCK_EX)
+        finally:
+            os.kill(waiter_pid, signal.SIGKILL)
+            os.waitpid(waiter_pid, 0)

@@ -1,0 +1,165 @@
+#include "fuse/call_timer.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "fuse/node_table.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+class CallTimerTest : public testing::Test {
+ protected:
+  static constexpr Duration kTimeout = 55s;
+  static constexpr Duration kCallLimit = 60s;
+  static constexpr Duration kPromptLatency = 100us;
+  static constexpr Duration kEndlessStall = 1h;
+  static constexpr InodeId kDirectory = 1;
+  static constexpr InodeId kFile = 100;
+
+  struct Step {
+    uint32_t opcode = 0;
+    // Those below kFile are directories.
+    InodeId inode = kFile;
+    Duration latency = kPromptLatency;
+    int error_number = 0;
+    std::string arguments = {};
+  };
+
+  // Advances the time to the reply, and returns false if that is a timeout.
+  bool serve_request(uint32_t thread_id, const Step& step) {
+    Request request{.header = {.opcode = step.opcode, .pid = thread_id},
+                    .arguments = step.arguments,
+                    .node = std::make_shared<KernelNode>(),
+                    .inode = step.inode};
+    request.node->attributes.mode = step.inode < kFile ? S_IFDIR : S_IFREG;
+    const TimePoint begin = now_;
+    request.deadline = timer_.begin_request(request, calls_[thread_id], begin);
+    const bool is_in_time = begin + step.latency < request.deadline;
+    now_ = is_in_time ? begin + step.latency : std::max(request.deadline, begin + kPromptLatency);
+    const int error_number = is_in_time ? step.error_number : EIO;
+    const Reply reply = error_number == 0 ? make_reply() : make_error(error_number);
+    timer_.end_request(request, reply, calls_[thread_id], begin, now_);
+    return is_in_time;
+  }
+
+  // Serves `steps` up to the first timeout, and returns false after one.
+  bool serve_call(uint32_t thread_id, const std::vector<Step>& steps) {
+    return std::ranges::all_of(steps, [&](const Step& step) { return serve_request(thread_id, step); });
+  }
+
+  Duration get_elapsed_time() const { return now_ - TimePoint(); }
+
+  CallTimer timer_{kTimeout};
+  std::map<uint32_t, CallState> calls_;
+  TimePoint now_;
+};
+
+TEST_F(CallTimerTest, PathResolutionSharesOneTimeout) {
+  for (const Duration latency : {7500ms, 1500ms}) {
+    std::vector<Step> steps;
+    for (InodeId directory = 1; directory < 50; ++directory)
+      steps.insert(steps.end(), {{FUSE_GETATTR, directory}, {FUSE_LOOKUP, directory, latency}});
+    const TimePoint start_time = now_ += 10s;
+    EXPECT_FALSE(serve_call(1, steps));
+    EXPECT_GE(now_ - start_time, kTimeout);
+    EXPECT_LT(now_ - start_time, kCallLimit);
+  }
+}
+
+TEST_F(CallTimerTest, RetryAfterEstaleAndTruncationBelongToTheOpen) {
+  EXPECT_FALSE(
+      serve_call(1, {{FUSE_LOOKUP, kDirectory, 10s},
+                     {FUSE_GETATTR, kFile, 10s},
+                     {FUSE_OPEN, kFile, 10s, ESTALE},
+                     {FUSE_LOOKUP, kDirectory, 10s},
+                     {FUSE_OPEN, kFile, 10s},
+                     {.opcode = FUSE_GETXATTR,
+                      .error_number = EOPNOTSUPP,
+                      .arguments = std::string(sizeof(fuse_getxattr_in), '\0') + "security.capability"},
+                     {FUSE_SETATTR, kFile, kEndlessStall}}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, RequestThatTheKernelRepeatsFailsAtOnce) {
+  for (const uint32_t opcode : {FUSE_LOOKUP, FUSE_READ}) {
+    const TimePoint start_time = now_ += 10s;
+    EXPECT_FALSE(serve_request(1, {opcode, kFile, kEndlessStall}));
+    EXPECT_FALSE(serve_request(1, {opcode, kFile, kEndlessStall}));
+    EXPECT_EQ(now_ - start_time, kTimeout + kPromptLatency);
+  }
+}
+
+TEST_F(CallTimerTest, ExitSharesOneTimeoutAmongItsDescriptors) {
+  EXPECT_FALSE(serve_request(1, {FUSE_SETLKW, kFile, kEndlessStall}));
+  for (InodeId inode = kFile; inode < kFile + 1000; ++inode)
+    serve_request(1, {FUSE_FLUSH, inode, kEndlessStall});
+  EXPECT_LT(get_elapsed_time(), kCallLimit);
+}
+
+TEST_F(CallTimerTest, RetryOfTheApplicationGetsAFullTimeout) {
+  EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 54s}));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_FALSE(serve_request(1, {FUSE_LOOKUP, kDirectory, kEndlessStall}));
+  EXPECT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 54s}));
+}
+
+TEST_F(CallTimerTest, SlowCallsInALoopDoNotFail) {
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 20s}));
+  }
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(serve_call(
+        1, {{FUSE_GETATTR, kDirectory}, {FUSE_LOOKUP, kDirectory, 20s}, {FUSE_GETATTR, kFile, 20s}}));
+  }
+  // A new process for each call.
+  for (uint32_t thread_id = 2; thread_id < 100; ++thread_id) {
+    ASSERT_TRUE(serve_call(
+        thread_id,
+        {{FUSE_GETATTR, kDirectory}, {FUSE_LOOKUP, kDirectory, 1ms, ENOENT}, {FUSE_MKDIR, kDirectory, 20s}}));
+  }
+}
+
+TEST_F(CallTimerTest, BusyThreadGetsAFullTimeoutSoonAfterAStall) {
+  ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 54s}));
+  while (get_elapsed_time() < 56s) ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 10ms}));
+  EXPECT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 54s}));
+  while (get_elapsed_time() < 10min) ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 900ms}));
+}
+
+TEST_F(CallTimerTest, CallsThatAreQueuedBehindATimeoutFailAtOnce) {
+  for (uint32_t thread_id = 1; thread_id < 1000; ++thread_id)
+    EXPECT_FALSE(serve_request(thread_id, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_LT(get_elapsed_time(), kTimeout + 1s);
+}
+
+TEST_F(CallTimerTest, CallThatIsQueuedBehindASuccessfulStallGetsTheRestOfTheTimeout) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
+  ASSERT_TRUE(serve_request(2, {FUSE_WRITE, kFile, 20s}));
+  EXPECT_FALSE(serve_request(3, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, RenamesOfDifferentDirectoriesShareOneTimeout) {
+  constexpr uint32_t kThreadCount = 50;
+  for (uint32_t thread_id = 1; thread_id <= kThreadCount; ++thread_id)
+    ASSERT_TRUE(serve_request(thread_id, {FUSE_GETATTR, thread_id}));
+  for (uint32_t thread_id = 1; thread_id <= kThreadCount; ++thread_id) {
+    ASSERT_TRUE(serve_request(thread_id, {FUSE_LOOKUP, thread_id}));
+    EXPECT_FALSE(serve_request(thread_id, {FUSE_RENAME, thread_id, kEndlessStall}));
+  }
+  EXPECT_LT(get_elapsed_time(), kTimeout + 1s);
+}
+
+TEST_F(CallTimerTest, OtherCallsSucceedAfterATimeout) {
+  EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_TRUE(serve_request(2, {FUSE_FLUSH, kFile, 100ms}));
+  EXPECT_TRUE(serve_request(3, {FUSE_WRITE, kFile + 1, 100ms}));
+  // A path resolution cannot have waited for a lock before its first request.
+  EXPECT_TRUE(
+      serve_call(4, {{FUSE_GETATTR, kDirectory}, {FUSE_LOOKUP, kDirectory}, {FUSE_OPEN, kFile, 54s}}));
+}
+
+}  // namespace
+}  // namespace gyrefs::fuse
