@@ -30,6 +30,7 @@ struct PromiseBase {
   Runtime* runtime = nullptr;
   std::coroutine_handle<> caller;
   std::optional<TimePoint> call_deadline;
+  bool may_wait_for_resources = true;
 };
 
 template <typename T>
@@ -78,12 +79,18 @@ class [[nodiscard]] Task {
   // Sets the result of GetCallDeadline in this Task and in those that it awaits, but not in those that it
   // spawns. It starts no timer.
   void set_call_deadline(TimePoint deadline) { handle_.promise().call_deadline = deadline; }
+  // Makes MayWaitForResources yield false in this Task and in those that it awaits.
+  Task forbid_resource_waits() && {
+    handle_.promise().may_wait_for_resources = false;
+    return std::move(*this);
+  }
 
   bool await_ready() const noexcept { return false; }
   template <typename Promise>
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) noexcept {
     if constexpr (std::is_base_of_v<internal::PromiseBase, Promise>) {
       if (caller.promise().call_deadline) handle_.promise().call_deadline = caller.promise().call_deadline;
+      handle_.promise().may_wait_for_resources &= caller.promise().may_wait_for_resources;
     }
     handle_.promise().caller = caller;
     handle_.promise().runtime = caller.promise().runtime;
@@ -111,6 +118,22 @@ class GetCallDeadline {
 
  private:
   TimePoint deadline_;
+};
+
+// co_await yields false within a Task of forbid_resource_waits, without a suspension. A function that waits
+// for a resource which other waiters can exhaust asserts it, whether or not it has to wait this time.
+class MayWaitForResources {
+ public:
+  bool await_ready() const noexcept { return false; }
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> caller) noexcept {
+    result_ = caller.promise().may_wait_for_resources;
+    return false;
+  }
+  bool await_resume() const noexcept { return result_; }
+
+ private:
+  bool result_ = true;
 };
 
 }  // namespace gyrefs

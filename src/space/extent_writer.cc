@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -17,6 +19,10 @@ using Pieces = std::map<uint64_t, Allocation>;
 std::vector<Extent> detach_extents(Pieces& pieces) {
   std::vector<Extent> extents;
   for (auto& [offset, allocation] : pieces) {
+    OpenRegion& region = allocation.get_region();
+    const Range rows = region.layout.get_rows(allocation.get_bytes());
+    for (size_t index = 0; index < region.layout.shards.size(); ++index)
+      GYREFS_CHECK_INVARIANT(I1, region.durable_rows[index].contains(rows));
     const Extent extent = allocation.detach();
     if (!extents.empty() && extents.back().region == extent.region &&
         get_byte_range(extents.back()).end == extent.offset) {
@@ -89,7 +95,8 @@ Task<bool> ExtentWriter::write_shards(OpenRegion& region, RowBatch batch, PieceP
     writes.push_back(write_shard(region, index, batch.rows, std::move(batch.shards[index]), progress));
   }
   co_await run_all(environment_.runtime, std::move(writes));
-  if (progress.latencies.size() < region.layout.shards.size()) co_return false;
+  if (GYREFS_GUARD(shard_acknowledgement) && progress.latencies.size() < region.layout.shards.size())
+    co_return false;
   detect_slow_disks(region.layout, progress);
   co_return true;
 }
@@ -107,6 +114,7 @@ Task<> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range r
     co_return;
   }
   std::move(record_doubt).Cancel();
+  region.durable_rows[shard_index].insert(rows);
   progress.latencies[shard_index] = environment_.runtime.get_time() - start_time;
   if (progress.latencies.size() + 1 == region.layout.shards.size()) progress.one_shard_remains.set();
 }

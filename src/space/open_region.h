@@ -27,6 +27,8 @@ struct OpenRegion {
   RangeSet committed_bytes;
   // By shard index: the rows that a failed or cancelled write may still reach.
   std::map<size_t, RangeSet> rows_in_doubt;
+  // By shard index: the rows whose write the block server has acknowledged.
+  std::map<size_t, RangeSet> durable_rows;
   // Each request asks for a release without waiting for the pending bytes.
   uint64_t release_request_count = 0;
   uint64_t served_release_request_count = 0;

@@ -1,5 +1,7 @@
 #include "space/region_reserver.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -29,6 +31,7 @@ RegionReserver::RegionReserver(const Environment& environment, Membership& membe
 
 Task<Status> RegionReserver::ensure_space(uint64_t minimum_bytes, uint64_t expected_bytes,
                                           bool wait_for_space) {
+  GYREFS_CHECK_INVARIANT(I6, !wait_for_space || co_await MayWaitForResources());
   pool_.record_use();
   while (pool_.get_unused_bytes() < minimum_bytes) {
     const std::shared_ptr<Reservation> reservation = start_reservation();

@@ -1,6 +1,7 @@
 #include "storage/recovery_log.h"
 
 #include "base/check.h"
+#include "base/invariant.h"
 #include "proto/storage.pb.h"
 #include "storage/concurrency.h"
 #include "storage/log_layout.h"
@@ -45,6 +46,7 @@ Task<> RecoveryLog::wait_until_durable(LogPosition position) {
 }
 
 Task<> RecoveryLog::wait_for_space() {
+  GYREFS_CHECK_INVARIANT(I6, co_await MayWaitForResources());
   while (used_bytes_ >= environment_.config.log_size) co_await trimmed_.wait();
 }
 

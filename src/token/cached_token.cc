@@ -198,7 +198,7 @@ void CachedToken::start_revocations(TokenMode retained_mode) {
 Task<> CachedToken::run_revocation(std::list<Revocation>::iterator revocation) {
   const Range span = revocation->span;
   const TokenMode retained_mode = revocation->retained_mode;
-  co_await context_.handler.prepare_revoke(key_, span, retained_mode);
+  co_await context_.handler.prepare_revoke(key_, span, retained_mode).forbid_resource_waits();
   // Data that was cached or written under a newer grant in the span would not have been dropped or flushed.
   GYREFS_CHECK_INVARIANT(I5, !held_.get_ranges_above(retained_mode).overlaps(span));
   revocations_.erase(revocation);

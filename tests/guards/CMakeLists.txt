@@ -2,8 +2,8 @@
 set(names rpc block storage cluster space token fs manager fsck)
 list(JOIN names "|" name_pattern)
 foreach(name ${names})
-  # A build with sanitizers is never released, so it needs no second copy.
-  if(GYREFS_SANITIZERS)
+  # A debug or sanitizer build is never released, so it needs no second copy.
+  if(GYREFS_SANITIZERS OR CMAKE_CXX_FLAGS MATCHES -O0)
     target_compile_definitions(gyrefs_${name} PUBLIC GYREFS_SWITCHABLE_GUARDS)
     add_library(switchable_${name} ALIAS gyrefs_${name})
     continue()

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/invariant.h"
 #include "fs/authorization.h"
 #include "fs/metanode/sender_state.h"
 
@@ -64,6 +65,7 @@ struct DirectoryEditor::Attempt {
   }
   // Fails with EAGAIN if the change has to wait for space, which it does between two attempts.
   Status require_metadata_space(const NodeContext& context) {
+    GYREFS_CHECK_INVARIANT(I11, !request.has_remove());
     needs_metadata_space = !context.has_metadata_space(MetadataUse::kGrowth);
     if (!needs_metadata_space) return {};
     return space_status.ok() ? make_error(EAGAIN) : space_status;
@@ -141,13 +143,13 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
     CO_ASSIGN_OR_RETURN(auto sender,
                         co_await load_sender_state(context_, directory, attempt.change, attempt.sender));
     CO_RETURN_IF_ERROR(check_sender(context_, attempt.sender));
-    if (request.sequence() > sender.request_sequence()) {
+    if (request.sequence() > sender.request_sequence() || !GYREFS_GUARD(directory_sequence)) {
       attempt.time = context_.runtime.get_wall_time();
       attempt.is_new_sender = sender.request_sequence() == 0;
       status = make_error(EIO);
       if (lease_status.ok()) status = co_await add_change(attempt);
       if (get_error_number(status) == EAGAIN) co_return false;
-      sender.set_request_sequence(request.sequence());
+      advance_request_sequence(sender, request.sequence());
       sender.set_result(attempt.new_id);
       sender.set_error_number(get_error_number(status));
       store_sender_state(directory, attempt.change, attempt.sender, sender);

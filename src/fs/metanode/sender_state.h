@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/invariant.h"
 #include "fs/metanode/inode_owner.h"
 
 // The sequence numbers with which an inode recognizes repeated requests (I8).
@@ -13,6 +14,16 @@ Task<Result<proto::SenderState>> load_sender_state(const NodeContext& context, c
 inline void store_sender_state(const LockedInode& inode, InodeChange& change, Incarnation sender,
                                const proto::SenderState& state) {
   change.transaction.put(*inode.object, make_key(KeyPrefix::kSender, sender), state.SerializeAsString());
+}
+
+// Each records that the request or the write with `sequence` is being applied.
+inline void advance_request_sequence(proto::SenderState& state, uint64_t sequence) {
+  GYREFS_CHECK_INVARIANT(I8, sequence > state.request_sequence());
+  state.set_request_sequence(sequence);
+}
+inline void advance_write_sequence(proto::SenderState& state, uint64_t sequence) {
+  GYREFS_CHECK_INVARIANT(I8, sequence > state.write_sequence());
+  state.set_write_sequence(sequence);
 }
 
 // Refuses a request whose sender was expelled while it waited. Its state may be gone, and its recovery must

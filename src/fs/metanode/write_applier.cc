@@ -1,5 +1,6 @@
 #include "fs/metanode/write_applier.h"
 
+#include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
@@ -21,7 +22,9 @@ WriteApplier::WriteApplier(const NodeContext& context, InodeOwner& owner, Compac
 
 Task<Status> WriteApplier::apply(Incarnation caller, const proto::WriteBatchRequest& request) {
   const auto update = std::make_shared<Update>(Update{.caller = caller, .request = &request});
-  CO_RETURN_IF_ERROR(co_await batcher_.submit(request.inode(), update));
+  const Status status = co_await batcher_.submit(request.inode(), update);
+  GYREFS_CHECK_INVARIANT(I11, get_error_number(status) != ENOSPC);
+  CO_RETURN_IF_ERROR(status);
   context_.count_event("metanode_batch_count");
   co_return update->status;
 }
@@ -76,7 +79,7 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
       context_.count_event("probe_abandoned_append");
       sender.set_request_sequence(record.sequence());
     } else {
-      sender.set_write_sequence(record.sequence());
+      advance_write_sequence(sender, record.sequence());
     }
     merged.time = std::max(merged.time, record.time());
     merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
