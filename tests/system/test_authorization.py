@@ -1,4 +1,4 @@
-"""Permission checks whose result the kernel of one node cannot know, because another has changed the inode."""
+"""Permission checks that the kernel of one node cannot make, because another has changed the inode."""
 
 import contextlib
 import errno
@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 import threading
+from itertools import product
 
 import pytest
 from harness import list_mount_points, make_command, open_descriptor, run_concurrently, wait_until
@@ -47,8 +48,9 @@ def isolated_mount(cluster, tmp_path):
 @pytest.fixture(params=["user", "user_namespace", "pid_namespace"])
 def caller(request, cluster):
     """A mount other than the first, and a command prefix that acts there as a member of GROUP_ID."""
-    mount = request.getfixturevalue("isolated_mount") if request.param == "pid_namespace" else cluster.mounts[1]
-    return mount, AS_NAMESPACE_ROOT if request.param == "user_namespace" else AS_MEMBER
+    if request.param == "pid_namespace":
+        return request.getfixturevalue("isolated_mount"), AS_MEMBER
+    return cluster.mounts[1], AS_NAMESPACE_ROOT if request.param == "user_namespace" else AS_MEMBER
 
 
 def create_inode(path, mode, user_id=0, group_id=0):
@@ -66,9 +68,9 @@ def test_former_owner_cannot_change_attributes_through_a_descriptor(cluster, cal
     mount, prefix = caller
     statements = ["os.fchmod(descriptor, 0o4777)", "os.fchown(descriptor, -1, os.getgid())",
                   "os.utime(descriptor, (1, 1))", "os.utime(descriptor)"]
-    for index, statement in enumerate(statements * 2):
+    for index, (file_type, statement) in enumerate(product([stat.S_IFREG, stat.S_IFDIR], statements)):
         path = cluster.mounts[0] / str(index)
-        create_inode(path, (stat.S_IFREG if index < len(statements) else stat.S_IFDIR) | 0o755, USER_ID, USER_ID)
+        create_inode(path, file_type | 0o755, USER_ID, USER_ID)
         with open_descriptor(mount / path.name, os.O_RDONLY) as descriptor:
             os.chown(path, 0, 0)
             expected_status = os.stat(path)
@@ -77,6 +79,20 @@ def test_former_owner_cannot_change_attributes_through_a_descriptor(cluster, cal
                 pass_fds=[descriptor], capture_output=True, text=True, cwd="/")
         assert "PermissionError" in result.stderr, statement
         assert os.stat(path) == expected_status
+
+
+def test_new_owner_is_refused_by_the_kernel_until_fstat(cluster):
+    """setattr_prepare compares the caller with the cached owner before the kernel sends a request."""
+    local, remote, _ = cluster.get_paths("file")
+    create_inode(remote, stat.S_IFREG | 0o644)
+    with open_descriptor(local) as descriptor:
+        os.chown(remote, USER_ID, USER_ID)
+        with drop_privileges(USER_ID):
+            with expect_error(errno.EPERM):
+                os.fchmod(descriptor, 0o600)
+            os.fstat(descriptor)
+            os.fchmod(descriptor, 0o600)
+    assert get_permissions(remote) == (0o600, USER_ID, USER_ID)
 
 
 def test_permitted_calls_succeed_after_remote_permission_changes(cluster, caller):
@@ -118,7 +134,8 @@ def test_overlay_copies_a_file_with_the_credentials_of_its_mounter(cluster, tmp_
     for name in ("upper", "work", "merged"):
         (tmp_path / name).mkdir()
     script = ('mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged; '
-              'setpriv --bounding-set=-all --inh-caps=-all sh -ec "printf upper >>merged/file"; cat merged/file')
+              'setpriv --bounding-set=-all --inh-caps=-all sh -ec "printf upper >>merged/file"; '
+              'cat merged/file')
     output = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script, "sh", cluster.mounts[1]],
                                      cwd=tmp_path)
     assert output == b"lower upper"
@@ -206,24 +223,21 @@ def test_racing_creators_get_the_access_that_the_mode_grants(cluster, roots, mod
 
 def test_set_id_bits_from_another_node_are_cleared_as_on_a_local_disk(cluster, tmp_path):
     operations = [
-        lambda descriptor: os.pwrite(descriptor, b"x", 0), lambda descriptor: os.ftruncate(descriptor, 1),
-        lambda descriptor: allocate_range(descriptor, 0, 0, 1), lambda descriptor: os.fchown(descriptor, -1, -1),
-        lambda descriptor: os.fchown(descriptor, -1, USER_ID), lambda descriptor: os.fchmod(descriptor, 0o2750),
+        (os.pwrite, b"x", 0), (os.ftruncate, 1), (allocate_range, 0, 0, 1), (os.fchown, -1, -1),
+        (os.fchown, -1, USER_ID), (os.fchmod, 0o2750),
     ]
     users = [User(USER_ID), MEMBER, User(USER_ID, (), CAP_FSETID), User(0, (), CAP_DAC_OVERRIDE)]
 
     def get_results(local, remote):
         create_inode(remote, stat.S_IFREG)
-        for user in users:
-            for mode in (0o6777, 0o6666):
-                for operation in operations:
-                    os.chown(remote, user.user_id, OTHER_USER_ID)
-                    os.chmod(remote, 0o666)
-                    with open_descriptor(local) as descriptor:
-                        os.chown(remote, -1, GROUP_ID)
-                        os.chmod(remote, mode)
-                        with impersonate(user), contextlib.suppress(PermissionError):
-                            operation(descriptor)
-                    yield user, oct(mode), operations.index(operation), get_permissions(remote)
+        for user, mode, (function, *arguments) in product(users, [0o6777, 0o6666], operations):
+            os.chown(remote, user.user_id, OTHER_USER_ID)
+            os.chmod(remote, 0o666)
+            with open_descriptor(local) as descriptor:
+                os.chown(remote, -1, GROUP_ID)
+                os.chmod(remote, mode)
+                with impersonate(user), contextlib.suppress(PermissionError):
+                    function(descriptor, *arguments)
+            yield user, oct(mode), function, arguments, get_permissions(remote)
 
     assert list(get_results(*cluster.get_paths("file")[:2])) == list(get_results(*[tmp_path / "file"] * 2))

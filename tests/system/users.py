@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from system_calls import LIBC, raise_if_failed
 
-CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = (1 << number for number in range(5))
+CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = 1, 2, 4, 8, 16
 LINUX_CAPABILITY_VERSION_3 = 0x20080522
 
 
@@ -25,7 +25,7 @@ ROOT = User(0)
 
 @contextlib.contextmanager
 def impersonate(user, extra_capabilities=0):
-    """Makes the calling thread, which must be root, access files as `user`. The groups apply to all threads."""
+    """Makes the calling thread, which must be root, act as `user`. The groups apply to all threads."""
     if user == ROOT:
         yield
         return
