@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import stat
 import subprocess
 import sys
@@ -108,6 +109,15 @@ def test_permitted_calls_succeed_after_remote_permission_changes(cluster, caller
     script = "ls; cat file; echo data >file; touch file new; ln file link; mv child link target; rm -r target"
     subprocess.run([*prefix, "sh", "-ec", script], cwd=mount / "directory", check=True)
     assert sorted(os.listdir(directory)) == ["file", "new"]
+
+
+def test_execution_through_an_old_descriptor_needs_no_read_permission(cluster):
+    local, remote, _ = cluster.get_paths("program")
+    shutil.copy("/bin/true", remote)
+    with open_descriptor(local, os.O_PATH) as descriptor:
+        remote.chmod(0o711)
+        command = [*AS_MEMBER, "sh", "-c", f"/proc/self/fd/{descriptor} && ! cat /proc/self/fd/{descriptor}"]
+        subprocess.run(command, pass_fds=[descriptor], check=True)
 
 
 def test_root_of_a_user_namespace_has_capabilities_for_mapped_ids(cluster):
