@@ -1,9 +1,9 @@
 #include "space/region_copier.h"
 
 #include "base/invariant.h"
+#include "space/background_copy.h"
 #include "space/filler_payload.h"
 #include "space/hedged_read.h"
-#include "space/row_repairer.h"
 
 namespace gyrefs {
 

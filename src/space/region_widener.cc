@@ -1,5 +1,6 @@
 #include "space/region_widener.h"
 
+#include "space/background_copy.h"
 #include "space/space_client.h"
 
 namespace gyrefs {
@@ -119,7 +120,9 @@ Task<bool> RegionWidener::process_candidate(RegionId id, Candidate& candidate) {
     if (candidate.has_failed) {
       environment_.count_event("probe_space_widening_failed");
       const RegionTarget target = take_target(candidate);
-      for (const Shard& shard : target.layout.shards) tasks_.spawn(unpin_when_drained(shard, target.rows));
+      for (const Shard& shard : target.layout.shards) {
+        tasks_.spawn(unpin_after_drain(blocks_, table_, shard.disk, shard.get_sectors(target.rows)));
+      }
     } else {
       unpin_target(candidate);
       region = table_.find_region(id);
@@ -146,10 +149,7 @@ Task<bool> RegionWidener::widen_region(RegionTarget target) {
     if (rows.is_empty()) break;
     const TimePoint start_time = runtime.get_time();
     if (!co_await copier_.copy_rows(layout, rows)) co_return false;
-    // While nodes are writing and have space, the copy uses the disks for at most half of the time.
-    if (!table_.get_open_regions().empty() && !is_short_of_space()) {
-      co_await runtime.sleep_for(runtime.get_time() - start_time);
-    }
+    if (!is_short_of_space()) co_await throttle_copy(runtime, table_, start_time);
   }
   if (table_.find_region(layout.id) == nullptr) co_return true;
   table_.replace_layout(layout, layout.shards.size() < placement_.get_full_stripe_width());
@@ -188,11 +188,6 @@ void RegionWidener::unpin_target(Candidate& candidate) {
   for (const Shard& shard : target.layout.shards) {
     table_.get_disk_space(shard.disk).unpin(shard.get_sectors(target.rows));
   }
-}
-
-Task<> RegionWidener::unpin_when_drained(Shard shard, Range rows) {
-  co_await blocks_.drain_writes(shard.disk);
-  table_.get_disk_space(shard.disk).unpin(shard.get_sectors(rows));
 }
 
 DiskMask RegionWidener::get_target_disks() const {

@@ -46,7 +46,6 @@ class RegionWidener {
   // Returns the target, whose sectors the caller unpins.
   RegionTarget take_target(Candidate& candidate);
   void unpin_target(Candidate& candidate);
-  Task<> unpin_when_drained(Shard shard, Range rows);
   DiskMask get_target_disks() const;
 
   Environment environment_;

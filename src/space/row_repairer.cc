@@ -58,8 +58,7 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
       }
     }
     co_await repair_batch({layout, batch_rows, BufferList(layout.shards.size())}, suspects, result);
-    // While nodes are writing, repair uses the disks for at most half of the time.
-    if (!table_.get_open_regions().empty()) co_await runtime.sleep_for(runtime.get_time() - start_time);
+    co_await throttle_copy(runtime, table_, start_time);
   }
   co_return result;
 }
@@ -72,7 +71,7 @@ Task<> RowRepairer::copy_rows(Shard source, Shard target, Range rows) {
   const Range sectors = target.get_sectors(rows);
   if ((co_await blocks_.write_sectors(target.disk, sectors.begin, *std::move(data))).ok()) co_return;
   table_.get_disk_space(target.disk).pin(sectors);
-  tasks_.spawn(unpin_after_drain(target.disk, sectors));
+  unpin_after_failed_write(target.disk, sectors);
 }
 
 Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult& result) {
@@ -103,7 +102,7 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   for (size_t index = 0; const Shard& shard : layout.shards) {
     if (!GYREFS_GUARD(repair_pin)) break;
     if (failed_shards[index++]) {
-      tasks_.spawn(unpin_after_drain(shard.disk, shard.get_sectors(batch.rows)));
+      unpin_after_failed_write(shard.disk, shard.get_sectors(batch.rows));
     } else {
       table_.get_disk_space(shard.disk).unpin(shard.get_sectors(batch.rows));
     }
@@ -158,10 +157,9 @@ Task<ShardSet> RowRepairer::write_rebuilt_rows(const RowBatch& batch, const Rebu
   co_return failed_shards;
 }
 
-Task<> RowRepairer::unpin_after_drain(DiskId disk, Range sectors) {
+void RowRepairer::unpin_after_failed_write(DiskId disk, Range sectors) {
   environment_.count_event("probe_space_repair_write_failed");
-  co_await blocks_.drain_writes(disk);
-  table_.get_disk_space(disk).unpin(sectors);
+  tasks_.spawn(unpin_after_drain(blocks_, table_, disk, sectors));
 }
 
 }  // namespace gyrefs

@@ -1,14 +1,10 @@
 #pragma once
 
-#include "block/block_client.h"
 #include "runtime/rate_limited_log.h"
-#include "space/region_table.h"
+#include "space/background_copy.h"
 #include "space/row_codec.h"
 
 namespace gyrefs {
-
-// The rows that repair and fsck read at once.
-constexpr uint64_t kRowsPerBatch = 256;
 
 // Reads the `shards` of batch.rows from the disks, bypassing their caches. Unreadable shards stay absent.
 Task<> read_shards(Runtime& runtime, BlockClient& blocks, RowBatch& batch, ShardSet shards);
@@ -42,7 +38,7 @@ class RowRepairer {
   Task<ShardSet> write_rebuilt_rows(const RowBatch& batch, const RebuiltRows& rebuilt, RepairResult& result);
   // Updates Region::lost_bytes from the verification of `batch`. Returns true if they have changed.
   bool update_lost_bytes(const RowBatch& batch, const RebuiltRows& rebuilt);
-  Task<> unpin_after_drain(DiskId disk, Range sectors);
+  void unpin_after_failed_write(DiskId disk, Range sectors);
 
   Environment environment_;
   Membership& membership_;
