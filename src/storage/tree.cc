@@ -65,6 +65,7 @@ Tree::Leaf Tree::find_leaf(std::string_view key, PinnedPages& pins, MissingPages
     if (!pin) pin = find_page(page_id);
     // A page of another level is read again, which reports the damage.
     if (!pin || pin->get_level() + 1 != parent.get_level()) {
+      if (!pin) pins.erase(page_id);
       missing[page_id] = parent.get_level() - 1;
       return {};
     }
@@ -157,13 +158,18 @@ Task<Result<std::vector<ObjectEntry>>> Tree::scan(std::string begin, std::string
   // Of the previous leaf. It predicts how many more leaves the scan needs.
   size_t leaf_entry_count = 0;
   while (begin < end && entries.size() < max_count) {
-    const size_t leaf_count = leaf_entry_count == 0 ? 0 : (max_count - entries.size()) / leaf_entry_count;
-    if (MissingPages missing = find_missing_leaves(begin, end, leaf_count, pins); missing.size() > 1) {
-      pins.clear();
-      // read_leaf reports the error again if the scan reaches that page.
-      (co_await read_pages(std::move(missing), pins)).IgnoreError();
+    MissingPages missing;
+    Leaf leaf = find_leaf(begin, pins, missing);
+    if (leaf.node == nullptr) {
+      const size_t leaf_count = leaf_entry_count == 0 ? 0 : (max_count - entries.size()) / leaf_entry_count;
+      missing = find_missing_leaves(begin, end, leaf_count, pins);
+      if (missing.size() > 1) {
+        pins.clear();
+        // read_leaf reports the error again if the scan reaches that page.
+        (co_await read_pages(std::move(missing), pins)).IgnoreError();
+      }
+      CO_ASSIGN_OR_RETURN(leaf, co_await read_leaf(begin, pins));
     }
-    CO_ASSIGN_OR_RETURN(const Leaf leaf, co_await read_leaf(begin, pins));
     leaf_entry_count = leaf.node->get_entry_count();
     const size_t end_index = leaf.node->find_lower_bound(end);
     for (size_t index = leaf.node->find_lower_bound(begin); index < end_index && entries.size() < max_count;
