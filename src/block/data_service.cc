@@ -21,8 +21,8 @@ DataService::DataService(const Environment& environment, RpcServer& server, Moni
 }
 
 Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
-  if (sector_count == 0 || sector_count > BlockClient::kMaxRequestSectors ||
-      first_sector > layout_.data_sector_count || sector_count > layout_.data_sector_count - first_sector) {
+  if (sector_count > BlockClient::kMaxRequestSectors ||
+      !layout_.contains_data_sectors(first_sector, sector_count)) {
     return make_error(EINVAL, fmt::format("invalid request for {} sectors at {} in a data area of {} sectors",
                                           sector_count, first_sector, layout_.data_sector_count));
   }

@@ -29,11 +29,16 @@ struct DiskLayout {
         log_size(data_offset - kLogOffset),
         data_sector_count(Range{data_offset, disk_size}.get_length() / kSectorSize) {}
 
+  // True if the sectors, which are numbered from the start of the data area, are one or more of its own.
+  bool contains_data_sectors(uint64_t first_sector, uint64_t sector_count) const {
+    return sector_count > 0 && first_sector <= data_sector_count &&
+           sector_count <= data_sector_count - first_sector;
+  }
+
   // True if the bytes are one or more whole sectors of the data area.
   bool is_in_data_area(uint64_t offset, uint64_t size) const {
-    const uint64_t end = data_offset + data_sector_count * kSectorSize;
-    return (offset | size) % kSectorSize == 0 && size > 0 && offset >= data_offset && offset <= end &&
-           size <= end - offset;
+    return (offset | size) % kSectorSize == 0 && offset >= data_offset &&
+           contains_data_sectors((offset - data_offset) / kSectorSize, size / kSectorSize);
   }
 
   uint64_t data_offset;
