@@ -9,7 +9,7 @@ namespace gyrefs {
 
 QuorumClient::QuorumClient(const Environment& environment, RpcClient& rpc)
     : environment_(environment), rpc_(rpc), placement_(environment.config), tasks_(environment.tasks) {
-  tasks_.spawn(poll_full_servers());
+  tasks_.spawn(poll_nearly_full_servers());
 }
 
 Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_ptr<const Request> request) {
@@ -90,17 +90,18 @@ Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const R
                                 reply.status().ToString());
     }
     // A server that is down cannot report that it has space again.
-    if (error_number == ECONNRESET) full_servers_.erase(disk);
+    if (error_number == ECONNRESET) nearly_full_servers_.erase(disk);
     co_return reply;
   }
   environment_.metrics.get_counter("disk_read_bytes") += reply->entry().value().size();
   uint64_t& generation = generations_[request.replica_set()];
   generation = std::max(generation, reply->generation());
   if (!reply->is_nearly_full()) {
-    full_servers_.erase(disk);
-  } else if (full_servers_.insert_or_assign(disk, NearlyFullServer{request.replica_set(), reply->is_full()})
+    nearly_full_servers_.erase(disk);
+  } else if (nearly_full_servers_
+                 .insert_or_assign(disk, NearlyFullServer{request.replica_set(), reply->is_full()})
                  .second) {
-    if (full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
+    if (nearly_full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
     server_filled_.notify_all();
   }
   co_return reply;
@@ -123,12 +124,12 @@ void QuorumClient::discard_superseded_replies(Operation& operation) {
   }
 }
 
-Task<> QuorumClient::poll_full_servers() {
+Task<> QuorumClient::poll_nearly_full_servers() {
   constexpr Duration kPollInterval = 500ms;
   while (true) {
-    while (full_servers_.empty()) co_await server_filled_.wait();
+    while (nearly_full_servers_.empty()) co_await server_filled_.wait();
     co_await environment_.runtime.sleep_for(kPollInterval);
-    for (const auto& [disk, server] : std::map(full_servers_)) {
+    for (const auto& [disk, server] : std::map(nearly_full_servers_)) {
       Request request;
       request.set_replica_set(server.replica_set);
       // An absent key in the only space that a manager without an incarnation may read.

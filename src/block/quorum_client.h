@@ -29,9 +29,9 @@ class QuorumClient {
   uint64_t get_generation(ReplicaSetId replica_set) { return generations_[replica_set]; }
   // Returns the unreachable replicas of the oldest operation, if it has waited for at least `duration`.
   std::vector<DiskId> get_blocking_disks(Duration duration) const;
-  bool is_nearly_full() const { return !full_servers_.empty(); }
+  bool is_nearly_full() const { return !nearly_full_servers_.empty(); }
   bool is_full() const {
-    return std::ranges::any_of(full_servers_, [](const auto& entry) { return entry.second.is_full; });
+    return std::ranges::any_of(nearly_full_servers_, [](const auto& entry) { return entry.second.is_full; });
   }
   TimePoint get_fill_time() const { return fill_time_; }
 
@@ -63,15 +63,15 @@ class QuorumClient {
   Task<> send_request(std::shared_ptr<Operation> operation, size_t slot_index, Semaphore::Permit permit);
   Task<Result<Reply>> call_server(DiskId disk, const Request& request);
   void discard_superseded_replies(Operation& operation);
-  // Polls the full servers, because callers that see is_nearly_full may send them nothing more.
-  Task<> poll_full_servers();
+  // Polls the nearly full servers, because callers that see is_nearly_full may send them nothing more.
+  Task<> poll_nearly_full_servers();
 
   Environment environment_;
   RpcClient& rpc_;
   Placement placement_;
   std::map<ReplicaSetId, uint64_t> generations_;
   std::map<DiskId, Semaphore> budgets_;
-  std::map<DiskId, NearlyFullServer> full_servers_;
+  std::map<DiskId, NearlyFullServer> nearly_full_servers_;
   Condition server_filled_;
   TimePoint fill_time_;
   // In start order.
