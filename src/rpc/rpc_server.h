@@ -102,9 +102,14 @@ class RpcService {
                                                   Task<Result<Reply>> (Object::*handler)(const Request&,
                                                                                          CallContext&),
                                                   std::string header, CallContext& context) {
-    // Spares a request with many submessages an allocation for each.
-    google::protobuf::Arena arena;
-    Request& request = *google::protobuf::Arena::CreateMessage<Request>(&arena);
+    // An arena spares a large request an allocation for each submessage, and costs a small one more than
+    // that.
+    constexpr size_t kMinArenaHeaderSize = 512;
+    std::optional<google::protobuf::Arena> arena;
+    Request small_request;
+    Request& request = header.size() < kMinArenaHeaderSize
+                           ? small_request
+                           : *google::protobuf::Arena::CreateMessage<Request>(&arena.emplace());
     if (!parse_message(std::exchange(header, {}), request)) {
       co_return make_error(EBADMSG, "malformed " + request.GetTypeName());
     }
