@@ -28,9 +28,7 @@ inline std::string make_key(KeyPrefix prefix, const std::string& suffix = {}) {
   return static_cast<char>(prefix) + suffix;
 }
 inline std::string make_key(KeyPrefix prefix, uint64_t number) {
-  std::string key(1 + sizeof number, static_cast<char>(prefix));
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[1]), number);
-  return key;
+  return make_key(prefix, encode_key_number(number));
 }
 // Returns the first key after all keys with `prefix`.
 inline std::string make_end_key(KeyPrefix prefix) {
