@@ -11,7 +11,7 @@ const StoreKey AccessControl::kFenceTableKey = StoreKey::make(MetadataStore::kLo
 AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller)
     : access_(access), caller_(caller) {
   // The stored table may be outdated. The first lease of a process follows the current one.
-  GYREFS_CHECK_INVARIANT(I2, access.lease_deadline_ != TimePoint::min());
+  GYREFS_CHECK_INVARIANT(I2, access.has_had_lease_);
   access.accepted_writes_.push_back(*this);
 }
 
@@ -56,7 +56,8 @@ Task<> AccessControl::apply_fence_table(FenceTable table) {
 }
 
 void AccessControl::extend_lease(TimePoint deadline) {
-  lease_deadline_ = std::max(lease_deadline_, deadline);
+  lease_.extend(environment_.runtime.get_time(), deadline);
+  has_had_lease_ = true;
   lease_extended_.notify_all();
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "block/fence_table.h"
+#include "block/lease.h"
 #include "block/metadata_store.h"
 
 namespace gyrefs {
@@ -41,14 +42,15 @@ class AccessControl {
   Status check_access(Incarnation caller) const;
 
  private:
-  bool has_lease() const { return environment_.runtime.get_time() < lease_deadline_; }
+  bool has_lease() const { return lease_.is_valid(); }
 
   Environment environment_;
   MetadataStore& store_;
   FenceTable table_;
   // The last table that is durable and drained.
   FenceTable applied_table_;
-  TimePoint lease_deadline_ = TimePoint::min();
+  Lease lease_{environment_.runtime};
+  bool has_had_lease_ = false;
   Condition lease_extended_;
   IntrusiveList<AcceptedWrite> accepted_writes_;
   Condition write_finished_;

@@ -5,6 +5,7 @@
 namespace gyrefs {
 
 void Lease::extend(TimePoint request_time, TimePoint end) {
+  granted_end_ = std::max(granted_end_, end);
   if (end - get_uncounted_time(request_time) <= get_end()) return;
   start_ = request_time;
   end_ = end;

@@ -13,6 +13,8 @@ class Lease {
 
   // Applies a grant until `end` that was requested at `request_time`, unless the lease lasts longer already.
   void extend(TimePoint request_time, TimePoint end);
+  // The latest end of any grant, regardless of pauses.
+  TimePoint get_granted_end() const { return granted_end_; }
   // In terms of Runtime::get_time. It moves back when a pause is found.
   TimePoint get_end() const { return end_ - get_uncounted_time(start_); }
   // Negative after the end.
@@ -28,6 +30,7 @@ class Lease {
   Runtime& runtime_;
   TimePoint start_;
   TimePoint end_;
+  TimePoint granted_end_ = end_;
 };
 
 }  // namespace gyrefs

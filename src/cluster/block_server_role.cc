@@ -3,6 +3,7 @@
 #include "base/duration_format.h"
 #include "block/block_server.h"
 #include "block/disk_peer.h"
+#include "block/lease.h"
 #include "block/superblock.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
@@ -24,10 +25,10 @@ Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockS
   const LeasePeriod period = LeaseTiming(environment.config).disk;
   RpcClient rpc(environment, kNoIncarnation);
   LeaderClient leader(environment, rpc);
-  TimePoint lease_end = environment.runtime.get_time();
+  Lease lease(environment.runtime);
   Epoch applied_epoch = 0;
   const GaugeRegistration registration = environment.metrics.register_gauges([&](GaugeList& gauges) {
-    gauges.add("lease_margin_seconds", std::max(lease_end - environment.runtime.get_time(), 0ns));
+    gauges.add("lease_margin_seconds", std::max(lease.get_remaining_time(), 0ns));
   });
   const auto make_request = [&] {
     proto::RenewDiskLeaseRequest request;
@@ -35,7 +36,7 @@ Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockS
     request.set_disk_table_epoch(table_epoch);
     request.set_boot_id(block_server.get_boot_id());
     request.set_fence_epoch(applied_epoch);
-    request.set_max_wait_time(period.get_max_wait_time(lease_end - environment.runtime.get_time()).count());
+    request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
     return request;
   };
   while (true) {
@@ -56,9 +57,8 @@ Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockS
       continue;
     }
     if (reply.lease_duration() > 0) {
-      lease_end =
-          std::max(lease_end, send_time + std::min(Duration(reply.lease_duration()), period.duration));
-      block_server.extend_lease(lease_end);
+      lease.extend(send_time, send_time + std::min(Duration(reply.lease_duration()), period.duration));
+      block_server.extend_lease(lease.get_end());
     }
     if (reply.has_fence()) {
       const auto& fence = reply.fence();

@@ -21,7 +21,7 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
     : environment_(environment),
       candidate_(candidate),
       timing_(environment.config),
-      lease_end_(lease_end),
+      lease_(environment.runtime),
       view_(std::move(record.view)),
       leases_(environment, view_),
       admission_(environment, candidate.rpc, view_, leases_),
@@ -30,6 +30,7 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
       arbiter_(environment.with_tasks(arbiter_tasks_), candidate.rpc, view_, leases_,
                [this](Incarnation member, std::string reason) { expel_member(member, std::move(reason)); }),
       tasks_(environment.tasks) {
+  lease_.extend(lease_end - timing_.leader.duration, lease_end);
   if (record.owner != candidate.id) {
     // The lease of a manager member ends with the lease of the cluster manager that granted it.
     leases_.request_expulsion(view_.leader, "its process has lost the cluster manager role", false);
@@ -38,12 +39,16 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
   tasks_.spawn(run_commits());
 }
 
-bool LeaderTerm::has_lease() const { return !outcome_ && environment_.runtime.get_time() < lease_end_; }
+bool LeaderTerm::has_lease() const { return !outcome_ && lease_.is_valid(); }
 
 bool LeaderTerm::is_serving() const { return finished_commit_count_ > 0 && !is_resigning_ && has_lease(); }
 
 void LeaderTerm::extend_lease(TimePoint lease_end) {
-  if (has_lease()) lease_end_ = std::max(lease_end_, lease_end);
+  if (has_lease()) {
+    lease_.extend(lease_end - timing_.leader.duration, lease_end);
+  } else {
+    end_term(Outcome::kLeaseLost);
+  }
 }
 
 void LeaderTerm::end_term(Outcome outcome) {
@@ -52,7 +57,7 @@ void LeaderTerm::end_term(Outcome outcome) {
 }
 
 Task<LeaderTerm::Outcome> LeaderTerm::wait_until_ended() {
-  while (has_lease()) co_await changed_.wait_until(lease_end_);
+  while (has_lease()) co_await changed_.wait_until(lease_.get_end());
   end_term(Outcome::kLeaseLost);
   tasks_.cancel();
   arbiter_tasks_.cancel();

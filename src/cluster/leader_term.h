@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "block/lease.h"
 #include "cluster/admission_control.h"
 #include "cluster/cluster_record.h"
 #include "cluster/join_queue.h"
@@ -40,7 +41,7 @@ class LeaderTerm {
   // True from the first commit until the end.
   bool is_serving() const;
   const ClusterView& get_view() const { return view_; }
-  TimePoint get_lease_end() const { return lease_end_; }
+  TimePoint get_lease_end() const { return lease_.get_end(); }
   // Has no effect after the lease has lapsed.
   void extend_lease(TimePoint lease_end);
 
@@ -80,7 +81,7 @@ class LeaderTerm {
   Environment environment_;
   const Candidate candidate_;
   const LeaseTiming timing_;
-  TimePoint lease_end_;
+  Lease lease_;
   bool is_resigning_ = false;
   std::optional<Outcome> outcome_;
 

@@ -41,7 +41,7 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
     if (request.is_leaving() && incarnation == candidate_.server.get_incarnation()) is_resigning_ = true;
     return {};
   }
-  const Duration duration = leases_.renew_member(incarnation, request.view_epoch(), lease_end_);
+  const Duration duration = leases_.renew_member(incarnation, request.view_epoch(), lease_.get_end());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
   if (leases_.is_fencing()) work_added_.notify_all();

@@ -35,6 +35,7 @@ struct LeaseTiming {
         disk{lease_duration / 2, lease_duration / 14},
         leader{lease_duration / 3, lease_duration / 18},
         request(lease_duration / 3),
+        cache_margin(lease_duration / 10),
         disk_down_timeout(lease_duration * 3 / 10),
         probe_timeout(lease_duration / 5),
         retry_interval(lease_duration / 100) {}
@@ -48,6 +49,8 @@ struct LeaseTiming {
   LeasePeriod leader;
   // A metanode may apply a change without the sender's confirmation for this long after it was sent.
   Duration request;
+  // A node stops using its lease this long before the end, to leave time for emptying the kernel's caches.
+  Duration cache_margin;
   // DiskState::is_up is cleared after this time without a renewal.
   Duration disk_down_timeout;
   Duration probe_timeout;

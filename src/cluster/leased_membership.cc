@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "block/lease.h"
 #include "cluster/leader_client.h"
 #include "cluster/membership.h"
 #include "cluster/peer_monitor.h"
@@ -32,8 +33,9 @@ class LeasedMembership final : public Membership {
         join_id_(member.join_id),
         period_(member.role == MemberRole::kManager ? LeaseTiming(environment.config).leader
                                                     : LeaseTiming(environment.config).node),
+        margin_(member.role == MemberRole::kManager ? 0ns : LeaseTiming(environment.config).cache_margin),
         view_(std::move(view)),
-        lease_end_(environment.runtime.get_time()),
+        lease_(environment.runtime),
         rpc_(environment, incarnation),
         peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
     server_.set_incarnation(
@@ -49,9 +51,16 @@ class LeasedMembership final : public Membership {
   const ClusterView& get_view() const override { return view_; }
   Condition& get_view_condition() override { return view_changed_; }
 
-  bool has_lease() override { return !has_given_up_lease_ && environment_.runtime.get_time() < lease_end_; }
+  void set_lease_listener(LeaseListener* listener) override {
+    listener_ = listener;
+    listener_tasks_.emplace(environment_.tasks);
+    if (listener != nullptr) listener_tasks_->spawn(watch_for_pauses());
+    publish_lease();
+  }
 
-  TimePoint get_lease_end() const override { return lease_end_; }
+  bool has_lease() override { return !has_given_up_lease_ && lease_.get_remaining_time() > margin_; }
+
+  TimePoint get_lease_end() const override { return lease_.get_granted_end(); }
 
   Task<> wait_for_lease() override {
     while (!has_lease()) co_await lease_changed_.wait();
@@ -88,6 +97,26 @@ class LeasedMembership final : public Membership {
     renewal_tasks_->spawn(renew_until_expelled());
   }
 
+  void publish_lease() {
+    if (listener_ != nullptr && !has_given_up_lease_) listener_->set_lease_end(lease_.get_end() - margin_);
+    lease_changed_.notify_all();
+  }
+
+  // No event announces that the machine has been paused.
+  Task<> watch_for_pauses() {
+    while (true) {
+      const TimePoint start_time = environment_.runtime.get_time();
+      co_await environment_.runtime.sleep_for(margin_ / 4);
+      if (environment_.runtime.get_uncounted_time(start_time) > 0ns) publish_lease();
+    }
+  }
+
+  // The next renewal lets the leader expel this member at once.
+  Task<> give_up_lease() {
+    has_given_up_lease_ = true;
+    if (listener_ != nullptr) co_await listener_->end_lease();
+  }
+
   void withdraw_incarnation() {
     if (server_.get_incarnation() != incarnation_) return;
     server_.set_incarnation(kNoIncarnation, [](Incarnation) { return true; });
@@ -100,8 +129,7 @@ class LeasedMembership final : public Membership {
     request.set_view_epoch(view_.epoch);
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
-    request.set_max_wait_time(
-        period_.get_max_wait_time(lease_end_ - environment_.runtime.get_time()).count());
+    request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
     for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);
     return request;
@@ -125,11 +153,10 @@ class LeasedMembership final : public Membership {
       const Epoch previous_epoch = view_.epoch;
       apply_deltas(reply);
       if (reply.is_expelled()) break;
-      if (reply.must_give_up_lease()) has_given_up_lease_ = true;
+      if (reply.must_give_up_lease()) co_await give_up_lease();
       if (reply.lease_duration() > 0) {
-        lease_end_ =
-            std::max(lease_end_, send_time + std::min(Duration(reply.lease_duration()), period_.duration));
-        lease_changed_.notify_all();
+        lease_.extend(send_time, send_time + std::min(Duration(reply.lease_duration()), period_.duration));
+        publish_lease();
       }
       // A new view is acknowledged at once, because fencing waits for that.
       if (view_.epoch == previous_epoch) {
@@ -137,7 +164,7 @@ class LeasedMembership final : public Membership {
       }
     }
     if (!is_leaving_) environment_.logger.warn("incarnation {} has been expelled", incarnation_);
-    has_given_up_lease_ = true;
+    co_await give_up_lease();
     // The process may join again before it destroys this object.
     withdraw_incarnation();
     peers_.reset();
@@ -151,10 +178,12 @@ class LeasedMembership final : public Membership {
   const Incarnation incarnation_;
   const uint64_t join_id_;
   const LeasePeriod period_;
+  const Duration margin_;
+  LeaseListener* listener_ = nullptr;
 
   ClusterView view_;
   Condition view_changed_;
-  TimePoint lease_end_;
+  Lease lease_;
   bool has_given_up_lease_ = false;
   bool is_leaving_ = false;
   Condition lease_changed_;
@@ -165,9 +194,10 @@ class LeasedMembership final : public Membership {
   // Empty after the expulsion.
   std::optional<PeerMonitor> peers_;
   const GaugeRegistration gauges_ = environment_.metrics.register_gauges([this](GaugeList& gauges) {
-    gauges.add("lease_margin_seconds", has_lease() ? lease_end_ - environment_.runtime.get_time() : 0ns);
+    gauges.add("lease_margin_seconds", has_lease() ? lease_.get_remaining_time() : 0ns);
   });
   std::optional<TaskGroup> renewal_tasks_;
+  std::optional<TaskGroup> listener_tasks_;
 };
 
 }  // namespace

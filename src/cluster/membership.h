@@ -7,6 +7,17 @@
 
 namespace gyrefs {
 
+// Keeps state that is read without a lease check, such as the kernel's pages, within the lease.
+class LeaseListener {
+ public:
+  virtual ~LeaseListener() = default;
+
+  // The state must be dropped from `end` on. Others may change it LeaseTiming::cache_margin later.
+  virtual void set_lease_end(TimePoint end) = 0;
+  // Drops the state now. Awaited before the member gives up its lease.
+  virtual Task<> end_lease() = 0;
+};
+
 // One incarnation's lease and view of the cluster. Views arrive promptly and in epoch order, but some may be
 // skipped.
 class Membership {
@@ -22,6 +33,8 @@ class Membership {
   // Notified after each change of the view.
   virtual Condition& get_view_condition() = 0;
 
+  // `listener` may be null. It is removed before `leave`.
+  virtual void set_lease_listener(LeaseListener* listener) = 0;
   virtual bool has_lease() = 0;
   // Returns when the last granted lease ends. After wait_for_lease, that is later than any time that was read
   // before the call, even if the process has paused since.

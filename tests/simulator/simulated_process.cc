@@ -127,6 +127,19 @@ void SimulatedProcess::resume() {
   on_deadline_changed();
 }
 
+void SimulatedProcess::pause_machine() {
+  pause();
+  drift_before_pause_ = clock_drift_;
+  set_clock_drift(-1);
+}
+
+void SimulatedProcess::resume_machine(PauseVisibility visibility) {
+  if (visibility == PauseVisibility::kWallClock)
+    wall_clock_offset_ += simulator_.get_time() - clock_base_time_;
+  set_clock_drift(std::exchange(drift_before_pause_, std::nullopt).value());
+  resume();
+}
+
 void SimulatedProcess::set_clock_drift(double drift) {
   clock_base_ = get_time();
   clock_base_time_ = simulator_.get_time();

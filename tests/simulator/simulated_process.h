@@ -22,6 +22,9 @@ enum class CrashKind : uint8_t {
   kPowerLoss,
 };
 
+// Which clock of a machine shows, after a pause by its hypervisor, that time has passed.
+enum class PauseVisibility : uint8_t { kNone, kWallClock };
+
 // One process, alone on its host. It is running when it is created, so objects can be built directly from
 // get_environment(), or inside a main coroutine, which a crash destroys.
 class SimulatedProcess final : public Runtime, private Network {
@@ -52,6 +55,10 @@ class SimulatedProcess final : public Runtime, private Network {
   // SIGSTOP, after `step_count` more turns of the event loop. The clock, sockets and disks keep running.
   void pause(uint64_t step_count = 0);
   void resume();
+  // Like pause and resume, but the clocks stand still meanwhile.
+  void pause_machine();
+  void resume_machine(PauseVisibility visibility);
+  bool is_machine_paused() const { return drift_before_pause_.has_value(); }
   bool is_crashed() const { return crash_kind_.has_value(); }
   bool is_powered_off() const { return crash_kind_ == CrashKind::kPowerLoss; }
   bool is_paused() const { return steps_until_pause_ == 0; }
@@ -93,6 +100,7 @@ class SimulatedProcess final : public Runtime, private Network {
   TimePoint clock_base_;
   TimePoint clock_base_time_;
   double clock_drift_ = 0;
+  std::optional<double> drift_before_pause_;
   // The monotonic clock minus the true time, at creation.
   Duration clock_offset_;
   Duration wall_clock_offset_{};

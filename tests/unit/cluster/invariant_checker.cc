@@ -63,7 +63,7 @@ void InvariantChecker::check_members() {
     const ClusterView& view = membership.get_view();
     if (view.epoch > view_.epoch) adopt_view(view);
     require(view.epoch != view_.epoch || view == view_, "two views have the same epoch", view.epoch);
-    if (!membership.has_lease()) continue;
+    if (process->get_process().is_machine_paused() || !membership.has_lease()) continue;
     require(view_.get_state(self) == MemberState::kActive, "an expelled incarnation has a lease", self);
     if (view.leader == self) ++leader_count;
     if (view.epoch == view_.epoch) continue;
