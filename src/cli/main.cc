@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/mount_helper.h"
+#include "fuse/supervisor/supervisor_process.h"
 
 namespace {
 
@@ -53,6 +54,9 @@ int main(int argument_count, char** arguments) {
   try {
     if (argument_count > 0 && std::filesystem::path(arguments[0]).filename() == gyrefs::kMountHelperName) {
       return gyrefs::run_mount_helper(argument_count, arguments);
+    }
+    if (argument_count > 0 && std::string_view(arguments[0]) == gyrefs::fuse::kSupervisorProgramName) {
+      return gyrefs::fuse::run_supervisor(argument_count, arguments);
     }
     return run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

@@ -21,8 +21,6 @@ class KernelCacheListener {
   // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
   // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
-  // The incarnation has ended, with all its tokens.
-  virtual void invalidate_all_pages() = 0;
   // This node has changed the size of a file that it has open for reading. The operation that did so has not
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;

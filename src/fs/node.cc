@@ -45,6 +45,11 @@ void Node::set_kernel_cache_listener(KernelCacheListener* listener) {
   if (instance_ != nullptr) instance_->get_inodes().set_kernel_cache_listener(listener);
 }
 
+void Node::set_lease_listener(LeaseListener* listener) {
+  lease_listener_ = listener;
+  if (instance_ != nullptr) instance_->get_context().membership.set_lease_listener(listener);
+}
+
 Task<> Node::wait_until_ready() {
   const auto get_root = [](FileSystem& file_system) { return file_system.get_attributes(kRootInode); };
   while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await environment_.runtime.sleep_for(100ms);
@@ -78,6 +83,7 @@ Task<> Node::run_incarnations() {
       };
       instance_ = instance.get();
       set_kernel_cache_listener(listener_);
+      set_lease_listener(lease_listener_);
       instance_changed_.notify_all();
       if (service_) tasks.spawn(service_(*instance));
       co_await membership->wait_until_expelled();
@@ -85,7 +91,6 @@ Task<> Node::run_incarnations() {
       environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
     }
     environment_.count_event("expulsion_count");
-    if (listener_ != nullptr) listener_->invalidate_all_pages();
   }
 }
 

@@ -8,6 +8,7 @@
 
 namespace gyrefs {
 
+class LeaseListener;
 class NodeInstance;
 
 // A file system node for the life of a process. It joins the cluster, and rejoins as a new incarnation after
@@ -21,6 +22,7 @@ class Node {
        MemberRole role = MemberRole::kNode, Service service = nullptr);
 
   void set_kernel_cache_listener(KernelCacheListener* listener);
+  void set_lease_listener(LeaseListener* listener);
   // Waits until the node has joined and the root directory exists.
   Task<> wait_until_ready();
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.
@@ -68,6 +70,7 @@ class Node {
   MemberRole role_;
   Service service_;
   KernelCacheListener* listener_ = nullptr;
+  LeaseListener* lease_listener_ = nullptr;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
   // Of the incarnations that have ended.

@@ -5,17 +5,30 @@
 #include <unistd.h>
 
 #include <climits>
+#include <functional>
 
 namespace gyrefs::fuse {
 
-Device::Device(int descriptor, size_t max_write_size)
-    : descriptor_(descriptor), buffers_(std::make_shared<ReceiveBufferPool>(max_write_size)) {}
+Device::Device(int descriptor, size_t max_write_size, std::shared_ptr<SharedState> shared_state)
+    : descriptor_(descriptor),
+      buffers_(std::make_shared<ReceiveBufferPool>(max_write_size)),
+      shared_state_(std::move(shared_state)) {}
 
 Device::~Device() { close(descriptor_); }
 
-Status Device::send_reply(uint64_t unique, const Reply& reply) const {
+Result<Request> Device::read_request() const {
+  return buffers_->read_request(
+      std::bind_front(&SharedState::receive_request, shared_state_.get(), descriptor_));
+}
+
+Result<Request> Device::read_forwarded_request() const {
+  return buffers_->read_request(
+      std::bind_front(&SharedState::receive_forwarded_request, shared_state_.get()));
+}
+
+Status write_reply(int descriptor, uint64_t unique, const Reply& reply) {
   if (reply.ok() && reply->size() >= IOV_MAX) {
-    return send_reply(unique, BufferList{concatenate_buffers(*reply)});
+    return write_reply(descriptor, unique, BufferList{concatenate_buffers(*reply)});
   }
   fuse_out_header header{.len = sizeof(header), .error = -get_error_number(reply.status()), .unique = unique};
   absl::InlinedVector<iovec, 8> vectors{{&header, sizeof(header)}};
@@ -23,7 +36,7 @@ Status Device::send_reply(uint64_t unique, const Reply& reply) const {
     for (const Buffer& buffer : *reply) vectors.push_back({buffer.data(), buffer.size()});
     header.len += get_total_size(*reply);
   }
-  if (writev(descriptor_, vectors.data(), static_cast<int>(vectors.size())) < 0) return make_error(errno);
+  if (writev(descriptor, vectors.data(), static_cast<int>(vectors.size())) < 0) return make_error(errno);
   return {};
 }
 

@@ -14,7 +14,6 @@ class KernelCache : public KernelCacheListener {
   Task<> invalidate_pages(InodeId inode, Range range) override {
     return pages_.invalidate_pages(inode, range);
   }
-  void invalidate_all_pages() override { pages_.invalidate_all_pages(); }
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
 

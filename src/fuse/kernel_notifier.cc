@@ -1,5 +1,7 @@
 #include "fuse/kernel_notifier.h"
 
+#include <sys/eventfd.h>
+
 #include <boost/asio/packaged_task.hpp>
 #include <boost/asio/post.hpp>
 #include <future>
@@ -19,21 +21,39 @@ void write_notifications(int descriptor, const Notification& notification) {
 }  // namespace
 
 Result<std::unique_ptr<KernelNotifier>> KernelNotifier::create(Runtime& runtime, int device_descriptor) {
-  auto notifier = std::make_unique<KernelNotifier>(runtime);
-  std::packaged_task<Result<int>()> isolation(std::bind_front(isolate_thread, device_descriptor));
+  const int event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (event < 0) return make_system_error(errno, "cannot create the notifier's eventfd");
+  auto notifier = std::make_unique<KernelNotifier>(runtime, event);
+  std::packaged_task<Result<int>()> isolation(
+      std::bind_front(isolate_thread, device_descriptor, std::vector{event}));
   ASSIGN_OR_RETURN(notifier->descriptor_, boost::asio::post(notifier->thread_, std::move(isolation)).get());
   return notifier;
+}
+
+KernelNotifier::KernelNotifier(Runtime& runtime, int event_descriptor)
+    : completions_(get_io_context(runtime), event_descriptor), tasks_(runtime) {
+  tasks_.spawn(count_completions());
 }
 
 KernelNotifier::~KernelNotifier() { thread_.join(); }
 
 Task<> KernelNotifier::send_notification(Notification notification) {
-  const auto finished = std::make_shared<Event>();
-  boost::asio::post(thread_, [this, finished, notification = std::move(notification)]() mutable {
-    write_notifications(descriptor_, notification);
-    runtime_.post([event = finished] { event->set(); });
-  });
-  co_await finished->wait();
+  const uint64_t number = ++started_count_;
+  boost::asio::post(thread_,
+                    [this, event = completions_.native_handle(), notification = std::move(notification)] {
+                      write_notifications(descriptor_, notification);
+                      eventfd_write(event, 1);
+                    });
+  while (finished_count_ < number) co_await finished_.wait();
+}
+
+Task<> KernelNotifier::count_completions() {
+  while (true) {
+    co_await wait_until_ready(completions_, Descriptor::wait_read);
+    if (eventfd_t count = 0; eventfd_read(completions_.native_handle(), &count) == 0)
+      finished_count_ += count;
+    finished_.notify_all();
+  }
 }
 
 }  // namespace gyrefs::fuse

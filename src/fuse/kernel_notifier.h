@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fuse/page_cache_tracker.h"
+#include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
 
@@ -12,17 +13,25 @@ namespace gyrefs::fuse {
 class KernelNotifier {
  public:
   static Result<std::unique_ptr<KernelNotifier>> create(Runtime& runtime, int device_descriptor);
-  explicit KernelNotifier(Runtime& runtime) : runtime_(runtime) {}
+  // Takes ownership of the eventfd `event_descriptor`.
+  KernelNotifier(Runtime& runtime, int event_descriptor);
   // Waits for the notifications in progress.
   ~KernelNotifier();
 
   Task<> send_notification(Notification notification);
 
  private:
-  Runtime& runtime_;
+  Task<> count_completions();
+
+  // Counts finished notifications. Runtime::post needs descriptors that the thread does not have.
+  Descriptor completions_;
+  uint64_t started_count_ = 0;
+  uint64_t finished_count_ = 0;
+  Condition finished_;
   // Valid in the thread only.
   int descriptor_ = -1;
   boost::asio::thread_pool thread_{1};
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fuse

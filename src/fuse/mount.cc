@@ -8,6 +8,7 @@
 #include "fuse/request_reader.h"
 #include "fuse/session.h"
 #include "fuse/short_read_tracker.h"
+#include "fuse/supervisor/supervisor.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs {
@@ -48,12 +49,14 @@ struct Server {
       : notifier(std::move(kernel_notifier)),
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
         session(environment, node, device, pages, limit),
-        reader(environment, device, std::bind_front(&Session::dispatch_request, &session)) {}
+        reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
+        supervisor(environment, device, std::bind_front(&RequestReader::read_forwarded_requests, &reader)) {}
 
   std::unique_ptr<KernelNotifier> notifier;
   PageCacheTracker pages;
   Session session;
   RequestReader reader;
+  Supervisor supervisor;
 };
 
 class KernelMount : public Mount {
@@ -62,9 +65,11 @@ class KernelMount : public Mount {
               std::unique_ptr<Server> server)
       : runtime_(runtime), node_(node), mount_point_(std::move(mount_point)), server_(std::move(server)) {
     node_.set_kernel_cache_listener(&server_->session.get_cache_listener());
+    node_.set_lease_listener(&server_->supervisor);
   }
   ~KernelMount() override {
-    if (server_ != nullptr) node_.set_kernel_cache_listener(nullptr);
+    node_.set_kernel_cache_listener(nullptr);
+    node_.set_lease_listener(nullptr);
   }
 
   Task<> wait_until_unmounted() override {
@@ -78,9 +83,11 @@ class KernelMount : public Mount {
       mount_point.reset();
       return true;
     });
-    co_await server_->session.shut_down();
+    node_.set_lease_listener(nullptr);
+    co_await server_->session.shut_down(server_->supervisor);
     node_.set_kernel_cache_listener(nullptr);
     co_await server_->pages.wait_until_idle();
+    co_await server_->supervisor.stop();
     server_.reset();
   }
 
@@ -101,15 +108,17 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Nod
   const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
   ASSIGN_OR_RETURN(auto kernel_mount, fuse::MountPoint::create(mount_point, source, environment.logger));
 
-  // A child process that inherited the descriptor would make applications hang after the daemon's death.
+  ASSIGN_OR_RETURN(auto shared_state, fuse::SharedState::create());
+  // Another child than the supervisor would make applications hang after the daemon's death.
   const int descriptor = fcntl(kernel_mount->get_descriptor(), F_DUPFD_CLOEXEC, 0);
   if (descriptor < 0) return make_error(errno);
-  const auto device = std::make_shared<fuse::Device>(descriptor, limit.get_size());
+  const auto device = std::make_shared<fuse::Device>(descriptor, limit.get_size(), std::move(shared_state));
   RETURN_IF_ERROR(fuse::negotiate_protocol(*device, limit));
   ASSIGN_OR_RETURN(auto notifier, fuse::KernelNotifier::create(environment.runtime, descriptor));
-  return std::make_unique<fuse::KernelMount>(
-      environment.runtime, node, std::move(kernel_mount),
-      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit));
+  auto server = std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit);
+  RETURN_IF_ERROR(server->supervisor.start());
+  return std::make_unique<fuse::KernelMount>(environment.runtime, node, std::move(kernel_mount),
+                                             std::move(server));
 }
 
 }  // namespace gyrefs

@@ -39,19 +39,21 @@ void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size) {
                      fuse_notify_store_out{.nodeid = node_id, .offset = size - 1, .size = 1}, {nullptr, 1});
 }
 
-Result<int> isolate_thread(int device_descriptor) {
+Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors) {
   // A signal handler would write to a descriptor that this thread does not have.
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const int clone = close_range(device_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0
-                        ? open("/dev/fuse", O_RDWR | O_CLOEXEC)
-                        : -1;
+  int highest = device_descriptor;
+  for (const int retained : retained_descriptors) highest = std::max(highest, retained);
+  const int clone =
+      close_range(highest + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 ? open("/dev/fuse", O_RDWR | O_CLOEXEC) : -1;
   uint32_t original = device_descriptor;
   if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &original) != 0) {
     return make_system_error(errno, "cannot clone the descriptor of /dev/fuse");
   }
-  close_other_descriptors({clone});
+  retained_descriptors.push_back(clone);
+  close_other_descriptors(std::move(retained_descriptors));
   return clone;
 }
 

@@ -15,10 +15,11 @@ void write_invalidation(int descriptor, uint64_t node_id, Range range);
 // Raises the cached size to `size`, which is positive.
 void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size);
 
-// Gives the calling thread a private descriptor table with only the standard streams and a clone of the
-// device in it, and returns the clone. If the process is killed while the thread waits for a page, its other
-// descriptors are closed all the same. With a shared table, nobody would learn of the exit.
-Result<int> isolate_thread(int device_descriptor);
+// Gives the calling thread a private descriptor table with only the standard streams, a clone of the
+// device and `retained_descriptors` in it, and returns the clone. If the process is killed while the thread
+// waits for a page, its other descriptors are closed all the same. With a shared table, nobody would learn of
+// the exit.
+Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors = {});
 // Closes all descriptors except the standard streams and `retained_descriptors`.
 void close_other_descriptors(std::vector<int> retained_descriptors);
 

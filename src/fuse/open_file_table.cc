@@ -4,7 +4,8 @@ namespace gyrefs::fuse {
 
 uint64_t OpenFileTable::add_file(OpenFile file) {
   ++inodes_[file.handle.inode].file_count;
-  if (file.read_node != nullptr) ++file.read_node->reader_count;
+  if (file.read_node != nullptr && ++file.read_node->reader_count == 1)
+    shared_state_.register_node(file.read_node->id);
   files_.emplace(next_number_, file);
   return next_number_++;
 }
@@ -12,7 +13,8 @@ uint64_t OpenFileTable::add_file(OpenFile file) {
 std::vector<OpenFileTable::LockOwner> OpenFileTable::remove_file(uint64_t number) {
   const auto file = files_.extract(number);
   if (file.empty()) return {};
-  if (file.mapped().read_node != nullptr) --file.mapped().read_node->reader_count;
+  const NodeReference& node = file.mapped().read_node;
+  if (node != nullptr && --node->reader_count == 0) shared_state_.unregister_node(node->id);
   const auto inode = inodes_.find(file.mapped().handle.inode);
   std::vector<LockOwner> owners;
   std::erase_if(inode->second.file_by_lock_owner, [&](const auto& entry) {

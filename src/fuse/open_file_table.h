@@ -6,6 +6,7 @@
 
 #include "fs/file_system.h"
 #include "fuse/node_table.h"
+#include "fuse/supervisor/shared_state.h"
 
 namespace gyrefs::fuse {
 
@@ -21,6 +22,9 @@ class OpenFileTable {
     // A lower bound of the kernel's cached size when the file was opened.
     uint64_t minimum_cached_size = 0;
   };
+
+  // Registers the node ids that are open for reading in `shared_state`, because only those have usable pages.
+  explicit OpenFileTable(SharedState& shared_state) : shared_state_(shared_state) {}
 
   uint64_t add_file(OpenFile file);
   // Returns the owners whose last lock call used this file and that have not been removed.
@@ -44,6 +48,7 @@ class OpenFileTable {
     std::map<LockOwner, uint64_t> file_by_lock_owner;
   };
 
+  SharedState& shared_state_;
   uint64_t next_number_ = 1;
   std::map<uint64_t, OpenFile> files_;
   std::map<InodeId, OpenInode> inodes_;

@@ -45,10 +45,6 @@ Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   while (state->has_outdated_pages()) co_await state->changed.wait();
 }
 
-void PageCacheTracker::invalidate_all_pages() {
-  for (auto& [inode, state] : states_) mark_outdated(inode, state, kWholeRange);
-}
-
 Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
                                                       ReadFunction read) {
   const StateReference state = acquire_state(inode);

@@ -34,7 +34,6 @@ class PageCacheTracker {
 
   // As in KernelCacheListener, for every node id of `inode`.
   Task<> invalidate_pages(InodeId inode, Range range);
-  void invalidate_all_pages();
 
   // Serves a READ that fills the pages of `range`.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);

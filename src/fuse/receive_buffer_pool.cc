@@ -63,16 +63,15 @@ ReceiveBufferPool::ReceiveBufferPool(size_t max_write_size)
 
 ReceiveBufferPool::~ReceiveBufferPool() = default;
 
-Result<Request> ReceiveBufferPool::read_request(int descriptor) {
+size_t ReceiveBufferPool::get_max_request_size() const { return kWriteHeaderSize + data_capacity_; }
+
+Result<Request> ReceiveBufferPool::read_request(ReceiveFunction receive) {
   const std::shared_ptr<Region> region(acquire_region().release(), [pool = shared_from_this()](Region* used) {
     pool->release_region(std::unique_ptr<Region>(used));
   });
   char* const message = reinterpret_cast<char*>(region->get_data()) - kWriteHeaderSize;
-  const ssize_t result = read(descriptor, message, kWriteHeaderSize + data_capacity_);
-  if (result < 0) return make_error(errno);
-
-  const auto size = static_cast<size_t>(result);
   Request request;
+  ASSIGN_OR_RETURN(const size_t size, receive({message, get_max_request_size()}, request.slot));
   std::memcpy(&request.header, message, sizeof(request.header));
   const bool is_write = request.header.opcode == FUSE_WRITE;
   if (size != request.header.len || size < (is_write ? kWriteHeaderSize : sizeof(request.header))) {

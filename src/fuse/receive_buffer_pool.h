@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "fuse/request.h"
@@ -17,11 +20,16 @@ class ReceiveBufferPool : public std::enable_shared_from_this<ReceiveBufferPool>
   // The data of a write of at least this size is not copied.
   static constexpr size_t kLargeWriteSize = 128 * 1024;
 
+  // Stores one request in `message`, sets Request::slot, and returns the size of the request.
+  using ReceiveFunction =
+      absl::FunctionRef<Result<size_t>(std::span<char> message, std::shared_ptr<RequestSlot>& slot)>;
+
   explicit ReceiveBufferPool(size_t max_write_size);
   ~ReceiveBufferPool();
 
-  // Reads one request from `descriptor`. Fails with the error of read(2), or with EPROTO.
-  Result<Request> read_request(int descriptor);
+  size_t get_max_request_size() const;
+  // Fails with the error of `receive`, or with EPROTO.
+  Result<Request> read_request(ReceiveFunction receive);
   // Frees the memory of large writes, now or when their buffers are released, until the next large write.
   void release_memory();
 

@@ -13,6 +13,7 @@
 namespace gyrefs::fuse {
 
 struct KernelNode;
+class RequestSlot;
 
 // One message from the kernel. The accessors never read beyond it: missing bytes count as zero.
 struct Request {
@@ -33,6 +34,8 @@ struct Request {
   // What follows the header, except for the data of a WRITE.
   std::string arguments;
   Buffer write_data;
+  // Set for a READ that fills the page cache. It must exist until the reply has been written.
+  std::shared_ptr<RequestSlot> slot;
 
   // Session sets the other members before it calls a handler.
   // The node of header.nodeid, and its inode.

@@ -1,6 +1,6 @@
 #include "fuse/request_reader.h"
 
-#include "runtime/linux/linux_runtime.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -16,8 +16,7 @@ RequestReader::RequestReader(const Environment& environment, std::shared_ptr<Dev
     : environment_(environment),
       device_(std::move(device)),
       dispatch_(std::move(dispatch)),
-      descriptor_(dynamic_cast<LinuxRuntime&>(environment.runtime).get_event_loop().get_context(),
-                  device_->get_descriptor()),
+      descriptor_(get_io_context(environment.runtime), device_->get_descriptor()),
       worker_slots_(kMaxConcurrentWorkerReads),
       tasks_(environment.tasks) {
   descriptor_.non_blocking(true);
@@ -38,6 +37,11 @@ Task<> RequestReader::read_requests() {
       co_await environment_.runtime.yield();
     }
   }
+}
+
+void RequestReader::read_forwarded_requests() {
+  while (accept_result(device_->read_forwarded_request()))
+    environment_.count_event("forwarded_request_count");
 }
 
 Task<> RequestReader::read_on_worker(Semaphore::Permit /*permit*/) {

@@ -19,6 +19,8 @@ class RequestReader {
   ~RequestReader();
 
   Task<> wait_until_disconnected() { return disconnected_.wait(); }
+  // Dispatches the requests that the supervisor has read from the device.
+  void read_forwarded_requests();
 
  private:
   Task<> read_requests();

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "cluster/membership.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -13,12 +14,21 @@ constexpr Duration kShutdownStepTimeout = 5s;
 // The retry of a path looks its last component up at most this often.
 constexpr int kRetainedLookupCount = 3;
 
+bool is_change(uint32_t opcode) {
+  static constexpr std::array kOpcodes{
+      FUSE_WRITE,       FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE, FUSE_SETATTR, FUSE_SETXATTR,
+      FUSE_REMOVEXATTR, FUSE_CREATE,    FUSE_MKNOD,           FUSE_MKDIR,   FUSE_SYMLINK,
+      FUSE_LINK,        FUSE_UNLINK,    FUSE_RMDIR,           FUSE_RENAME,  FUSE_RENAME2};
+  return std::ranges::find(kOpcodes, opcode) != kOpcodes.end();
+}
+
 }  // namespace
 
 Session::Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
                  PageCacheTracker& pages, RequestLimit limit)
     : environment_(environment),
       device_(std::move(device)),
+      files_(*device_->get_shared_state()),
       callers_(environment),
       authorizer_(environment, node, nodes_, callers_),
       cache_(environment, nodes_, threads_, pages),
@@ -70,12 +80,12 @@ void Session::forget_lookups(const Request& request) {
   }
 }
 
-Task<> Session::shut_down() {
+Task<> Session::shut_down(LeaseListener& supervisor) {
   is_shutting_down_ = true;
   background_tasks_.cancel();
   locks_.shut_down();
   co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
-  cache_.invalidate_all_pages();
+  co_await supervisor.end_lease();
   for (const auto& [number, file] : files_.get_files()) request_tasks_.spawn(opens_.release_file(number));
   co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
   request_tasks_.cancel();
@@ -93,6 +103,10 @@ Task<> Session::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
+  SharedState& shared_state = *device_->get_shared_state();
+  const int change_count = is_change(header.opcode) ? 1 : 0;
+  shared_state.add_pending_changes(change_count);
+  const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };
   Reply reply = co_await handle_request(request);
   std::move(fail_request).Cancel();
   // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
@@ -112,9 +126,10 @@ Task<> Session::serve_request(Request request) {
     threads_.get_state(request).retained_lookup_count = kRetainedLookupCount;
   }
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
-    environment_.runtime.post_to_worker([device = device_, unique = header.unique, reply = std::move(reply)] {
-      device->send_reply(unique, reply).IgnoreError();
-    });
+    environment_.runtime.post_to_worker(
+        [device = device_, unique = header.unique, slot = request.slot, reply = std::move(reply)] {
+          device->send_reply(unique, reply).IgnoreError();
+        });
   } else {
     device_->send_reply(header.unique, reply).IgnoreError();
   }
@@ -124,6 +139,17 @@ Task<> Session::serve_request(Request request) {
                        : header.opcode == FUSE_WRITE ? write_latency_
                                                      : metadata_latency_;
   latency.record(environment_.runtime.get_time() - start_time);
+}
+
+// If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.
+Task<Reply> Session::read_pages(const Request& request) {
+  while (!is_shutting_down_) {
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await data_.read_file(request));
+    request.slot->set_replying(true);
+    if (environment_.runtime.get_time() < device_->get_shared_state()->get_lease_end()) co_return data;
+    request.slot->set_replying(false);
+  }
+  co_return make_error(ENOTCONN);
 }
 
 Task<Reply> Session::handle_request(Request& request) {
@@ -183,7 +209,7 @@ Task<Reply> Session::handle_request(Request& request) {
     }
 
     case FUSE_READ:
-      co_return co_await data_.read_file(request);
+      co_return co_await (request.slot != nullptr ? read_pages(request) : data_.read_file(request));
     case FUSE_WRITE:
       co_return co_await data_.write_file(request);
     case FUSE_FALLOCATE:

@@ -17,11 +17,12 @@ class Session {
   KernelCacheListener& get_cache_listener() { return cache_; }
   void dispatch_request(Request request);
   // Ends the requests in progress and closes all files, in bounded time. Later requests fail with ENOTCONN.
-  Task<> shut_down();
+  Task<> shut_down(LeaseListener& supervisor);
 
  private:
   void forget_lookups(const Request& request);
   Task<> serve_request(Request request);
+  Task<Reply> read_pages(const Request& request);
   Task<Reply> handle_request(Request& request);
   Task<bool> wait_for_requests();
 

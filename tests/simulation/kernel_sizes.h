@@ -18,7 +18,6 @@ class KernelSizes final : public KernelCacheListener {
   SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
-  void invalidate_all_pages() override {}
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});
   }

@@ -200,14 +200,23 @@ class Cluster:
         self.send_signal(signal.SIGTERM, name)
         self._reap_process(name)
 
-    def unmount(self, index):
+    def unmount(self, index, *options):
         """Runs umount(8) on a mount, and waits for the clean exit of its node."""
-        subprocess.run(["umount", self.mounts[index]], check=True)
+        subprocess.run(["umount", *options, self.mounts[index]], check=True)
         self._reap_process(f"node-{index}")
 
     def send_signal(self, signal_number, *names):
         for name in names:
             os.kill(self.pids[name], signal_number)
+
+    def find_supervisor(self, name):
+        """Returns the pid of the supervisor of a running node, or None."""
+        pid = self.pids[name]
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if Path(f"/proc/{child}/cmdline").read_text().startswith("gyrefs-supervisor"):
+                    return int(child)
+        return None
 
     def get_paths(self, name):
         """Returns the path of one file through each mount."""

@@ -75,7 +75,10 @@ def test_killed_daemon_fails_calls_and_its_mount_is_replaced(cluster):
     path = cluster.mounts[0] / "file"
     with open_on_failing_node(path) as descriptor:
         os.write(descriptor, b"data")
+        supervisor = cluster.find_supervisor("node-0")
         cluster.kill("node-0")
+        # A call that races the end of the connection gets ECONNABORTED.
+        assert os.waitpid(supervisor, 0)[1] == 0
         assert get_error_number(os.pread, descriptor, 4, 0) == errno.ENOTCONN
         cluster.start("node-0")
         assert path.read_bytes() == b"data"
@@ -121,7 +124,7 @@ def test_descriptor_fails_after_expulsion(make_cluster):
         cluster.pause("node-0")
         remote.write_bytes(b"new")
         cluster.resume("node-0")
-        wait_until(lambda: cluster.get_stats(0).get("page_invalidation_count"))
+        wait_until(lambda: cluster.get_stats(0).get("expulsion_count"))
         calls = [(os.pread, 3, 0), (os.pwrite, b"x", 0), (os.fsync,), (os.ftruncate, 0),
                  (os.lseek, 0, os.SEEK_END), (os.posix_fallocate, 0, 10), (fcntl.flock, fcntl.LOCK_EX),
                  (lambda old: os.close(os.dup(old)),),

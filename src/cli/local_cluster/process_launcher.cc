@@ -59,12 +59,13 @@ std::set<fs::path> list_fuse_mounts() {
   return mount_points;
 }
 
-// Detaches the mounts of nodes that are dead or killed. MNT_FORCE aborts the FUSE connection.
-Status remove_mounts(const std::vector<ClusterProcess>& processes) {
+// Detaches the mounts of nodes that are dead or killed. The flag MNT_FORCE aborts the FUSE connection, after
+// which a supervisor cannot empty the kernel's caches.
+Status remove_mounts(const std::vector<ClusterProcess>& processes, int flags = 0) {
   const std::set<fs::path> mount_points = list_fuse_mounts();
   for (const ClusterProcess& process : processes) {
     if (!mount_points.contains(process.mount_point)) continue;
-    if (::umount2(process.mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
+    if (::umount2(process.mount_point.c_str(), flags | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
     RETURN_IF_ERROR(run_program({"fusermount3", "-uz", process.mount_point}));
     if (list_fuse_mounts().contains(process.mount_point)) {
       return make_error(EBUSY, "cannot unmount " + process.mount_point.string());
@@ -80,7 +81,7 @@ Status stop_role(const std::vector<ClusterProcess>& processes) {
     fmt::print(stderr, "{} did not exit after SIGTERM; killing it\n", process.name);
     process.get_identity().send_signal(SIGKILL);
   }
-  Status status = remove_mounts(processes);
+  Status status = remove_mounts(processes, MNT_FORCE);
   for (const ClusterProcess& process : wait_for_exit(remaining, kKillTimeout)) {
     status.Update(make_error(EBUSY, process.name + " did not exit after SIGKILL"));
   }

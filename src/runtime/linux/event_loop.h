@@ -57,6 +57,9 @@ class EventLoop {
   TimePoint spin_disabled_until_;
 };
 
+// Returns the event loop's context. `runtime` is a LinuxRuntime.
+asio::io_context& get_io_context(Runtime& runtime);
+
 // `descriptor` belongs to the event loop's context.
 Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction);
 

@@ -126,4 +126,8 @@ void LinuxRuntime::post_to_worker(std::function<void()> work) {
 
 EventLoop& LinuxRuntime::get_event_loop() { return state_->loop; }
 
+asio::io_context& get_io_context(Runtime& runtime) {
+  return dynamic_cast<LinuxRuntime&>(runtime).get_event_loop().get_context();
+}
+
 }  // namespace gyrefs

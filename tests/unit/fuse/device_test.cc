@@ -20,7 +20,7 @@ class DeviceTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, sockets_.data()), 0);
-    device_.emplace(sockets_[0], 16 * kMiB);
+    device_.emplace(sockets_[0], 16 * kMiB, SharedState::create().value());
   }
   void TearDown() override { close(sockets_[1]); }
 

@@ -112,16 +112,6 @@ TEST(PageCacheTrackerTest, ForgetsPagesOfClosedFile) {
   });
 }
 
-TEST(PageCacheTrackerTest, InvalidatesAllPagesAtEndOfIncarnation) {
-  CacheModel model;
-  model.simulator.run([&]() -> Task<> {
-    co_await model.fault_page(3);
-    model.tracker.invalidate_all_pages();
-    co_await model.tracker.wait_until_idle();
-    EXPECT_EQ(model.pages[3].version, std::nullopt);
-  });
-}
-
 TEST(PageCacheTrackerTest, RaisesSizeWhileReadOfLastPageWaitsForToken) {
   CacheModel model;
   model.simulator.run([&]() -> Task<> {

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/range_set.h"
+#include "fuse/supervisor/shared_state.h"
+
+namespace gyrefs::fuse {
+
+// Empties the kernel's caches of all registered node ids, without waiting for the daemon. No method blocks.
+//
+// An invalidation waits for each locked page, so it runs in a thread, and omits the pages of the READs that
+// await a lease check. If the thread blocks nevertheless, the READs in its way are failed, or a new thread
+// takes over and omits them too. Such a thread ends once its READ is answered.
+class CacheInvalidator {
+ public:
+  // How often the owner calls advance.
+  static constexpr Duration kPollInterval = 1ms;
+
+  enum class Progress : uint8_t { kRunning, kBlocked, kFinished };
+
+  // `device` is the descriptor from which the daemon reads, because a clone cannot answer its requests.
+  CacheInvalidator(int device, std::shared_ptr<const SharedState> state)
+      : device_(device), state_(std::move(state)) {}
+
+  // Starts an invalidation, which replaces the previous one. It should finish within `margin`, so after
+  // half of that it fails every READ in its way, which can end a program with SIGBUS.
+  void start(TimePoint now, Duration margin);
+  // After kBlocked, the owner sees to it that the requests in the kernel's queue are read.
+  Progress advance(TimePoint now);
+  // Lets the current thread end early.
+  void cancel();
+  // Returns true once all threads have ended.
+  bool is_idle();
+
+ private:
+  struct Pass;
+
+  void start_pass(std::vector<uint64_t> node_ids);
+  static void run_pass(int device, const std::shared_ptr<Pass>& pass);
+
+  const int device_;
+  const std::shared_ptr<const SharedState> state_;
+  TimePoint failure_time_;
+  std::shared_ptr<Pass> pass_;
+  std::vector<std::shared_ptr<Pass>> cancelled_passes_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,225 @@
+#include "fuse/supervisor/shared_state.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <bit>
+#include <functional>
+
+#include "base/check.h"
+#include "runtime/linux/event_loop.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// A page READ blocks its thread, and this is the kernel's limit of threads.
+constexpr size_t kMaxSlotCount = size_t{1} << 22;
+// Each is an inode object of the kernel, of about 1 KiB.
+constexpr size_t kMaxNodeCount = size_t{1} << 27;
+
+ssize_t read_device(int device, std::span<const iovec> vectors) {
+  return readv(device, vectors.data(), static_cast<int>(vectors.size()));
+}
+
+PageRead make_page_read(const RequestPrefix& prefix, bool awaits_lease_check) {
+  const Range range{prefix.read.offset, prefix.read.offset + prefix.read.size};
+  return {prefix.header.unique, prefix.header.nodeid, range, awaits_lease_check};
+}
+
+}  // namespace
+
+// The start of a sparse memory file. Each table is used from its first entry, so only a few pages exist.
+// The backlog follows it: the requests that the supervisor has read, from backlog_begin to backlog_end.
+struct SharedState::Layout {
+  static off_t get_backlog_position(uint64_t offset) { return static_cast<off_t>(sizeof(Layout) + offset); }
+
+  std::atomic<TimePoint> lease_end;
+  std::atomic<int64_t> pending_change_count;
+  std::atomic<uint64_t> backlog_begin;
+  std::atomic<uint64_t> backlog_end;
+  std::atomic<size_t> used_slot_count;
+  std::atomic<size_t> used_node_count;
+  RequestSlot supervisor_slot;
+  std::array<RequestSlot, kMaxSlotCount> slots;
+  // 0 marks a free entry.
+  std::array<std::atomic<uint64_t>, kMaxNodeCount> node_ids;
+};
+
+// The kernel may write the prefix meanwhile. Callers compare two copies where a torn one would matter.
+__attribute__((no_sanitize("thread"))) RequestPrefix RequestSlot::load_prefix() const {
+  std::array<uint64_t, sizeof(prefix_) / sizeof(uint64_t)> words{};
+  const auto* const source = reinterpret_cast<const volatile uint64_t*>(&prefix_);
+  for (size_t index = 0; index < words.size(); ++index) words[index] = source[index];
+  return std::bit_cast<RequestPrefix>(words);
+}
+
+Result<std::shared_ptr<SharedState>> SharedState::create() {
+  const int descriptor = memfd_create("gyrefs-supervisor", MFD_CLOEXEC);
+  if (descriptor < 0 || ftruncate(descriptor, sizeof(Layout)) != 0) {
+    Status status = make_system_error(errno, "cannot create the supervisor's shared memory");
+    close(descriptor);
+    return status;
+  }
+  return attach(descriptor);
+}
+
+Result<std::shared_ptr<SharedState>> SharedState::attach(int descriptor) {
+  void* const mapping = mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (mapping == MAP_FAILED) {
+    Status status = make_system_error(errno, "cannot map the supervisor's shared memory");
+    close(descriptor);
+    return status;
+  }
+  // Either would allocate the unused part of the tables.
+  madvise(mapping, sizeof(Layout), MADV_DONTDUMP);
+  madvise(mapping, sizeof(Layout), MADV_NOHUGEPAGE);
+  return std::shared_ptr<SharedState>(new SharedState(descriptor, static_cast<Layout*>(mapping)));
+}
+
+SharedState::~SharedState() {
+  munmap(layout_, sizeof(Layout));
+  close(descriptor_);
+}
+
+TimePoint SharedState::get_lease_end() const { return layout_->lease_end; }
+
+void SharedState::set_lease_end(TimePoint end) { layout_->lease_end = end; }
+
+void SharedState::add_pending_changes(int64_t count) { layout_->pending_change_count += count; }
+
+bool SharedState::has_pending_changes() const { return layout_->pending_change_count > 0; }
+
+void SharedState::register_node(uint64_t node_id) {
+  if (free_node_indexes_.empty()) {
+    GYREFS_CHECK(layout_->used_node_count < kMaxNodeCount);
+    free_node_indexes_.push_back(layout_->used_node_count++);
+  }
+  GYREFS_CHECK(node_indexes_.emplace(node_id, free_node_indexes_.back()).second);
+  layout_->node_ids[free_node_indexes_.back()] = node_id;
+  free_node_indexes_.pop_back();
+}
+
+void SharedState::unregister_node(uint64_t node_id) {
+  const auto entry = node_indexes_.extract(node_id);
+  GYREFS_CHECK(!entry.empty());
+  layout_->node_ids[entry.mapped()] = 0;
+  free_node_indexes_.push_back(entry.mapped());
+}
+
+std::vector<uint64_t> SharedState::list_nodes() const {
+  std::vector<uint64_t> node_ids;
+  for (const uint64_t node_id : std::span(layout_->node_ids).first(layout_->used_node_count)) {
+    if (node_id != 0) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+RequestSlot& SharedState::acquire_slot() {
+  for (size_t index = 0;; ++index) {
+    GYREFS_CHECK(index < kMaxSlotCount);
+    size_t used_count = index;
+    layout_->used_slot_count.compare_exchange_strong(used_count, index + 1);
+    RequestSlot& slot = layout_->slots[index];
+    RequestSlot::State state = RequestSlot::State::kFree;
+    if (slot.state_.compare_exchange_strong(state, RequestSlot::State::kReceiving)) return slot;
+  }
+}
+
+Result<size_t> SharedState::read_through_slot(ReadFunction read, std::span<char> message, RequestSlot& slot) {
+  constexpr size_t kPrefixSize = sizeof(RequestPrefix);
+  const std::array<iovec, 2> vectors{
+      {{&slot.prefix_, kPrefixSize}, {message.data() + kPrefixSize, message.size() - kPrefixSize}}};
+  const ssize_t size = read(vectors);
+  if (size < 0) return make_error(errno);
+  std::memcpy(message.data(), &slot.prefix_, kPrefixSize);
+  return size;
+}
+
+Result<size_t> SharedState::receive_request(int device, std::span<char> message,
+                                            std::shared_ptr<RequestSlot>& slot) {
+  return record_request(std::bind_front(read_device, device), message, slot);
+}
+
+Result<size_t> SharedState::record_request(ReadFunction read, std::span<char> message,
+                                           std::shared_ptr<RequestSlot>& slot) {
+  const auto release_slot = [](RequestSlot* used) {
+    used->state_ = RequestSlot::State::kReceiving;
+    used->prefix_ = {};
+    used->state_ = RequestSlot::State::kFree;
+  };
+  RequestSlot& acquired = acquire_slot();
+  Result<size_t> size = read_through_slot(read, message, acquired);
+  if (size.ok() && acquired.prefix_.is_page_read()) {
+    acquired.state_ = RequestSlot::State::kWaiting;
+    slot = {&acquired, [self = shared_from_this(), release_slot](RequestSlot* used) { release_slot(used); }};
+  } else {
+    release_slot(&acquired);
+  }
+  return size;
+}
+
+Result<size_t> SharedState::receive_forwarded_request(std::span<char> message,
+                                                      std::shared_ptr<RequestSlot>& slot) {
+  const uint64_t begin = layout_->backlog_begin;
+  if (begin == layout_->backlog_end) return make_error(EAGAIN);
+  const off_t position = Layout::get_backlog_position(begin);
+  fuse_in_header header{};
+  GYREFS_CHECK(pread(descriptor_, &header, sizeof(header), position) == sizeof(header));
+  const auto read = [&](std::span<const iovec> vectors) {
+    const size_t prefix_size = std::min<size_t>(header.len, vectors[0].iov_len);
+    const std::array<iovec, 2> exact_vectors{
+        {{vectors[0].iov_base, prefix_size}, {vectors[1].iov_base, header.len - prefix_size}}};
+    return preadv(descriptor_, exact_vectors.data(), exact_vectors.size(), position);
+  };
+  GYREFS_CHECK(header.len <= message.size());
+  Result<size_t> size = record_request(read, message, slot);
+  layout_->backlog_begin = begin + header.len;
+  fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, Layout::get_backlog_position(0),
+            static_cast<off_t>(begin + header.len));
+  return size;
+}
+
+Status SharedState::forward_request(int device, std::span<char> buffer) {
+  ASSIGN_OR_RETURN(const size_t size,
+                   read_through_slot(std::bind_front(read_device, device), buffer, layout_->supervisor_slot));
+  const off_t position = Layout::get_backlog_position(layout_->backlog_end);
+  GYREFS_CHECK(pwrite(descriptor_, buffer.data(), size, position) == static_cast<ssize_t>(size));
+  layout_->backlog_end += size;
+  layout_->supervisor_slot.prefix_ = {};
+  return {};
+}
+
+uint64_t SharedState::take_lost_request() {
+  return std::exchange(layout_->supervisor_slot.prefix_, {}).header.unique;
+}
+
+// A READ moves from the supervisor's slot to the backlog, and from there to a slot of the daemon. It is
+// recorded in the next before it leaves the previous, so this order finds it at least once.
+std::vector<PageRead> SharedState::list_page_reads() const {
+  std::vector<PageRead> reads;
+  if (const RequestPrefix prefix = layout_->supervisor_slot.load_prefix(); prefix.is_page_read()) {
+    reads.push_back(make_page_read(prefix, false));
+  }
+  for (uint64_t offset = layout_->backlog_begin; offset < layout_->backlog_end;) {
+    RequestPrefix prefix;
+    GYREFS_CHECK(pread(descriptor_, &prefix, sizeof(prefix), Layout::get_backlog_position(offset)) > 0);
+    if (const uint64_t begin = layout_->backlog_begin; begin > offset) {
+      offset = begin;
+      continue;
+    }
+    if (prefix.is_page_read()) reads.push_back(make_page_read(prefix, true));
+    offset += prefix.header.len;
+  }
+  for (const RequestSlot& slot : std::span(layout_->slots).first(layout_->used_slot_count)) {
+    const RequestPrefix prefix = slot.load_prefix();
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (!prefix.is_page_read()) continue;
+    const bool is_waiting = slot.state_ == RequestSlot::State::kWaiting;
+    const bool is_unchanged = get_structure_bytes(prefix) == get_structure_bytes(slot.load_prefix());
+    if (is_unchanged) reads.push_back(make_page_read(prefix, is_waiting));
+  }
+  return reads;
+}
+
+}  // namespace gyrefs::fuse

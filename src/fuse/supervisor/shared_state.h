@@ -1,0 +1,118 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/range.h"
+#include "base/types.h"
+#include "fuse/request.h"
+
+namespace gyrefs::fuse {
+
+// The first bytes of a request, which are the whole of a READ.
+struct RequestPrefix {
+  // Only reads that fill the page cache lack a lock owner.
+  bool is_page_read() const {
+    return header.opcode == FUSE_READ && read.size > 0 && (read.read_flags & FUSE_READ_LOCKOWNER) == 0;
+  }
+
+  fuse_in_header header{};
+  fuse_read_in read{};
+};
+
+// An unanswered READ, whose pages are locked.
+struct PageRead {
+  uint64_t unique = 0;
+  uint64_t node_id = 0;
+  Range range;
+  // The daemon has yet to check its lease for this READ, so its pages stay invalid while there is no lease.
+  bool awaits_lease_check = false;
+};
+
+// The record of one request in shared memory. The kernel itself writes it, so it is complete even if the
+// reader stops as its system call returns.
+class RequestSlot {
+ public:
+  // Brackets the time from before the last lease check of a page READ until the write of its reply.
+  void set_replying(bool is_replying) { state_ = is_replying ? State::kReplying : State::kWaiting; }
+
+ private:
+  friend class SharedState;
+  enum class State : uint8_t { kFree, kReceiving, kWaiting, kReplying };
+
+  RequestPrefix load_prefix() const;
+
+  std::atomic<State> state_;
+  RequestPrefix prefix_;
+};
+
+// The memory that a daemon shares with its supervisor. It has no lock, because either process may stop at any
+// instruction. Thread-safe, except as noted. docs/internals/supervisor.md has the protocol.
+class SharedState : public std::enable_shared_from_this<SharedState> {
+ public:
+  // The lease has ended at first.
+  static Result<std::shared_ptr<SharedState>> create();
+  // Takes ownership of `descriptor`, which comes from get_descriptor.
+  static Result<std::shared_ptr<SharedState>> attach(int descriptor);
+  SharedState(const SharedState&) = delete;
+  SharedState& operator=(const SharedState&) = delete;
+  ~SharedState();
+
+  int get_descriptor() const { return descriptor_; }
+
+  // The time until which the kernel may use its caches.
+  TimePoint get_lease_end() const;
+  void set_lease_end(TimePoint end);
+
+  // Counts the requests in progress that a metanode may still apply after the daemon's death.
+  void add_pending_changes(int64_t count);
+  bool has_pending_changes() const;
+
+  // Records that the kernel may cache pages of `node_id`. The daemon's event loop only.
+  void register_node(uint64_t node_id);
+  void unregister_node(uint64_t node_id);
+  // Returns the registered node ids.
+  std::vector<uint64_t> list_nodes() const;
+
+  // For the daemon: reads a request from `device` into `message`, and returns its size. For a page READ,
+  // `slot` receives its record, which must exist until the reply has been written.
+  Result<size_t> receive_request(int device, std::span<char> message, std::shared_ptr<RequestSlot>& slot);
+  // Like receive_request, for the backlog. The daemon's event loop only. Fails with EAGAIN if it is empty.
+  Result<size_t> receive_forwarded_request(std::span<char> message, std::shared_ptr<RequestSlot>& slot);
+  // For the supervisor: moves one request from `device` to the backlog, through `buffer`. Fails with the
+  // error of read(2).
+  Status forward_request(int device, std::span<char> buffer);
+  // Returns the unique id of the request that a supervisor was forwarding when it died, or 0.
+  uint64_t take_lost_request();
+
+  // Returns the page READs that have left the kernel's queue and may be unanswered.
+  std::vector<PageRead> list_page_reads() const;
+
+ private:
+  struct Layout;
+  // Reads one request into the vectors, like readv(2).
+  using ReadFunction = absl::FunctionRef<ssize_t(std::span<const iovec>)>;
+
+  SharedState(int descriptor, Layout* layout) : descriptor_(descriptor), layout_(layout) {}
+
+  RequestSlot& acquire_slot();
+  Result<size_t> record_request(ReadFunction read, std::span<char> message,
+                                std::shared_ptr<RequestSlot>& slot);
+  // Calls `read` with the prefix going to `slot`, and completes `message` from there.
+  static Result<size_t> read_through_slot(ReadFunction read, std::span<char> message, RequestSlot& slot);
+
+  const int descriptor_;
+  Layout* const layout_;
+  // These two are private to the daemon.
+  absl::flat_hash_map<uint64_t, size_t> node_indexes_;
+  std::vector<size_t> free_node_indexes_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,206 @@
+#include "fuse/supervisor/supervisor.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <mntent.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/check.h"
+#include "cluster/lease_timing.h"
+#include "fuse/supervisor/supervisor_process.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr Duration kMinRestartInterval = 1s;
+// A process in a frozen cgroup of version 1 does not end after SIGKILL.
+constexpr Duration kReapTimeout = 5s;
+
+// The process has its own session and blocks all signals, so that only SIGKILL and SIGSTOP affect it.
+Result<pid_t> spawn_supervisor(const SupervisorArguments& arguments) {
+  std::vector<std::string> command_line = arguments.format_command_line();
+  std::vector<char*> pointers(command_line.size() + 1);
+  std::ranges::transform(command_line, pointers.begin(), [](std::string& text) { return text.data(); });
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  // Equal descriptors clear FD_CLOEXEC.
+  for (const int descriptor : arguments.list_descriptors())
+    posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  sigset_t signals;
+  sigfillset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+
+  // This path names the daemon's own version even after an upgrade of the package.
+  pid_t process_id = 0;
+  const int error =
+      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return make_system_error(error, "cannot start the supervisor");
+  return process_id;
+}
+
+// Moves a process to the root of each cgroup hierarchy that has a freezer. A root cannot be frozen.
+Status leave_freezable_cgroups(pid_t process_id) {
+  Status status;
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                              endmntent);
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    const std::string_view type = entry->mnt_type;
+    if (type != "cgroup2" && (type != "cgroup" || hasmntopt(entry, "freezer") == nullptr)) continue;
+    const std::string path = std::string(entry->mnt_dir) + "/cgroup.procs";
+    if (!(std::ofstream(path) << process_id << std::flush))
+      status.Update(make_system_error(errno, "cannot write " + path));
+  }
+  return status;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Environment& environment, std::shared_ptr<Device> device,
+                       std::function<void()> read_backlog)
+    : environment_(environment),
+      device_(std::move(device)),
+      state_(device_->get_shared_state()),
+      read_backlog_(std::move(read_backlog)),
+      invalidator_(device_->get_descriptor(), state_),
+      timer_(get_io_context(environment.runtime)),
+      socket_(get_io_context(environment.runtime)),
+      tasks_(environment.tasks) {}
+
+Status Supervisor::start() {
+  const int timer = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK);
+  if (timer < 0) return make_system_error(errno, "cannot create the supervisor's timer");
+  timer_.assign(timer);
+  RETURN_IF_ERROR(spawn_process());
+  tasks_.spawn(watch_process());
+  tasks_.spawn(watch_lease());
+  return {};
+}
+
+Task<> Supervisor::stop() {
+  GYREFS_CHECK(are_caches_empty_);
+  tasks_.cancel();
+  co_await reap_process();
+  while (!invalidator_.is_idle()) co_await environment_.runtime.sleep_for(CacheInvalidator::kPollInterval);
+}
+
+void Supervisor::set_lease_end(TimePoint end) {
+  if (end > environment_.runtime.get_time()) {
+    are_caches_empty_ = false;
+    ++renewal_count_;
+  }
+  state_->set_lease_end(end);
+  // A time of zero would disarm the timer.
+  const Duration time = std::max(end.time_since_epoch(), 1ns);
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  GYREFS_CHECK(timerfd_settime(timer_.native_handle(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  changed_.notify_all();
+}
+
+Task<> Supervisor::end_lease() {
+  set_lease_end(TimePoint());
+  while (!are_caches_empty_) co_await changed_.wait();
+}
+
+Status Supervisor::spawn_process() {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0)
+    return make_system_error(errno, "cannot create the supervisor's socket");
+  socket_ = Descriptor(get_io_context(environment_.runtime), sockets[0]);
+  const auto own_process = static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0));
+  const absl::Cleanup close_descriptors = [&] {
+    close(sockets[1]);
+    close(own_process);
+  };
+  if (own_process < 0) return make_system_error(errno, "cannot open a pidfd for the supervisor");
+  ASSIGN_OR_RETURN(process_id_,
+                   spawn_supervisor({.device = device_->get_descriptor(),
+                                     .shared_state = state_->get_descriptor(),
+                                     .timer = timer_.native_handle(),
+                                     .socket = sockets[1],
+                                     .daemon_process = own_process,
+                                     .max_request_size = device_->get_max_request_size(),
+                                     .lease_nanoseconds = environment_.config.lease_duration.count()}));
+  // The process has a deadline, and is otherwise idle. This fails without CAP_SYS_NICE.
+  setpriority(PRIO_PROCESS, process_id_, PRIO_MIN);
+  if (const Status status = leave_freezable_cgroups(process_id_); !status.ok()) {
+    environment_.logger.info("the supervisor stays in this process's cgroup: {}",
+                             std::string(status.message()));
+  }
+  // A predecessor may have consumed the timer's expiration.
+  set_lease_end(state_->get_lease_end());
+  return {};
+}
+
+Task<> Supervisor::watch_process() {
+  Runtime& runtime = environment_.runtime;
+  while (true) {
+    const TimePoint start_time = runtime.get_time();
+    std::array<char, 256> bytes{};
+    while (process_id_ != 0) {
+      const ssize_t size = read(socket_.native_handle(), bytes.data(), bytes.size());
+      const bool is_empty = size < 0 && errno == EAGAIN;
+      read_backlog_();
+      if (is_empty) {
+        co_await wait_until_ready(socket_, Descriptor::wait_read);
+      } else if (size <= 0) {
+        environment_.logger.error("the supervisor with pid {} has exited; starting another", process_id_);
+        co_await reap_process();
+      }
+    }
+    co_await runtime.sleep_until(start_time + kMinRestartInterval);
+    if (const Status status = spawn_process(); status.ok()) {
+      environment_.count_event("supervisor_restart_count");
+    } else {
+      environment_.logger.error("{}", std::string(status.message()));
+    }
+  }
+}
+
+// A thread of the process may wait for the page of a READ that the process itself has read.
+Task<> Supervisor::reap_process() {
+  if (process_id_ == 0) co_return;
+  kill(process_id_, SIGKILL);
+  const TimePoint deadline = environment_.runtime.get_time() + kReapTimeout;
+  for (bool has_ended = false; !has_ended && environment_.runtime.get_time() < deadline;) {
+    co_await environment_.runtime.sleep_for(CacheInvalidator::kPollInterval);
+    has_ended = waitpid(process_id_, nullptr, WNOHANG) != 0;
+    read_backlog_();
+    if (const uint64_t unique = state_->take_lost_request(); unique != 0)
+      device_->send_reply(unique, make_error(EIO)).IgnoreError();
+  }
+  process_id_ = 0;
+}
+
+Task<> Supervisor::watch_lease() {
+  Runtime& runtime = environment_.runtime;
+  const auto has_lease = [&] { return runtime.get_time() < state_->get_lease_end(); };
+  while (true) {
+    while (are_caches_empty_) co_await changed_.wait();
+    while (has_lease()) co_await changed_.wait_until(state_->get_lease_end());
+    const uint64_t renewal_count = renewal_count_;
+    invalidator_.start(runtime.get_time(), LeaseTiming(environment_.config).cache_margin);
+    while (renewal_count == renewal_count_ && !are_caches_empty_) {
+      are_caches_empty_ = invalidator_.advance(runtime.get_time()) == CacheInvalidator::Progress::kFinished;
+      if (!are_caches_empty_) co_await runtime.sleep_for(CacheInvalidator::kPollInterval);
+    }
+    invalidator_.cancel();
+    if (are_caches_empty_) environment_.count_event("lease_end_invalidation_count");
+    changed_.notify_all();
+  }
+}
+
+}  // namespace gyrefs::fuse

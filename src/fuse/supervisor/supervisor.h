@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/membership.h"
+#include "fuse/device.h"
+#include "fuse/supervisor/cache_invalidator.h"
+#include "runtime/linux/event_loop.h"
+
+namespace gyrefs::fuse {
+
+// The daemon's side of the supervisor process, which empties the kernel's caches when the lease ends or the
+// daemon exits. It starts that process, restarts it, and empties the caches too, so that either of the two
+// may be stopped. Event loop only. See docs/internals/supervisor.md.
+class Supervisor : public LeaseListener {
+ public:
+  // `read_backlog` is called when the process has forwarded requests.
+  Supervisor(const Environment& environment, std::shared_ptr<Device> device,
+             std::function<void()> read_backlog);
+
+  Status start();
+  // Follows end_lease. Waits for the end of the process and of all invalidations, during which requests must
+  // still be answered. Without this call, the process treats the destruction as the daemon's exit.
+  Task<> stop();
+
+  void set_lease_end(TimePoint end) override;
+  Task<> end_lease() override;
+
+ private:
+  Status spawn_process();
+  Task<> watch_process();
+  Task<> reap_process();
+  Task<> watch_lease();
+
+  Environment environment_;
+  const std::shared_ptr<Device> device_;
+  const std::shared_ptr<SharedState> state_;
+  const std::function<void()> read_backlog_;
+  CacheInvalidator invalidator_;
+  // The kernel has cached nothing since the last invalidation.
+  bool are_caches_empty_ = true;
+  uint64_t renewal_count_ = 0;
+  Condition changed_;
+
+  Descriptor timer_;
+  Descriptor socket_;
+  // 0 while there is no process.
+  pid_t process_id_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,147 @@
+#include "fuse/supervisor/supervisor_process.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cluster/lease_timing.h"
+#include "fuse/device.h"
+#include "fuse/notifications.h"
+#include "fuse/supervisor/cache_invalidator.h"
+#include "runtime/linux/clocks.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// How long the threads of a killed daemon may take to end.
+constexpr Duration kDaemonExitTimeout = 1s;
+// Bounds the time between two steps of an invalidation.
+constexpr int kMaxRequestCountPerStep = 256;
+
+// Calls `visit` with all fields of `arguments`, in the order of the command line.
+auto visit_fields(auto& arguments, auto visit) {
+  return visit(arguments.device, arguments.shared_state, arguments.timer, arguments.socket,
+               arguments.daemon_process, arguments.max_request_size, arguments.lease_nanoseconds);
+}
+
+bool is_readable(int descriptor) {
+  pollfd entry{.fd = descriptor, .events = POLLIN};
+  return poll(&entry, 1, 0) > 0;
+}
+
+class SupervisorProcess {
+ public:
+  SupervisorProcess(const SupervisorArguments& arguments, const std::shared_ptr<SharedState>& state)
+      : arguments_(arguments),
+        timing_(Duration(arguments.lease_nanoseconds)),
+        state_(state),
+        memory_(std::make_unique_for_overwrite<char[]>(arguments.max_request_size)),
+        buffer_(memory_.get(), arguments.max_request_size),
+        invalidator_(arguments.device, state) {}
+
+  void run() {
+    while (wait_for_lease_end()) invalidate_until_renewal();
+    invalidate_after_exit();
+  }
+
+ private:
+  // Returns false if the daemon has exited.
+  bool wait_for_lease_end() const {
+    std::array<pollfd, 2> entries{
+        {{.fd = arguments_.socket, .events = POLLIN}, {.fd = arguments_.timer, .events = POLLIN}}};
+    TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), -1));
+    uint64_t expiration_count = 0;
+    std::ignore = read(arguments_.timer, &expiration_count, sizeof(expiration_count));
+    return entries[0].revents == 0;
+  }
+
+  void invalidate_until_renewal() {
+    invalidator_.start(get_boot_time(), timing_.cache_margin);
+    while (get_boot_time() >= state_->get_lease_end() && !is_readable(arguments_.socket)) {
+      const CacheInvalidator::Progress progress = invalidator_.advance(get_boot_time());
+      if (progress == CacheInvalidator::Progress::kFinished) break;
+      if (progress == CacheInvalidator::Progress::kBlocked) forward_requests();
+      std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
+    }
+    invalidator_.cancel();
+  }
+
+  // A READ in the kernel's queue can be neither seen nor failed, and the queue is read in order.
+  void forward_requests() {
+    for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
+      if (!state_->forward_request(arguments_.device, buffer_).ok()) break;
+      send(arguments_.socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    }
+  }
+
+  // A thread of the daemon that waits for a page keeps the connection open with its clone of the device.
+  void invalidate_after_exit() {
+    const TimePoint exit_time = get_boot_time();
+    // A change must not take effect after its call has failed.
+    const TimePoint earliest_end = state_->has_pending_changes() ? exit_time + timing_.request : exit_time;
+    invalidator_.start(exit_time, Duration::zero());
+    while (true) {
+      fail_requests();
+      const TimePoint now = get_boot_time();
+      invalidator_.advance(now);
+      const bool has_daemon_ended =
+          is_readable(arguments_.daemon_process) || now > exit_time + kDaemonExitTimeout;
+      if (invalidator_.is_idle() && has_daemon_ended && now >= earliest_end) break;
+      std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
+    }
+    close(arguments_.device);
+  }
+
+  // The other requests that the daemon has read fail when this process closes the device.
+  void fail_requests() {
+    const Reply error = make_error(ENOTCONN);
+    for (const PageRead& page_read : state_->list_page_reads())
+      write_reply(arguments_.device, page_read.unique, error).IgnoreError();
+    for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
+      if (read(arguments_.device, buffer_.data(), buffer_.size()) < 0) break;
+      fuse_in_header header{};
+      std::memcpy(&header, buffer_.data(), sizeof(header));
+      write_reply(arguments_.device, header.unique, error).IgnoreError();
+    }
+  }
+
+  const SupervisorArguments arguments_;
+  const LeaseTiming timing_;
+  const std::shared_ptr<SharedState> state_;
+  const std::unique_ptr<char[]> memory_;
+  const std::span<char> buffer_;
+  CacheInvalidator invalidator_;
+};
+
+}  // namespace
+
+std::vector<std::string> SupervisorArguments::format_command_line() const {
+  return visit_fields(*this, [](auto... fields) {
+    return std::vector<std::string>{kSupervisorProgramName, std::to_string(fields)...};
+  });
+}
+
+int run_supervisor(int argument_count, char** arguments) {
+  SupervisorArguments parsed;
+  const bool is_parsed = visit_fields(parsed, [&](auto&... fields) {
+    return argument_count == 1 + sizeof...(fields) && (absl::SimpleAtoi(*++arguments, &fields) && ...);
+  });
+  const Result<std::shared_ptr<SharedState>> state =
+      is_parsed ? SharedState::attach(parsed.shared_state)
+                : make_error(EINVAL, "only `gyrefs mount` starts this program");
+  if (!state.ok()) {
+    fmt::print(stderr, "{}: {}\n", kSupervisorProgramName, std::string(state.status().message()));
+    return EXIT_FAILURE;
+  }
+  prctl(PR_SET_NAME, kSupervisorProgramName);
+  close_other_descriptors(parsed.list_descriptors());
+  SupervisorProcess(parsed, *state).run();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace gyrefs::fuse

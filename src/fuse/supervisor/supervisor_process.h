@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace gyrefs::fuse {
+
+// The executable runs as a supervisor if this is its argument 0.
+constexpr const char* kSupervisorProgramName = "gyrefs-supervisor";
+
+// What a supervisor inherits from its daemon.
+struct SupervisorArguments {
+  // Returns the command line, which run_supervisor parses.
+  std::vector<std::string> format_command_line() const;
+  std::vector<int> list_descriptors() const { return {device, shared_state, timer, socket, daemon_process}; }
+
+  // The daemon's open /dev/fuse.
+  int device = -1;
+  int shared_state = -1;
+  // A timerfd that the daemon sets to the end of its lease.
+  int timer = -1;
+  // Reports the daemon's exit. A byte tells the daemon that the backlog has requests.
+  int socket = -1;
+  // A pidfd.
+  int daemon_process = -1;
+  // The kernel refuses a read of `device` that offers less room.
+  size_t max_request_size = 0;
+  // Config::lease_duration.
+  int64_t lease_nanoseconds = 0;
+};
+
+// The main function of the supervisor. Returns its exit code after the daemon has exited. It logs nothing,
+// because a write to a full log pipe would stop it along with the daemon.
+int run_supervisor(int argument_count, char** arguments);
+
+}  // namespace gyrefs::fuse

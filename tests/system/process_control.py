@@ -1,0 +1,103 @@
+"""Ways to stop a daemon other than SIGSTOP."""
+
+import contextlib
+import ctypes
+import os
+import platform
+import secrets
+import signal
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from system_calls import raise_if_failed
+
+PTRACE_DETACH = 17
+PTRACE_SYSCALL = 24
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+SYSTEM_CALL_NUMBERS = {"x86_64": {"readv": 19, "writev": 20}, "aarch64": {"readv": 65, "writev": 66}}
+
+
+def call_ptrace(request, thread_id):
+    raise_if_failed(ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None))
+
+
+def get_system_call(thread_id):
+    """Returns the fields of /proc/TID/syscall. The first is "running", a number, or -1 in a page fault."""
+    return Path(f"/proc/{thread_id}/syscall").read_text().split()
+
+
+@contextlib.contextmanager
+def stop_event_loop(pid):
+    """Stops only the main thread, with ptrace."""
+    call_ptrace(PTRACE_SEIZE, pid)
+    try:
+        call_ptrace(PTRACE_INTERRUPT, pid)
+        os.waitpid(pid, 0)
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH, pid)
+
+
+def run_to_device_call(pid, name):
+    """Within stop_event_loop, runs until the thread enters the system call `name` on /dev/fuse."""
+    while True:
+        run_to_next_stop(pid)
+        number, descriptor, *_ = get_system_call(pid)
+        if (int(number) == SYSTEM_CALL_NUMBERS[platform.machine()][name]
+                and os.readlink(f"/proc/{pid}/fd/{int(descriptor, 16)}") == "/dev/fuse"):
+            return
+
+
+def run_to_next_stop(pid):
+    """Within stop_event_loop, runs until the thread enters or leaves a system call."""
+    call_ptrace(PTRACE_SYSCALL, pid)
+    assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
+
+
+@contextlib.contextmanager
+def stop_process_group(pid):
+    os.killpg(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.killpg(pid, signal.SIGCONT)
+
+
+class Cgroup:
+    """A new cgroup of version 1 or 2 that has a freezer."""
+
+    def __init__(self, version):
+        mounts = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+        expected = {"cgroup2", "rw"} if version == 2 else {"cgroup", "rw", "freezer"}
+        roots = [Path(path) for _, path, file_system, options, *_ in mounts
+                 if expected <= {file_system, *options.split(",")}]
+        if not roots:
+            pytest.skip(f"no writable cgroup hierarchy of version {version} has a freezer")
+        self.version = version
+        self.path = roots[0] / f"gyrefs-{secrets.token_hex(4)}"
+        self.path.mkdir()
+
+    def list_processes(self):
+        return [int(pid) for pid in (self.path / "cgroup.procs").read_text().split()]
+
+    def add_process(self, pid):
+        (self.path / "cgroup.procs").write_text(str(pid))
+
+    def remove(self):
+        for pid in self.list_processes():
+            (self.path.parent / "cgroup.procs").write_text(str(pid))
+        self.path.rmdir()
+
+    @contextlib.contextmanager
+    def freeze(self):
+        control, frozen, thawed = (("cgroup.freeze", "1", "0") if self.version == 2
+                                   else ("freezer.state", "FROZEN", "THAWED"))
+        state, expected = ("cgroup.events", "frozen 1") if self.version == 2 else (control, frozen)
+        (self.path / control).write_text(frozen)
+        try:
+            wait_until(lambda: expected in (self.path / state).read_text())
+            yield
+        finally:
+            (self.path / control).write_text(thawed)

@@ -1,0 +1,226 @@
+"""The kernel's caches of a node whose daemon is stopped, cut off or killed."""
+
+import contextlib
+import fcntl
+import os
+import select
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+from harness import MIB, open_descriptor, run_gyrefs, wait_until
+from namespace_cluster import NamespaceCluster
+from process_control import (Cgroup, get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop,
+                             stop_process_group)
+
+# The offsets are further apart than the kernel reads ahead.
+OFFSETS = [0, MIB, 2 * MIB, 3 * MIB]
+FILE_SIZE = 4 * MIB
+SETTINGS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": "3s"}
+# What a read may give once another node has written "new".
+CORRECT_RESULTS = {"new", "EIO", "SIGBUS"}
+
+
+class PageReader:
+    """A process that runs programs/page_reader.py."""
+
+    def __init__(self, path):
+        self.process = subprocess.Popen([sys.executable, Path(__file__).parent / "programs/page_reader.py", path],
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        assert self.get_result() == "ready"
+
+    def start(self, operation, offset):
+        """Returns when the operation has finished, or waits for the file system."""
+        self.wait_for_input()
+        idle_call = get_system_call(self.process.pid)[:2]
+        self.process.stdin.write(f"{operation} {offset}\n".encode())
+        wait_until(lambda: self.has_result() or (call := get_system_call(self.process.pid)[:2]) != idle_call
+                   and call != ["running"])
+
+    def wait_for_input(self):
+        wait_until(lambda: get_system_call(self.process.pid)[1:2] == ["0x0"])
+
+    def has_result(self, timeout=0):
+        return bool(select.select([self.process.stdout], [], [], timeout)[0])
+
+    def get_result(self):
+        assert self.has_result(timeout=60)
+        return self.process.stdout.readline().decode().strip() or signal.Signals(-self.process.wait()).name
+
+    def run(self, operation, offset):
+        self.process.stdin.write(f"{operation} {offset}\n".encode())
+        return self.get_result()
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(**SETTINGS)
+
+
+@pytest.fixture
+def start_readers():
+    """Returns a function that creates a file with "old" at OFFSETS, and `count` readers of it on node-0."""
+    readers = []
+
+    def create_file_and_readers(cluster, count):
+        (cluster.mounts[1] / "file").write_bytes(b"old".ljust(MIB) * len(OFFSETS))
+        readers.extend(PageReader(cluster.mounts[0] / "file") for _ in range(count))
+        return readers
+
+    yield create_file_and_readers
+    for reader in readers:
+        reader.process.kill()
+
+
+def write_remotely(cluster):
+    with open_descriptor(cluster.mounts[1] / "file") as descriptor:
+        for offset in OFFSETS:
+            os.pwrite(descriptor, b"new", offset)
+
+
+def assert_no_old_pages(cluster, start_readers, fault):
+    """Writes on node-1 within the context `fault`, and reads the pages that node-0 had cached before."""
+    blocked_reader, mapping_reader, sendfile_reader = start_readers(cluster, 3)
+    assert mapping_reader.run("mapping", OFFSETS[1]) == "old"
+    assert sendfile_reader.run("sendfile", OFFSETS[2]) == "old"
+    with fault:
+        # Its locked pages precede the cached ones, so they would block a plain invalidation.
+        blocked_reader.start("mapping", OFFSETS[0])
+        write_remotely(cluster)
+        mapping_reader.start("mapping", OFFSETS[1])
+        sendfile_reader.start("sendfile", OFFSETS[2])
+    assert {mapping_reader.get_result(), sendfile_reader.get_result()} <= CORRECT_RESULTS
+    blocked_reader.get_result()
+    assert (cluster.mounts[0] / "file").read_bytes()[:3] == b"new"
+
+
+def replace_supervisor(cluster):
+    previous = cluster.find_supervisor("node-0")
+    os.kill(previous, signal.SIGKILL)
+    wait_until(lambda: cluster.get_stats(0).get("supervisor_restart_count") == 1)
+    assert not Path(f"/proc/{previous}").exists()
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("stop_daemon", [stop_process_group, stop_event_loop])
+def test_stopped_daemon_leaves_no_old_pages(cluster, start_readers, stop_daemon):
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGTSTP):
+        os.kill(cluster.find_supervisor("node-0"), signal_number)
+    assert_no_old_pages(cluster, start_readers, stop_daemon(cluster.pids["node-0"]))
+    assert "supervisor_restart_count" not in cluster.get_stats(0)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_restarted_supervisor_is_not_frozen_with_the_daemon(request, cluster, start_readers, version):
+    cgroup = Cgroup(version)
+    request.addfinalizer(cgroup.remove)
+    cgroup.add_process(cluster.pids["node-0"])
+    replace_supervisor(cluster)
+    assert cgroup.list_processes() == [cluster.pids["node-0"]]
+    assert_no_old_pages(cluster, start_readers, cgroup.freeze())
+
+
+def test_cut_off_daemon_leaves_no_old_pages_while_its_supervisor_is_stopped(make_cluster, start_readers):
+    cluster = make_cluster(cluster_type=NamespaceCluster, **SETTINGS)
+
+    @contextlib.contextmanager
+    def cut_off_node():
+        with stop_process_group(cluster.find_supervisor("node-0")):
+            cluster.isolate("node-0")
+            yield
+            cluster.heal()
+
+    assert_no_old_pages(cluster, start_readers, cut_off_node())
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("position", ["after_request", "before_reply"])
+def test_daemon_stopped_within_a_page_read_installs_no_old_page(cluster, start_readers, position):
+    first_reader, same_page_reader, later_page_reader = start_readers(cluster, 3)
+    assert later_page_reader.run("mapping", OFFSETS[1]) == "old"
+    pid = cluster.pids["node-0"]
+    with stop_event_loop(pid):
+        first_reader.start("sendfile", OFFSETS[0])
+        run_to_device_call(pid, "readv")
+        run_to_next_stop(pid)
+        if position == "before_reply":
+            run_to_device_call(pid, "writev")
+        assert not first_reader.has_result()
+        write_remotely(cluster)
+        same_page_reader.start("sendfile", OFFSETS[0])
+        later_page_reader.start("mapping", OFFSETS[1])
+    assert {reader.get_result() for reader in (first_reader, same_page_reader, later_page_reader)} <= CORRECT_RESULTS
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("paused_names", [["manager-0"], ["node-0", "manager-0"]], ids=["manager", "both"])
+def test_late_renewal_ends_no_program_and_loses_no_request(cluster, start_readers, paused_names):
+    observer, *readers = start_readers(cluster, 4)
+    assert observer.run("mapping", OFFSETS[3]) == "old"
+    data = os.urandom(5 * MIB)
+    with open_descriptor(cluster.mounts[0] / "output") as output:
+        locked = os.open(cluster.mounts[0] / "lock", os.O_RDWR | os.O_CREAT)
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        cluster.pause(*paused_names, *(name for name in cluster.pids if name.startswith("block-server")))
+        writers = [threading.Thread(target=os.pwrite, args=(output, data, 0)),
+                   threading.Thread(target=os.close, args=(locked,))]
+        for writer in writers:
+            writer.start()
+        for reader, offset in zip(readers, OFFSETS):
+            reader.start("mapping", offset)
+        wait_until(lambda: observer.run("residency", OFFSETS[3]) == "absent")
+        observer.start("mapping", OFFSETS[3])
+        cluster.resume(*reversed(cluster.pids))
+        assert [reader.get_result() for reader in (observer, *readers)] == ["old"] * 4
+        for writer in writers:
+            writer.join()
+    assert (cluster.mounts[1] / "output").read_bytes() == data
+    with open_descriptor(cluster.mounts[1] / "lock") as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    write_remotely(cluster)
+    assert [observer.run("mapping", offset) for offset in OFFSETS] == ["new"] * 4
+    statistics = cluster.get_stats(0)
+    assert statistics["expulsion_count"] == 0
+    assert "node-0" not in paused_names or statistics["forwarded_request_count"] >= len(readers)
+
+
+@pytest.mark.sanitizer
+def test_killed_daemon_leaves_no_pages_and_no_waiting_call(cluster, start_readers):
+    blocked_reader, mapping_reader, sendfile_reader = start_readers(cluster, 3)
+    assert mapping_reader.run("mapping", OFFSETS[1]) == "old"
+    supervisor = cluster.find_supervisor("node-0")
+    cluster.pause("node-0")
+    blocked_reader.start("sendfile", OFFSETS[0])
+    cluster.kill("node-0")
+    assert os.waitpid(supervisor, 0)[1] == 0
+    assert blocked_reader.get_result() in ("ENOTCONN", "ECONNABORTED")
+    assert sendfile_reader.run("sendfile", OFFSETS[1]) == "ENOTCONN"
+    assert mapping_reader.run("mapping", OFFSETS[1]) == "SIGBUS"
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("method", ["terminate", "force_unmount"])
+def test_stopping_node_leaves_no_pages_and_no_process(cluster, start_readers, method):
+    reader, = start_readers(cluster, 1)
+    assert reader.run("mapping", OFFSETS[1]) == "old"
+    supervisor = cluster.find_supervisor("node-0")
+    if method == "terminate":
+        cluster.terminate("node-0")
+    else:
+        cluster.unmount(0, "--force", "--lazy")
+    assert not Path(f"/proc/{supervisor}").exists()
+    result = reader.run("mapping", OFFSETS[1])
+    if method == "force_unmount" and result == "old":
+        pytest.xfail("this kernel keeps the pages of an aborted connection, and refuses their invalidation")
+    assert result == "SIGBUS"
+
+
+def test_expelled_node_leaves_no_old_pages(cluster, start_readers):
+    reader, = start_readers(cluster, 1)
+    assert reader.run("mapping", OFFSETS[1]) == "old"
+    run_gyrefs("node", "expel", cluster.config_path, "node-0")
+    write_remotely(cluster)
+    assert reader.run("mapping", OFFSETS[1]) in CORRECT_RESULTS
