@@ -11,7 +11,7 @@ namespace gyrefs::fuse {
 class CallerInspector {
  public:
   explicit CallerInspector(const Environment& environment)
-      : environment_(environment), threads_(environment) {}
+      : environment_(environment), threads_(environment, kMaxThreadCountPerUser) {}
 
   // Returns inspect(const CallerThread&), a Result, computed on a thread of the request's user. `inspect`
   // captures by value. Fails with ETIMEDOUT at request.deadline.
@@ -19,9 +19,8 @@ class CallerInspector {
   Task<Value> inspect_caller(const Request& request, Inspect inspect) {
     const auto result = std::make_shared<std::optional<Value>>();
     UserThreadPool::Function function = [result, inspect = std::move(inspect),
-                                         thread_id =
-                                             request.header.pid](const std::atomic<bool>& is_cancelled) {
-      result->emplace(inspect(CallerThread(thread_id, is_cancelled)));
+                                         thread_id = request.header.pid](UserThreadPool::Job& job) {
+      result->emplace(inspect(CallerThread(thread_id, job.is_cancelled())));
     };
     if (!co_await threads_.run_function(request.header.uid, std::move(function), request.deadline)) {
       environment_.count_event("caller_inspection_timeout_count");
@@ -32,6 +31,8 @@ class CallerInspector {
   }
 
  private:
+  static constexpr size_t kMaxThreadCountPerUser = 8;
+
   Environment environment_;
   UserThreadPool threads_;
 };

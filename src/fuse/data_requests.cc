@@ -34,7 +34,8 @@ Task<Reply> DataRequests::write_file(Request& request) {
 
 void DataRequests::forget_file(uint64_t number) {
   reader_.forget_file(number);
-  transfers_.split_calls.remove_calls_of_file(number);
+  writer_.forget_file(number);
+  transfers_.forget_file(number);
 }
 
 Task<Reply> DataRequests::allocate_range(const Request& request) {

@@ -13,25 +13,25 @@ uint64_t shorten_read(uint64_t size) {
 Task<Reply> DirectReader::read_file(const Request& request, FileHandle file) {
   const auto input = request.get_argument<fuse_read_in>();
   const Transfer transfer{.direction = Direction::kRead,
+                          .file_number = input.fh,
                           .inode_number = request.inode,
                           .offset = input.offset,
                           .size = input.size,
                           .limit = context_.limit};
   const uint32_t thread_id = request.header.pid;
-  if (const auto split = context_.split_calls.find_call(thread_id, input.fh, transfer)) {
+  if (const auto split = context_.split_calls.find_call(thread_id, transfer)) {
     const Result<bool> is_same_call = co_await context_.confirm_call(request, *split, transfer);
     // After an error, the call returns the bytes of its earlier requests.
     if (!is_same_call.ok()) split->data.reset();
     if (is_same_call.value_or(true)) co_return continue_call(thread_id, *split, transfer.size);
   }
-  co_return co_await begin_call(request, file, input.fh, transfer);
+  co_return co_await begin_call(request, file, transfer);
 }
 
-Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, uint64_t file_number,
-                                     Transfer transfer) {
+Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Transfer transfer) {
   const uint32_t thread_id = request.header.pid;
   CO_ASSIGN_OR_RETURN(TransferCall call, co_await context_.identify_call(request, transfer));
-  if (short_reads_[file_number].take_continuation(thread_id, transfer, call)) {
+  if (short_reads_[transfer.file_number].take_continuation(thread_id, transfer, call)) {
     context_.session.count_event("continued_short_read_count");
     co_return make_error(EINTR);
   }
@@ -45,11 +45,10 @@ Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, ui
                                                                       transfer.offset, size));
   if (const uint64_t result_size = get_total_size(data);
       size <= transfer.size || result_size < transfer.size) {
-    short_reads_[file_number].record_result(thread_id, transfer, call, result_size);
+    short_reads_[transfer.file_number].record_result(thread_id, transfer, call, result_size);
     co_return data;
   }
-  SplitCall split{.file_number = file_number,
-                  .first_transfer = transfer,
+  SplitCall split{.first_transfer = transfer,
                   .call = std::make_shared<TransferCall>(std::move(call)),
                   .data = std::deque(data.begin(), data.end()),
                   .permit = std::move(permit)};
@@ -63,8 +62,8 @@ Reply DirectReader::continue_call(uint32_t thread_id, SplitCall& split, uint64_t
   std::optional<BufferList> data = split.take_data(size);
   const uint64_t result_size = data ? get_total_size(*data) : 0;
   if (result_size < size || split.get_remaining_size() == 0) {
-    short_reads_[split.file_number].record_result(thread_id, split.first_transfer, *split.call,
-                                                  previous_size + result_size);
+    short_reads_[split.first_transfer.file_number].record_result(thread_id, split.first_transfer, *split.call,
+                                                                 previous_size + result_size);
     context_.split_calls.remove_call(thread_id);
   }
   if (!data) return make_error(EIO, "the requests of a split read took too long");

@@ -14,7 +14,7 @@ class DirectReader {
   void forget_file(uint64_t number) { short_reads_.erase(number); }
 
  private:
-  Task<Reply> begin_call(const Request& request, FileHandle file, uint64_t file_number, Transfer transfer);
+  Task<Reply> begin_call(const Request& request, FileHandle file, Transfer transfer);
   Reply continue_call(uint32_t thread_id, SplitCall& split, uint64_t size);
 
   TransferContext& context_;

@@ -18,6 +18,7 @@ Task<Status> DirectWriter::write_file(Request& request) {
   const auto input = request.get_argument<fuse_write_in>();
   CO_RETURN_IF_ERROR(context_.session.files.find_handle(input.fh));
   Transfer transfer{.direction = Direction::kWrite,
+                    .file_number = input.fh,
                     .inode_number = request.inode,
                     .offset = input.offset,
                     .size = request.write_data.size(),
@@ -27,66 +28,86 @@ Task<Status> DirectWriter::write_file(Request& request) {
                     .may_be_append = may_be_cached_size(request, input.offset)};
   const uint64_t end = transfer.offset + transfer.size;
   const uint64_t generation = request.node->size.get_generation();
-  bool is_committed = false;
-  if (const auto split = context_.split_calls.find_call(request.header.pid, input.fh, transfer)) {
-    CO_ASSIGN_OR_RETURN(is_committed, co_await continue_call(request, *split, transfer));
+  CO_ASSIGN_OR_RETURN(std::optional<CommittedCall> committed, co_await continue_call(request, transfer));
+  if (!committed) {
+    CO_ASSIGN_OR_RETURN(committed, co_await begin_call(request, std::move(transfer)));
   }
-  if (!is_committed) CO_RETURN_IF_ERROR(co_await begin_call(request, std::move(transfer)));
   co_await context_.session.cache.finish_extension(request, request.node, generation, end);
   request.node->size.record_locked_size(generation, end);
+  const TransferCall& call = *committed->call;
+  if (!committed->has_further_requests && call.position_descriptor && call.is_append == true) {
+    co_await positions_.correct_position(request, {.file_number = input.fh,
+                                                   .descriptor = *call.position_descriptor,
+                                                   .kernel_position = end,
+                                                   .position = committed->end});
+  }
   co_return Status();
 }
 
-Task<Status> DirectWriter::begin_call(const Request& request, Transfer transfer) {
+auto DirectWriter::begin_call(const Request& request, Transfer transfer) -> Task<Result<CommittedCall>> {
   // A user who is at the bound gets the data copied again later.
   std::optional<UserMemory::Permit> permit = context_.memory.try_acquire(request.header.uid, transfer.size);
   if (!permit) drop_data(transfer);
   CO_ASSIGN_OR_RETURN(TransferCall identified, co_await context_.identify_call(request, transfer));
   const auto call = std::make_shared<const TransferCall>(std::move(identified));
-  CO_RETURN_IF_ERROR(context_.check_position(request, *call));
-  if (call->is_shortened_ring_write) {
-    co_return context_.refuse_call(request, EINVAL,
-                                   "an io_uring write has a bad address or exceeds RLIMIT_FSIZE");
-  }
-  if (call->may_be_split(transfer)) {
-    co_return context_.refuse_call(request, EMSGSIZE,
-                                   "a write may exceed the kernel's request size, and the daemon cannot read "
-                                   "its buffers; the daemon needs "
-                                   "CAP_SYS_PTRACE, and the caller in its PID namespace");
-  }
-  const uint64_t size = call->size.value_or(transfer.size);
-  if (size == transfer.data.size())
-    co_return co_await commit_data(request, transfer, call->is_append, transfer.data);
+  CO_RETURN_IF_ERROR(check_call(request, transfer, *call));
 
-  if (call->buffers.empty()) {
-    co_return context_.refuse_call(request, ENOMEM,
-                                   "the user's reads and writes in progress exceed the memory bound");
+  const uint64_t size = call->size.value_or(transfer.size);
+  Buffer data = transfer.data;
+  if (size > data.size()) {
+    data = {};
+    drop_data(transfer);
+    permit.reset();
+    CO_ASSIGN_OR_RETURN(permit, co_await context_.memory.acquire(request.header.uid, size, request.deadline));
+    CO_ASSIGN_OR_RETURN(data, co_await copy_call_data(request, call));
   }
-  drop_data(transfer);
-  permit.reset();
-  CO_ASSIGN_OR_RETURN(permit, co_await context_.memory.acquire(request.header.uid, size, request.deadline));
-  CO_ASSIGN_OR_RETURN(const Buffer data, co_await copy_call_data(request, call));
-  CO_RETURN_IF_ERROR(co_await commit_data(request, transfer, call->is_append, data));
-  if (size == transfer.size) co_return Status();
-  context_.split_calls.add_call(request.header.pid,
-                                {.file_number = request.get_argument<fuse_write_in>().fh,
-                                 .first_transfer = transfer,
-                                 .call = call,
-                                 .finished_size = transfer.size,
-                                 .data = std::deque{data.get_slice(transfer.size, size - transfer.size)},
-                                 .permit = *std::move(permit)});
-  co_return Status();
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await commit_data(request, transfer, call->is_append, data));
+  if (size > transfer.size) {
+    context_.split_calls.add_call(request.header.pid,
+                                  {.first_transfer = transfer,
+                                   .call = call,
+                                   .committed_offset = offset,
+                                   .finished_size = transfer.size,
+                                   .data = std::deque{data.get_slice(transfer.size, size - transfer.size)},
+                                   .permit = *std::move(permit)});
+  }
+  co_return CommittedCall{call, offset + size, size > transfer.size};
 }
 
-Task<Result<bool>> DirectWriter::continue_call(const Request& request, SplitCall& split, Transfer transfer) {
-  const std::optional<BufferList> committed = split.take_data(transfer.size);
-  if (split.get_remaining_size() == 0) context_.split_calls.remove_call(request.header.pid);
-  const auto has_committed_bytes = [committed, data = transfer.data] {
+auto DirectWriter::continue_call(const Request& request, Transfer transfer)
+    -> Task<Result<std::optional<CommittedCall>>> {
+  const std::shared_ptr<SplitCall> split = context_.split_calls.find_call(request.header.pid, transfer);
+  if (split == nullptr) co_return std::nullopt;
+  const auto has_committed_bytes = [committed = split->take_data(transfer.size), data = transfer.data] {
     return committed && committed->at(0).get_view() == data.get_view();
   };
-  if (co_await run_on_worker(context_.session.runtime, has_committed_bytes)) co_return true;
-  // Another thread has changed the buffer since the copy, or the call has ended early.
-  co_return co_await context_.confirm_call(request, split, transfer);
+  if (split->get_remaining_size() == 0) context_.split_calls.remove_call(request.header.pid);
+  if (!co_await run_on_worker(context_.session.runtime, has_committed_bytes)) {
+    // Another thread has changed the buffer since the copy, or the call has ended early.
+    CO_ASSIGN_OR_RETURN(const bool is_same_call, co_await context_.confirm_call(request, *split, transfer));
+    if (!is_same_call) co_return std::nullopt;
+  }
+  co_return CommittedCall{split->call, split->committed_offset + split->call->size.value(),
+                          split->get_remaining_size() > 0};
+}
+
+Status DirectWriter::check_call(const Request& request, const Transfer& transfer, const TransferCall& call) {
+  RETURN_IF_ERROR(context_.check_position(request, call));
+  if (call.is_shortened_ring_write) {
+    return context_.refuse_call(request, EINVAL,
+                                "an io_uring write has a bad address or exceeds RLIMIT_FSIZE");
+  }
+  if (call.may_be_split(transfer)) {
+    return context_.refuse_call(request, EMSGSIZE,
+                                "a write may exceed the kernel's request size, and the daemon cannot find "
+                                "its buffers; the daemon needs "
+                                "CAP_SYS_PTRACE, and the caller in its PID namespace");
+  }
+  if (transfer.data.size() < transfer.size && call.buffers.empty()) {
+    return context_.refuse_call(request, ENOMEM,
+                                "the user's reads and writes in progress exceed the memory bound");
+  }
+  return {};
 }
 
 Task<Result<Buffer>> DirectWriter::copy_call_data(const Request& request,
@@ -97,8 +118,8 @@ Task<Result<Buffer>> DirectWriter::copy_call_data(const Request& request,
   co_return make_error(EIO, "cannot copy the data of a write from the caller");
 }
 
-Task<Status> DirectWriter::commit_data(const Request& request, const Transfer& transfer,
-                                       std::optional<bool> is_append, Buffer data) {
+Task<Result<uint64_t>> DirectWriter::commit_data(const Request& request, const Transfer& transfer,
+                                                 std::optional<bool> is_append, Buffer data) {
   const SessionContext& session = context_.session;
   const auto input = request.get_argument<fuse_write_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle file, session.files.find_handle(input.fh));
@@ -107,9 +128,10 @@ Task<Status> DirectWriter::commit_data(const Request& request, const Transfer& t
                                                        &FileSystem::clear_privileges, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
-    co_return (co_await session.call(request, &FileSystem::append, file, data)).status();
+    co_return co_await session.call(request, &FileSystem::append, file, data);
   }
-  co_return co_await session.call(request, &FileSystem::write, file, input.offset, data);
+  CO_RETURN_IF_ERROR(co_await session.call(request, &FileSystem::write, file, input.offset, data));
+  co_return input.offset;
 }
 
 bool DirectWriter::may_be_cached_size(const Request& request, uint64_t offset) const {

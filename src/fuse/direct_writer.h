@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/position_corrector.h"
 #include "fuse/transfer_context.h"
 
 namespace gyrefs::fuse {
@@ -7,21 +8,32 @@ namespace gyrefs::fuse {
 // Serves WRITE requests. A call takes effect as a whole, at its first request.
 class DirectWriter {
  public:
-  explicit DirectWriter(TransferContext& context) : context_(context) {}
+  explicit DirectWriter(TransferContext& context) : context_(context), positions_(context.session) {}
 
   // Takes request.write_data.
   Task<Status> write_file(Request& request);
+  void forget_file(uint64_t number) { positions_.forget_file(number); }
 
  private:
-  Task<Status> begin_call(const Request& request, Transfer transfer);
-  // Returns false if `transfer` does not belong to `split`.
-  Task<Result<bool>> continue_call(const Request& request, SplitCall& split, Transfer transfer);
+  struct CommittedCall {
+    std::shared_ptr<const TransferCall> call;
+    // The end of its data in the file.
+    uint64_t end = 0;
+    bool has_further_requests = false;
+  };
+
+  Task<Result<CommittedCall>> begin_call(const Request& request, Transfer transfer);
+  // Returns nullopt unless `transfer` belongs to the split call of its thread.
+  Task<Result<std::optional<CommittedCall>>> continue_call(const Request& request, Transfer transfer);
+  Status check_call(const Request& request, const Transfer& transfer, const TransferCall& call);
   Task<Result<Buffer>> copy_call_data(const Request& request, std::shared_ptr<const TransferCall> call);
-  Task<Status> commit_data(const Request& request, const Transfer& transfer, std::optional<bool> is_append,
-                           Buffer data);
+  // Returns the offset of `data` in the file.
+  Task<Result<uint64_t>> commit_data(const Request& request, const Transfer& transfer,
+                                     std::optional<bool> is_append, Buffer data);
   bool may_be_cached_size(const Request& request, uint64_t offset) const;
 
   TransferContext& context_;
+  PositionCorrector positions_;
 };
 
 }  // namespace gyrefs::fuse

@@ -25,12 +25,12 @@ void SplitCallTable::add_call(uint32_t thread_id, SplitCall call) {
   environment_.count_event("split_call_count");
 }
 
-std::shared_ptr<SplitCall> SplitCallTable::find_call(uint32_t thread_id, uint64_t file_number,
-                                                     const Transfer& transfer) {
+std::shared_ptr<SplitCall> SplitCallTable::find_call(uint32_t thread_id, const Transfer& transfer) {
   const auto entry = calls_.find(thread_id);
   if (entry == calls_.end()) return nullptr;
   const std::shared_ptr<SplitCall>& call = entry->second.call;
-  if (call->file_number == file_number && call->first_transfer.direction == transfer.direction &&
+  if (call->first_transfer.file_number == transfer.file_number &&
+      call->first_transfer.direction == transfer.direction &&
       call->first_transfer.offset + call->finished_size == transfer.offset &&
       call->get_remaining_size() >= transfer.size) {
     return call;
@@ -40,7 +40,9 @@ std::shared_ptr<SplitCall> SplitCallTable::find_call(uint32_t thread_id, uint64_
 }
 
 void SplitCallTable::remove_calls_of_file(uint64_t file_number) {
-  absl::erase_if(calls_, [&](const auto& entry) { return entry.second.call->file_number == file_number; });
+  absl::erase_if(calls_, [&](const auto& entry) {
+    return entry.second.call->first_transfer.file_number == file_number;
+  });
 }
 
 // The kernel does not report that a call has ended early, as it does when its thread is killed.

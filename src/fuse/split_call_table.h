@@ -16,9 +16,10 @@ struct SplitCall {
   std::optional<BufferList> take_data(uint64_t size);
   uint64_t get_remaining_size() const { return call->size.value() - finished_size; }
 
-  uint64_t file_number = 0;
   Transfer first_transfer;
   std::shared_ptr<const TransferCall> call;
+  // For a write, where its data went.
+  uint64_t committed_offset = 0;
   // The number of bytes of the requests so far.
   uint64_t finished_size = 0;
   // The bytes after those. They are dropped if the call takes too long.
@@ -34,7 +35,7 @@ class SplitCallTable {
   void add_call(uint32_t thread_id, SplitCall call);
   // Returns the call of the thread if `transfer` has the file and the offset of its next request. Otherwise
   // the call has ended, and is removed.
-  std::shared_ptr<SplitCall> find_call(uint32_t thread_id, uint64_t file_number, const Transfer& transfer);
+  std::shared_ptr<SplitCall> find_call(uint32_t thread_id, const Transfer& transfer);
   void remove_call(uint32_t thread_id) { calls_.erase(thread_id); }
   void remove_calls_of_file(uint64_t file_number);
 

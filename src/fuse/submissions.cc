@@ -146,6 +146,7 @@ Result<RingContents> read_ring_submissions(const CallerThread& thread, Direction
   for (const Range range : mappings.entry_arrays) {
     ASSIGN_OR_RETURN(const auto entries,
                      thread.read_array<io_uring_sqe>(range.begin, range.get_length() / sizeof(io_uring_sqe)));
+    contents.has_entries |= !entries.empty();
     decode_ring_entries(entries, direction, contents.submissions);
   }
   for (const uint64_t address : mappings.header_addresses) {

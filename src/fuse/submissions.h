@@ -45,6 +45,8 @@ struct RingContents {
   std::vector<Submission> submissions;
   // The kernel has not yet reported that it has taken all entries of each queue.
   bool is_submitting = false;
+  // At least one queue is readable.
+  bool has_entries = false;
   // The thread has no address space, so the kernel itself reads or writes.
   bool is_kernel_thread = false;
 };

@@ -141,6 +141,7 @@ Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thr
                     .size = transfer.size,
                     .is_append = is_appending(submission, transfer)};
   if (!is_plausible(submission, transfer)) return std::nullopt;
+  if (submission.offset == Submission::kFilePosition) call.position_descriptor = submission.descriptor;
   if (is_single_request(submission, transfer)) return call;
 
   Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);
@@ -225,6 +226,17 @@ Result<TransferCall> identify_submission(const CallerThread& thread, Interface i
   return call;
 }
 
+// True if a descriptor of the thread has the file of `transfer`, and its offset as the position.
+bool has_descriptor_at_offset(const CallerThread& thread, const Transfer& transfer) {
+  const uint64_t table_size =
+      find_labelled_number(thread.read_file("status").value_or(""), "FDSize:").value_or(0);
+  for (uint64_t descriptor = 0; descriptor < table_size; ++descriptor) {
+    const Submission submission{.descriptor = static_cast<int>(descriptor)};
+    if (has_same_file(thread, submission, transfer).value_or(false)) return true;
+  }
+  return false;
+}
+
 TransferCall make_kernel_call(const Transfer& transfer) {
   return {
       .interface = Interface::kKernel, .size = transfer.size, .is_append = transfer.has_append_descriptor};
@@ -244,6 +256,11 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
   const size_t waiting_count = std::ranges::count_if(rings.submissions, may_be_waiting);
   ASSIGN_OR_RETURN(TransferCall call,
                    identify_submission(thread, Interface::kIoUring, rings.submissions, transfer));
+  call.has_replaced_entry = rings.has_entries && !call.size && !call.is_append;
+  if (call.has_replaced_entry && transfer.repeats_replaced_entry && !transfer.has_append_descriptor &&
+      !uses_cache) {
+    call.uses_ring_position |= has_descriptor_at_offset(thread, transfer);
+  }
   // The polling thread of a ring has no user code either.
   call.is_ring_worker = transfer.direction == Direction::kRead && system_call.has_no_user_code &&
                         thread.read_file("comm").value_or("").starts_with("iou-wrk");

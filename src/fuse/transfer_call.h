@@ -10,10 +10,13 @@ namespace gyrefs::fuse {
 // A READ or WRITE that may be the first request of its call.
 struct Transfer {
   Direction direction = Direction::kRead;
+  uint64_t file_number = 0;
   uint64_t inode_number = 0;
   uint64_t offset = 0;
   uint64_t size = 0;
   RequestLimit limit;
+  // The previous request of this file and direction that had a replaced entry was at the same offset.
+  bool repeats_replaced_entry = false;
 
   // The other members concern a WRITE.
   // All bytes of the request, or the first ones.
@@ -49,8 +52,12 @@ struct TransferCall {
   std::vector<iovec> buffers;
   // For a WRITE.
   std::optional<bool> is_append;
+  // The descriptor of a system call that changes its position.
+  std::optional<int> position_descriptor;
 
-  // An io_uring entry with the offset -1.
+  // The process has an io_uring queue, but the entry of the request is no longer in it.
+  bool has_replaced_entry = false;
+  // An io_uring entry with the offset -1, or a replaced entry that may have had it.
   bool uses_ring_position = false;
   // An io_uring write that the kernel has shortened. It would write the remainder at the same offset.
   bool is_shortened_ring_write = false;

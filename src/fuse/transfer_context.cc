@@ -3,8 +3,14 @@
 namespace gyrefs::fuse {
 
 Task<Result<TransferCall>> TransferContext::identify_call(const Request& request, Transfer transfer) {
+  // The offset -1 does no harm until a second request uses the same position.
+  const std::pair key(transfer.file_number, transfer.direction);
+  const auto previous = replaced_entry_offsets_.find(key);
+  transfer.repeats_replaced_entry =
+      previous != replaced_entry_offsets_.end() && previous->second == transfer.offset;
   Result<TransferCall> call = co_await session.callers.inspect_caller(
       request, [transfer](const CallerThread& thread) { return fuse::identify_call(thread, transfer); });
+  if (call.ok() && call->has_replaced_entry) replaced_entry_offsets_[key] = transfer.offset;
   if (call.ok()) co_return call;
   if (get_error_number(call.status()) == ETIMEDOUT)
     co_return make_error(EIO, "the caller's inspection timed out");
@@ -19,6 +25,12 @@ Task<Result<bool>> TransferContext::confirm_call(const Request& request, const S
       });
   if (!is_same.value_or(false)) split_calls.remove_call(request.header.pid);
   co_return is_same.ok() ? is_same : make_error(EIO, "cannot inspect the caller of a split call");
+}
+
+void TransferContext::forget_file(uint64_t number) {
+  split_calls.remove_calls_of_file(number);
+  for (const Direction direction : {Direction::kRead, Direction::kWrite})
+    replaced_entry_offsets_.erase({number, direction});
 }
 
 Status TransferContext::refuse_call(const Request& request, int error_number, std::string_view reason) {

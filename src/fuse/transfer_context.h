@@ -17,6 +17,7 @@ class TransferContext {
   Task<Result<TransferCall>> identify_call(const Request& request, Transfer transfer);
   // Returns true if `transfer` belongs to `split`. Otherwise removes that call.
   Task<Result<bool>> confirm_call(const Request& request, const SplitCall& split, Transfer transfer);
+  void forget_file(uint64_t number);
   // Returns `error_number`, and logs `reason` the first time.
   Status refuse_call(const Request& request, int error_number, std::string_view reason);
   // Fails if the kernel would not advance the file position after `call`.
@@ -28,6 +29,8 @@ class TransferContext {
   SplitCallTable split_calls;
 
  private:
+  // By file number and direction, the offset of the last request that had TransferCall::has_replaced_entry.
+  std::map<std::pair<uint64_t, Direction>, uint64_t> replaced_entry_offsets_;
   std::set<std::string, std::less<>> logged_reasons_;
 };
 

@@ -32,13 +32,6 @@ void isolate_user_thread(int descriptor) {
 
 }  // namespace
 
-struct UserThreadPool::Job {
-  Function function;
-  std::atomic<bool> is_cancelled = false;
-  // Event loop only.
-  Event* finished = nullptr;
-};
-
 struct UserThreadPool::SharedState {
   struct User {
     std::deque<std::shared_ptr<Job>> jobs;
@@ -52,13 +45,25 @@ struct UserThreadPool::SharedState {
   // An eventfd. Each thread has a copy of it.
   const int completion_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   std::mutex mutex;
-  std::map<uint32_t, User> users;
+  std::map<uint32_t, std::shared_ptr<User>> users;
   std::vector<std::shared_ptr<Job>> finished_jobs;
   bool is_stopped = false;
 };
 
+void UserThreadPool::Job::resume_waiter() {
+  if (std::exchange(has_resumed_waiter_, true)) return;
+  {
+    const std::lock_guard lock(state_.mutex);
+    state_.finished_jobs.push_back(shared_from_this());
+    if (state_.finished_jobs.size() > 1) return;
+  }
+  const uint64_t increment = 1;
+  // Not write(), for the reason given in caller_thread.cc.
+  syscall(SYS_write, state_.completion_descriptor, &increment, sizeof(increment));
+}
+
 void UserThreadPool::SharedState::serve_user(uint32_t user_id, std::unique_lock<std::mutex>& lock) {
-  User& user = users.at(user_id);
+  User& user = *users.at(user_id);
   while (user.job_added.wait_for(lock, kIdleThreadTimeout, [&] {
     return is_stopped || !user.jobs.empty();
   }) && !is_stopped) {
@@ -66,23 +71,21 @@ void UserThreadPool::SharedState::serve_user(uint32_t user_id, std::unique_lock<
     user.jobs.pop_front();
     --user.idle_thread_count;
     lock.unlock();
-    std::exchange(job->function, nullptr)(job->is_cancelled);
+    std::exchange(job->function_, nullptr)(*job);
+    // The thread counts as idle before the waiter can add its next job.
     lock.lock();
     ++user.idle_thread_count;
-    finished_jobs.push_back(std::move(job));
-    if (finished_jobs.size() > 1) continue;
     lock.unlock();
-    const uint64_t increment = 1;
-    // Not write(), for the reason given in caller_thread.cc.
-    syscall(SYS_write, completion_descriptor, &increment, sizeof(increment));
+    job->resume_waiter();
     lock.lock();
   }
   --user.idle_thread_count;
   if (--user.thread_count == 0 && user.jobs.empty()) users.erase(user_id);
 }
 
-UserThreadPool::UserThreadPool(const Environment& environment)
-    : state_(std::make_shared<SharedState>()),
+UserThreadPool::UserThreadPool(const Environment& environment, size_t max_thread_count_per_user)
+    : max_thread_count_per_user_(max_thread_count_per_user),
+      state_(std::make_shared<SharedState>()),
       completion_descriptor_(dynamic_cast<LinuxRuntime&>(environment.runtime).get_event_loop().get_context(),
                              state_->completion_descriptor),
       tasks_(environment.tasks) {
@@ -92,41 +95,48 @@ UserThreadPool::UserThreadPool(const Environment& environment)
 UserThreadPool::~UserThreadPool() {
   const std::lock_guard lock(state_->mutex);
   state_->is_stopped = true;
-  for (auto& [user_id, user] : state_->users) user.job_added.notify_all();
+  for (auto& [user_id, user] : state_->users) user->job_added.notify_all();
 }
 
 Task<bool> UserThreadPool::run_function(uint32_t user_id, Function function, TimePoint deadline) {
   Event finished;
-  const auto job = std::make_shared<Job>(std::move(function), false, &finished);
+  const auto job = std::make_shared<Job>(*state_, std::move(function), finished);
   const absl::Cleanup cancel_job = [&job, &finished, user_id, state = state_] {
     if (finished.is_set()) return;
-    job->is_cancelled = true;
+    job->is_cancelled_ = true;
     const std::lock_guard lock(state->mutex);
     if (const auto user = state->users.find(user_id); user != state->users.end()) {
-      std::erase(user->second.jobs, job);
+      std::erase(user->second->jobs, job);
     }
   };
-  {
-    const std::lock_guard lock(state_->mutex);
-    SharedState::User& user = state_->users[user_id];
-    user.jobs.push_back(job);
-    user.job_added.notify_one();
-    if (user.jobs.size() > user.idle_thread_count && user.thread_count < kMaxThreadCountPerUser) {
-      try {
-        std::thread([state = state_, user_id] {
-          isolate_user_thread(state->completion_descriptor);
-          std::unique_lock thread_lock(state->mutex);
-          state->serve_user(user_id, thread_lock);
-        }).detach();
-        ++user.thread_count;
-        ++user.idle_thread_count;
-      } catch (const std::system_error&) {
-        // A user can exhaust the machine's thread ids.
-        if (user.thread_count == 0) deadline = TimePoint::min();
-      }
+  if (!add_job(user_id, job)) co_return false;
+  co_return co_await finished.wait_until(deadline);
+}
+
+bool UserThreadPool::add_job(uint32_t user_id, std::shared_ptr<Job> job) {
+  std::unique_lock lock(state_->mutex);
+  std::shared_ptr<SharedState::User>& entry = state_->users[user_id];
+  if (entry == nullptr) entry = std::make_shared<SharedState::User>();
+  const std::shared_ptr<SharedState::User> user = entry;
+  user->jobs.push_back(std::move(job));
+  if (user->jobs.size() > user->idle_thread_count && user->thread_count < max_thread_count_per_user_) {
+    try {
+      std::thread([state = state_, user_id] {
+        isolate_user_thread(state->completion_descriptor);
+        std::unique_lock thread_lock(state->mutex);
+        state->serve_user(user_id, thread_lock);
+      }).detach();
+      ++user->thread_count;
+      ++user->idle_thread_count;
+    } catch (const std::system_error&) {
+      // A user can exhaust the machine's thread ids.
+      if (user->thread_count == 0) return false;
     }
   }
-  co_return co_await finished.wait_until(deadline);
+  // A thread that wakes while the mutex is held would sleep once more.
+  lock.unlock();
+  user->job_added.notify_one();
+  return true;
 }
 
 Task<> UserThreadPool::receive_completions() {
@@ -136,7 +146,7 @@ Task<> UserThreadPool::receive_completions() {
     eventfd_read(state_->completion_descriptor, &count);
     const std::lock_guard lock(state_->mutex);
     for (const std::shared_ptr<Job>& job : state_->finished_jobs) {
-      if (!job->is_cancelled) job->finished->set();
+      if (!job->is_cancelled_) job->resumed_.set();
     }
     state_->finished_jobs.clear();
   }

@@ -7,7 +7,7 @@ import random
 
 import pytest
 from harness import KIB, MIB, open_descriptor
-from system_calls import (IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
+from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
                           IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry, submit_io_uring)
 
 pytestmark = pytest.mark.sanitizer
@@ -123,3 +123,27 @@ def test_append_flags_are_obeyed(cluster):
                 header = ctypes.create_string_buffer(b"HEADER", 6)
                 assert ring.run_entries(make_write(append_descriptor, header, 0, RWF_NOAPPEND, entry_flags)) == [6]
         assert remote.read_bytes() == b"HEADER" + ((REMOTE_DATA + LOCAL_DATA.raw) * 3)[6:]
+
+
+def run_after_reuse_of_slot(entry):
+    """Returns the result of `entry`, which starts after other entries have replaced it in the queue."""
+    reader, writer = os.pipe()
+    buffer = ctypes.create_string_buffer(1)
+    with Ring(2) as ring:
+        ring.submit_entries(make_read(reader, buffer, 0, IOSQE_IO_HARDLINK), entry)
+        ring.submit_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 2)
+        os.close(writer)
+        results = ring.wait_for_results()
+    os.close(reader)
+    return results[1]
+
+
+def test_offset_of_minus_one_in_a_replaced_entry_does_not_overwrite(cluster):
+    local, remote = cluster.get_paths("file")
+    other_data = ctypes.create_string_buffer(b"other\n", 6)
+    with open_descriptor(local) as descriptor:
+        assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, -1)) == 6
+        assert run_after_reuse_of_slot(make_write(descriptor, other_data, -1)) == -errno.EINVAL
+        for _ in range(2):
+            assert run_after_reuse_of_slot(make_write(descriptor, other_data, 6)) == 6
+    assert remote.read_bytes() == LOCAL_DATA.raw + other_data.raw

@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "fuse/user_memory.h"
+#include "fuse/user_thread_pool.h"
+#include "runtime/linux/linux_runtime.h"
+#include "simulator/assertions.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr uint32_t kUserId = 1000;
+constexpr uint32_t kOtherUserId = 1001;
+
+class UserLimitsTest : public testing::Test {
+ protected:
+  TimePoint get_short_deadline() { return runtime_.get_time() + 20ms; }
+
+  LinuxRuntime runtime_;
+  TaskGroup tasks_{runtime_};
+  Config config_;
+  Metrics metrics_;
+  spdlog::logger logger_{"test"};
+  DiskDirectory disks_;
+  Environment environment_{runtime_, &tasks_, config_, metrics_, logger_, disks_};
+};
+
+TEST_F(UserLimitsTest, BlockedFunctionsDelayOnlyTheirUser) {
+  constexpr size_t kThreadCount = 2;
+  UserThreadPool pool(environment_, kThreadCount);
+  const auto release = std::make_shared<std::latch>(1);
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    const auto block_thread = [release](UserThreadPool::Job& job) {
+      job.resume_waiter();
+      release->wait();
+    };
+    EXPECT_TRUE(runtime_.run(pool.run_function(kUserId, block_thread, TimePoint::max())));
+  }
+  const auto run_count = std::make_shared<std::atomic<int>>(0);
+  const auto count_run = [run_count](UserThreadPool::Job&) { ++*run_count; };
+  EXPECT_FALSE(runtime_.run(pool.run_function(kUserId, count_run, get_short_deadline())));
+  EXPECT_TRUE(runtime_.run(pool.run_function(kOtherUserId, count_run, TimePoint::max())));
+
+  release->count_down();
+  EXPECT_TRUE(runtime_.run(pool.run_function(kUserId, count_run, TimePoint::max())));
+  EXPECT_EQ(*run_count, 2) << "the function that timed out in the queue has run";
+}
+
+TEST_F(UserLimitsTest, MemoryIsBoundedForEachUser) {
+  UserMemory memory(runtime_, kMiB);
+  std::optional<UserMemory::Permit> permit = memory.try_acquire(kUserId, kMiB - kKiB);
+  ASSERT_TRUE(permit);
+  EXPECT_FALSE(memory.try_acquire(kUserId, UserMemory::kMinCountedSize));
+  EXPECT_TRUE(memory.try_acquire(kUserId, UserMemory::kMinCountedSize - 1));
+  EXPECT_TRUE(memory.try_acquire(kOtherUserId, kMiB));
+  EXPECT_ERROR(EIO, runtime_.run(memory.acquire(kUserId, kMiB, get_short_deadline())).status());
+
+  runtime_.post([&permit] { permit.reset(); });
+  EXPECT_TRUE(runtime_.run(memory.acquire(kUserId, kMiB, runtime_.get_time() + 1h)).ok());
+}
+
+}  // namespace
+}  // namespace gyrefs::fuse
