@@ -72,7 +72,8 @@ class FileSystem {
   // with respect to concurrent writes, and no invalidate_pages call follows when the bytes change.
   virtual Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) = 0;
   // Atomic, and durable on return.
-  virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data) = 0;
+  virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data,
+                             WriteMode mode = WriteMode::kOverwrite) = 0;
   // Atomic, and durable on return. Returns the offset of the data.
   virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
   // Like AttributeChanges::is_write. Precedes every write of an unprivileged user, so it decides from the

@@ -158,9 +158,9 @@ Task<Result<BufferList>> NodeInstance::read_without_token(FileHandle file, uint6
   co_return co_await reader_.read_without_token(open_file.inode, make_read_range(offset, size));
 }
 
-Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data) {
+Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await writer_.write(open_file.inode, offset, std::move(data));
+  co_return co_await writer_.write(open_file.inode, offset, std::move(data), mode);
 }
 
 Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data) {

@@ -78,6 +78,9 @@ struct FileHandle {
 enum class OpenMode : uint8_t { kReadable, kUnreadable };
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
+// With kOnlyUnwritten, a write fails with EEXIST if its range has data, except that of unflushed local
+// writes.
+enum class WriteMode : uint8_t { kOverwrite, kOnlyUnwritten };
 enum class SeekTarget : uint8_t { kData, kHole };
 
 }  // namespace gyrefs

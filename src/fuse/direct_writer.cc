@@ -130,8 +130,27 @@ Task<Result<uint64_t>> DirectWriter::commit_data(const Request& request, const T
   if (is_append.value_or(transfer.has_append_descriptor)) {
     co_return co_await session.call(request, &FileSystem::append, file, data);
   }
-  CO_RETURN_IF_ERROR(co_await session.call(request, &FileSystem::write, file, input.offset, data));
+  // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
+  const WriteMode mode =
+      !is_append && transfer.may_be_append ? WriteMode::kOnlyUnwritten : WriteMode::kOverwrite;
+  const Status status = co_await session.call(request, &FileSystem::write, file, input.offset, data, mode);
+  if (get_error_number(status) == EEXIST) co_return co_await refuse_possible_append(request);
+  CO_RETURN_IF_ERROR(status);
   co_return input.offset;
+}
+
+// With the true size in the kernel, a repetition of the call is unambiguous.
+Task<Status> DirectWriter::refuse_possible_append(const Request& request) {
+  const SessionContext& session = context_.session;
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await session.call(request, &FileSystem::get_attributes, request.inode));
+  CachedSize& size = request.node->size;
+  size.record_size(attributes.generation, attributes.size);
+  co_await session.cache.synchronize_size(request.node);
+  size.record_locked_size(attributes.generation, size.get_lower_bound());
+  co_return context_.refuse_call(request, EINTR,
+                                 "a write would overwrite data of another node, and the daemon cannot find "
+                                 "out whether its call has RWF_APPEND");
 }
 
 bool DirectWriter::may_be_cached_size(const Request& request, uint64_t offset) const {

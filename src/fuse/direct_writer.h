@@ -30,6 +30,7 @@ class DirectWriter {
   // Returns the offset of `data` in the file.
   Task<Result<uint64_t>> commit_data(const Request& request, const Transfer& transfer,
                                      std::optional<bool> is_append, Buffer data);
+  Task<Status> refuse_possible_append(const Request& request);
   bool may_be_cached_size(const Request& request, uint64_t offset) const;
 
   TransferContext& context_;

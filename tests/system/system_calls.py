@@ -98,9 +98,10 @@ class Ring(contextlib.AbstractContextManager):
     def wait_for_results(self):
         """Returns the result or the negated errno value of each entry since the last call, in order."""
         # The completions stay in the queue, which has room for twice `entry_count` of them.
-        completions = (ctypes.c_void_p * self.submitted_count)()
-        while self.library.io_uring_peek_batch_cqe(self.ring, completions, len(completions)) < len(completions):
-            self.library.io_uring_submit_and_wait(self.ring, len(completions))
+        count = self.submitted_count
+        completions = (ctypes.c_void_p * count)()
+        while self.library.io_uring_peek_batch_cqe(self.ring, completions, count) < count:
+            self.library.io_uring_submit_and_wait(self.ring, count)
         previous_count = len(self.results)
         self.results = sorted(struct.unpack("Qi", ctypes.string_at(address, 12)) for address in completions)
         return [result for _, result in self.results[previous_count:]]

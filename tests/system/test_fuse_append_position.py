@@ -76,7 +76,8 @@ def test_appending_process_gets_its_signals_and_can_be_killed(cluster):
 
     def signal_appender(is_killed):
         correction_count = cluster.get_stats(0).get("position_correction_count", 0)
-        with subprocess.Popen([sys.executable, "-c", SIGNAL_COUNTER, local], stdout=subprocess.PIPE) as process:
+        command = [sys.executable, "-c", SIGNAL_COUNTER, local]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             process.stdout.readline()
             wait_until(lambda: cluster.get_stats(0).get("position_correction_count", 0) > correction_count)
             for _ in range(signal_count):
@@ -86,7 +87,7 @@ def test_appending_process_gets_its_signals_and_can_be_killed(cluster):
             return process.communicate(timeout=60)[0]
 
     with open_descriptor(remote, APPEND_FLAGS) as other:
-        outputs = run_concurrently([lambda: [signal_appender(is_killed) for is_killed in (False, True, True)]],
+        outputs = run_concurrently([lambda: list(map(signal_appender, (False, True, True)))],
                                    [lambda: os.write(other, b"b")])[0]
     assert outputs == [b"%d\n" % signal_count, b"", b""]
 

@@ -1,4 +1,4 @@
-"""What a request does not say about an io_uring entry: its flags, its offset, and whether it continues a read."""
+"""A request does not show the flags or the offset of an io_uring entry, or that it continues a read."""
 
 import ctypes
 import errno
@@ -8,7 +8,8 @@ import random
 import pytest
 from harness import KIB, MIB, open_descriptor
 from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
-                          IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry, submit_io_uring)
+                          IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry,
+                          submit_io_uring)
 
 pytestmark = pytest.mark.sanitizer
 REMOTE_DATA = b"remote data\n"
@@ -23,7 +24,8 @@ def cluster(make_cluster):
 
 
 def make_read(descriptor, buffer, offset=0, entry_flags=0):
-    return make_ring_entry(IORING_OP_READ, descriptor, offset, get_address(buffer), len(buffer), 0, entry_flags)
+    return make_ring_entry(IORING_OP_READ, descriptor, offset, get_address(buffer), len(buffer), 0,
+                           entry_flags)
 
 
 def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
@@ -33,7 +35,8 @@ def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
 
 def test_read_across_the_end_is_short(cluster):
     local, remote = cluster.get_paths("file")
-    for file_size, read_size in [(5, 100), (50, 100), (5, 3 * MIB), (2 * MIB, 2 * MIB + 9), (2 * MIB + 1, 5 * MIB)]:
+    for file_size, read_size in [(5, 100), (50, 100), (5, 3 * MIB), (2 * MIB, 2 * MIB + 9),
+                                 (2 * MIB + 1, 5 * MIB)]:
         data = random.Random(1).randbytes(file_size)
         remote.write_bytes(data)
         for setup_flags, entry_flags, open_flags in RING_MODES:
@@ -104,7 +107,8 @@ def test_entries_of_other_files_do_not_affect_a_write(cluster, tmp_path):
     local, remote = cluster.get_paths("file")
     with open_descriptor(local) as descriptor, open_descriptor(tmp_path / "other") as other, Ring() as ring:
         remote.write_bytes(REMOTE_DATA)
-        assert ring.run_entries(make_write(other, LOCAL_DATA, -1), make_write(other, LOCAL_DATA, 0, os.RWF_APPEND),
+        assert ring.run_entries(make_write(other, LOCAL_DATA, -1),
+                                make_write(other, LOCAL_DATA, 0, os.RWF_APPEND),
                                 make_write(descriptor, LOCAL_DATA)) == [6] * 3
     assert remote.read_bytes() == LOCAL_DATA.raw + REMOTE_DATA[6:]
 
@@ -121,7 +125,8 @@ def test_append_flags_are_obeyed(cluster):
                     os.write(remote_descriptor, REMOTE_DATA)
                     assert ring.run_entries(make_write(target, LOCAL_DATA, offset, flags, entry_flags)) == [6]
                 header = ctypes.create_string_buffer(b"HEADER", 6)
-                assert ring.run_entries(make_write(append_descriptor, header, 0, RWF_NOAPPEND, entry_flags)) == [6]
+                entry = make_write(append_descriptor, header, 0, RWF_NOAPPEND, entry_flags)
+                assert ring.run_entries(entry) == [6]
         assert remote.read_bytes() == b"HEADER" + ((REMOTE_DATA + LOCAL_DATA.raw) * 3)[6:]
 
 
@@ -147,3 +152,28 @@ def test_offset_of_minus_one_in_a_replaced_entry_does_not_overwrite(cluster):
         for _ in range(2):
             assert run_after_reuse_of_slot(make_write(descriptor, other_data, 6)) == 6
     assert remote.read_bytes() == LOCAL_DATA.raw + other_data.raw
+
+
+@pytest.mark.parametrize("is_traceable", [True, False])
+def test_append_with_unknown_flags_does_not_overwrite(cluster, is_traceable):
+    if not is_traceable:
+        cluster.restart_without_tracing("node-0")
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
+        remote.write_bytes(REMOTE_DATA)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        assert run_after_reuse_of_slot(append) == -errno.EINTR
+        assert remote.read_bytes() == REMOTE_DATA
+        assert run_after_reuse_of_slot(append) == 6
+        assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, 1)) == 6
+    assert remote.read_bytes() == b"r" + LOCAL_DATA.raw + REMOTE_DATA[7:] + LOCAL_DATA.raw
+
+
+def test_untraceable_caller_overwrites_existing_data(cluster):
+    cluster.restart_without_tracing("node-0")
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(REMOTE_DATA)
+    with open_descriptor(local, os.O_WRONLY) as descriptor:
+        for offset in (0, 20, 20, 22):
+            assert submit_io_uring(True, descriptor, LOCAL_DATA, 6, offset) == 6
+    assert remote.read_bytes() == b"local\n" + REMOTE_DATA[6:] + bytes(8) + b"lolocal\n"

@@ -57,7 +57,8 @@ def test_mount_works_if_the_page_limit_cannot_be_raised(cluster, tmp_path):
 
 
 def test_inaccessible_device_is_named(cluster, tmp_path):
-    command = make_command_with_replaced_file(tmp_path, "/dev/fuse", "", 0, "mount", cluster.config_path, tmp_path)
+    command = make_command_with_replaced_file(tmp_path, "/dev/fuse", "", 0,
+                                              "mount", cluster.config_path, tmp_path)
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "/dev/fuse" in result.stderr and "0600" in result.stderr
 

@@ -12,9 +12,9 @@ import sys
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
 from records import count_records, make_record
-from system_calls import (IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITEV, LIBC, expect_error, get_address,
-                          make_control_block, make_vector, submit_control_blocks, submit_io_uring, submit_libaio,
-                          submit_ring_entry)
+from system_calls import (IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITEV, LIBC, expect_error,
+                          get_address, make_control_block, make_vector, submit_control_blocks,
+                          submit_io_uring, submit_libaio, submit_ring_entry)
 
 pytestmark = pytest.mark.sanitizer
 REQUEST_SIZE = 128 * KIB
@@ -39,7 +39,8 @@ def split_into_buffers(data, buffer_count):
 
 def write_with_libaio(descriptor, buffers):
     vector = make_vector(buffers)
-    return submit_control_blocks([make_control_block(IOCB_CMD_PWRITEV, descriptor, vector, len(buffers), 0)])[0]
+    block = make_control_block(IOCB_CMD_PWRITEV, descriptor, vector, len(buffers), 0)
+    return submit_control_blocks([block])[0]
 
 
 def write_with_io_uring(descriptor, buffers):
@@ -69,7 +70,8 @@ def append_with_flag(descriptor, buffers):
 def test_concurrent_appends_are_contiguous(cluster, record_size, buffer_count):
     for write in (os.writev, write_with_libaio, write_with_io_uring):
         check_concurrent_appends(cluster, write, APPEND_FLAGS, record_size, buffer_count, 10)
-    check_concurrent_appends(cluster, append_with_flag, os.O_WRONLY | os.O_CREAT, record_size, buffer_count, 10)
+    check_concurrent_appends(cluster, append_with_flag, os.O_WRONLY | os.O_CREAT, record_size, buffer_count,
+                             10)
     assert cluster.get_stats(0)["split_call_count"] >= 40
 
 
@@ -87,7 +89,8 @@ def test_asynchronous_calls_are_not_torn(cluster, submit):
 
         def overwrite_file():
             for value in range(40):
-                assert submit(True, writer, ctypes.create_string_buffer(bytes([value]) * size), size, 0) == size
+                source = ctypes.create_string_buffer(bytes([value]) * size)
+                assert submit(True, writer, source, size, 0) == size
 
         def check_file():
             assert submit(False, reader, target, size, 0) == size
@@ -101,7 +104,8 @@ def test_appends_of_one_io_submit_keep_their_data(cluster):
     contents = [bytes(8 * KIB) + random.Random(index).randbytes(300 * KIB) for index in range(3)]
     buffers = [ctypes.create_string_buffer(content, len(content)) for content in contents]
     with open_descriptor(local, APPEND_FLAGS) as descriptor:
-        blocks = [make_control_block(IOCB_CMD_PWRITE, descriptor, buffer, len(buffer), 0) for buffer in buffers]
+        blocks = [make_control_block(IOCB_CMD_PWRITE, descriptor, buffer, len(buffer), 0)
+                  for buffer in buffers]
         assert submit_control_blocks(blocks) == [len(content) for content in contents]
     assert remote.read_bytes() == b"".join(contents)
 

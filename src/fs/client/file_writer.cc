@@ -5,7 +5,7 @@
 
 namespace gyrefs {
 
-Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data) {
+Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode) {
   if (data.is_empty()) co_return Status();
   if (offset > kMaxFileSize || data.size() > kMaxFileSize - offset) co_return make_error(EFBIG);
   const Range range{offset, offset + data.size()};
@@ -18,6 +18,9 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
   Result<TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
+  if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
+    if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
+  }
   if (!pin.ok()) {
     discard_payload(mappings);
     co_return pin.status();
@@ -145,6 +148,13 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Bu
   }
   CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await context_.extents.write(std::move(data)));
   co_return map_extents(offset, extents);
+}
+
+Task<Status> FileWriter::check_unwritten(InodeReference inode, Range range) {
+  CO_ASSIGN_OR_RETURN(const auto mappings, co_await fetch_committed_mappings(context_, *inode, range));
+  const auto has_data = [](const Mapping& mapping) { return mapping.kind != Mapping::Kind::kHole; };
+  if (std::ranges::any_of(mappings, has_data)) co_return make_error(EEXIST);
+  co_return co_await publisher_.admit_write(inode);
 }
 
 void FileWriter::discard_payload(const std::vector<Mapping>& mappings) {

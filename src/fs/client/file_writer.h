@@ -18,7 +18,7 @@ class FileWriter {
         publisher_(publisher),
         tasks_(context.tasks) {}
 
-  Task<Status> write(InodeReference inode, uint64_t offset, Buffer data);
+  Task<Status> write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode);
   Task<Result<uint64_t>> append(InodeReference inode, Buffer data);
   Task<Status> punch_hole(InodeReference inode, Range range);
   // Raises the size to at least `size`.
@@ -31,6 +31,8 @@ class FileWriter {
   // has not timed out.
   Task<Result<TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
+  // The caller holds the write pin of `range`.
+  Task<Status> check_unwritten(InodeReference inode, Range range);
   void discard_payload(const std::vector<Mapping>& mappings);
   // The caller has a write pin on `range`, which contains `mappings` and, unless it is 0, `minimum_size` - 1.
   Task<> log_write(InodeReference inode, Range range, std::vector<Mapping> mappings, uint64_t minimum_size,
