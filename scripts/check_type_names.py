@@ -11,7 +11,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 NAMESPACE_START = re.compile(r"namespace ?([\w:]*) \{$")
-TYPE_DEFINITION = re.compile(r"(?:class|struct|union|enum(?: class)?) (?:\[\[\w+\]\] )?(\w+)(?: [{:f]|$)")
+# A declaration has a semicolon before any brace.
+TYPE_DEFINITION = re.compile(
+    r"(?:class|struct|union|enum(?: class)?) (?:\[\[\w+\]\] )?(\w+)(?: final)?(?: : [^;{]*)?(?: ?\{|$)")
 
 
 def list_qualified_type_names(path: Path) -> Iterator[str]:
