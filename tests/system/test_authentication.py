@@ -164,7 +164,7 @@ def test_garbage_oversized_frames_and_other_versions(cluster):
 
     run_under_load(cluster, check_refusals)
     assert cluster.read_logs()["block-server-0"].count("the client has protocol version 99") in (1, 2)
-    assert cluster.read_logs()["block-server-0"].count("the client has protocol version 2 or older") in (1, 2)
+    assert cluster.read_logs()["block-server-0"].count("protocol version 2 or older") in (1, 2)
 
 
 def test_idle_connections_expire_and_do_not_keep_a_node_out(cluster):

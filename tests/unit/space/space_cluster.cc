@@ -178,6 +178,7 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   wait_for_status(
       [](const auto& status) { return status.open_region_count() == 0 && status.quarantined_bytes() == 0; });
   wait_for_repair();
+  EXPECT_EQ(get_status().lost_bytes(), 0);
   RegionTableContents table;
   std::vector<std::string> data_problems;
   // A widening vacates sectors that the loaded table names, so it invalidates a concurrent check.
