@@ -117,7 +117,8 @@ Alone, merging is 8% slower. It pays once the sorted order is used (46a6975):
 - One pass over the leaves finds the ranges that overlap stored mappings, in place of a scan for each range. Without an
   overlap, the mapping set is skipped.
 - Successive keys of one leaf share the search from the root, in pinning and in applying.
-- Requests are parsed into an arena.
+- Requests are parsed into an arena. This was later limited to those of 512 bytes or more: a small call to the process's own
+  server then took 1.7 to 1.9 µs in place of 1.3 to 2.0, and was faster in four of five alternating runs on a busy machine.
 
 | Added in turn, single runs | Updates/s | Just before |
 |---|---|---|

@@ -29,6 +29,24 @@ The system tests mostly wait for leases and timeouts. Running the other checks b
 - The first guess was that the whole-cluster simulation was expensive. It is not: a seed takes 0.25 s, and each injected
   bug was found within 65 seeds (522 for `skip_silent_holder` at a later commit). The release stage keeps all of it.
 
+## The debug build
+
+Two classes named `gyrefs::Placement` shared one destructor symbol. Inlining hid that, and `gyrefs format` crashed at `-O0`.
+At a load average of 10 to 70:
+
+| At `-O0` | Time | In `scripts/test` |
+|---|---|---|
+| Unity build of the binary, the simulation and six test programs | 730 CPU s, 1.2 GB | Yes |
+| `base`, `cli`, `fuse`, `rpc` and `runtime` tests | 22 s together | Yes |
+| `block`, `cluster`, `fs`, `space`, `storage` and `token` tests, with one seed | 17 to 137 s each; they passed | No |
+| 24 simulation seeds | 100 CPU s | Yes |
+| 26 system tests, three at a time | 51 s | Yes |
+
+A build without unity files was not tried, since it cost 2.5 times as much in the release preset. Comparing the sizes of weak
+symbols across object files was tried as a check for such classes, and failed: at `-O0`, over 100 identical functions differ in
+size. `scripts/check_type_names.py` reads the sources instead. It finds that pair, and no other. Clang emits the tail calls of
+symmetric transfer at `-O0` too, so a million tasks that never suspend need no stack; a test keeps it so.
+
 ## Result
 
 With an empty compiler cache, on 16 of the loaded cores, the command took 948 s and 9,470 CPU seconds. That extrapolates
