@@ -16,7 +16,12 @@ constexpr int kStableLeaseCount = 6;
 
 AdmissionControl::AdmissionControl(const Environment& environment, RpcClient& rpc, const ClusterView& view,
                                    const LeaseTable& leases)
-    : environment_(environment), rpc_(rpc), view_(view), leases_(leases), timing_(environment.config) {}
+    : environment_(environment),
+      rpc_(rpc),
+      view_(view),
+      leases_(leases),
+      timing_(environment.config),
+      first_incarnation_(view.next_incarnation) {}
 
 Task<Incarnation> AdmissionControl::find_unresponsive_predecessor(NodeKey key) {
   std::vector<Incarnation> predecessors;
@@ -25,7 +30,7 @@ Task<Incarnation> AdmissionControl::find_unresponsive_predecessor(NodeKey key) {
     const Member& member = view_.members.at(incarnation);
     // A member answers probes from its first renewal on.
     if (member.role != MemberRole::kNode || member.name != key.first || member.address.host != key.second ||
-        !lease.has_renewed)
+        (!lease.has_renewed && incarnation >= first_incarnation_))
       continue;
     predecessors.push_back(incarnation);
     probes.push_back(probe_member(rpc_, view_, incarnation, {}, timing_.probe_timeout));
@@ -62,7 +67,8 @@ Task<Duration> AdmissionControl::get_admission_delay(Member member) {
   if (unresponsive == kNoIncarnation && !histories_.contains(key)) co_return 0s;
 
   History& history = histories_[key];
-  if (std::max(unresponsive, history.last_failed) >= history.first_uncounted) {
+  history.last_failed = std::max(history.last_failed, unresponsive);
+  if (history.last_failed >= history.first_uncounted) {
     history.first_uncounted = view_.next_incarnation;
     if (const Duration rejoin_delay = get_rejoin_delay(++history.failure_count); rejoin_delay > 0s) {
       environment_.count_event("delayed_join_count");
@@ -77,6 +83,7 @@ Task<Duration> AdmissionControl::get_admission_delay(Member member) {
                              ? std::min(rejoin_delay, timing_.node.duration)
                              : std::max(history.expulsion_time + rejoin_delay, now) - now;
   extend_history(history, delay);
+  if (delay == 0s) history.admission_time = now;
   co_return delay;
 }
 
@@ -92,6 +99,14 @@ void AdmissionControl::record_expulsions(const ClusterView& next_view) {
     history.expulsion_time = environment_.runtime.get_time();
     extend_history(history, get_rejoin_delay(history.failure_count + 1));
   }
+}
+
+bool AdmissionControl::is_failing(Incarnation incarnation) const {
+  const Member& member = view_.members.at(incarnation);
+  const auto history = histories_.find({member.name, member.address.host});
+  return history != histories_.end() &&
+         (incarnation <= history->second.last_failed ||
+          environment_.runtime.get_time() < history->second.admission_time + 2 * timing_.node.duration);
 }
 
 }  // namespace gyrefs

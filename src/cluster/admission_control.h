@@ -18,6 +18,9 @@ class AdmissionControl {
   Task<Duration> get_admission_delay(Member member);
   // Notes the forced expulsions in `next_view`, before the view and the leases adopt it.
   void record_expulsions(const ClusterView& next_view);
+  // True if the node's own failures explain a silence of the active member `incarnation`: a successor has
+  // asked to join, or it has only just replaced a failed incarnation.
+  bool is_failing(Incarnation incarnation) const;
 
  private:
   // The name and the host.
@@ -30,6 +33,7 @@ class AdmissionControl {
     Incarnation first_uncounted = kNoIncarnation + 1;
     Incarnation last_failed = kNoIncarnation;
     TimePoint expulsion_time = TimePoint::min();
+    TimePoint admission_time = TimePoint::min();
     // The history is forgotten at this time.
     TimePoint expiry_time = TimePoint::min();
   };
@@ -46,6 +50,8 @@ class AdmissionControl {
   const ClusterView& view_;
   const LeaseTable& leases_;
   const LeaseTiming timing_;
+  // The lowest incarnation that this term admits.
+  const Incarnation first_incarnation_;
   std::map<NodeKey, History> histories_;
 };
 

@@ -163,7 +163,9 @@ Task<> LeaderTerm::run_timer() {
     co_await environment_.runtime.sleep_for(interval);
     leases_.add_silence(interval);
     arbiter_.sample_impairment();
-    if (leases_.is_isolated(candidate_.server.get_incarnation())) co_return end_term(Outcome::kIsolated);
+    if (leases_.is_isolated(candidate_.server.get_incarnation(),
+                            std::bind_front(&AdmissionControl::is_failing, &admission_)))
+      co_return end_term(Outcome::kIsolated);
     work_added_.notify_all();
   }
 }

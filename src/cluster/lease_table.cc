@@ -51,7 +51,8 @@ bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
   return entry != members_.end() && !entry->second.expulsion_reason.empty();
 }
 
-bool LeaseTable::is_isolated(Incarnation local_member) const {
+bool LeaseTable::is_isolated(Incarnation local_member,
+                             const std::function<bool(Incarnation)>& is_failing) const {
   const Config& config = environment_.config;
   if (config.managers.size() < 2) return false;
   const auto is_silent = [&](const LeaseState& lease) {
@@ -60,7 +61,7 @@ bool LeaseTable::is_isolated(Incarnation local_member) const {
   std::map<MemberRole, size_t> silent_counts;
   std::map<MemberRole, size_t> renewing_counts;
   for (const auto& [incarnation, lease] : members_) {
-    if (incarnation != local_member && lease.has_renewed)
+    if (incarnation != local_member && lease.has_renewed && !(is_silent(lease) && is_failing(incarnation)))
       ++(is_silent(lease) ? silent_counts : renewing_counts)[lease.role];
   }
   if (renewing_counts.empty() && silent_counts.contains(MemberRole::kManager) &&

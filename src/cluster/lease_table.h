@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/cluster_view.h"
 #include "cluster/lease_timing.h"
 #include "runtime/environment.h"
@@ -46,7 +48,8 @@ class LeaseTable {
   // True if so many have stopped renewing that the likely cause is the cluster manager's own network: all
   // other members, most nodes, or more than f failure groups. Only those that renewed during this term count,
   // so a real outage costs one failover.
-  bool is_isolated(Incarnation local_member) const;
+  // The silence of a member for which `is_failing` is true does not count either.
+  bool is_isolated(Incarnation local_member, const std::function<bool(Incarnation)>& is_failing) const;
 
   // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
   Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);

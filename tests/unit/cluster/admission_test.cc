@@ -55,6 +55,24 @@ TEST_P(AdmissionTest, RestartsDuringTheDelayDoNotExtendIt) {
   EXPECT_LT(measure_time_to_join(previous), 7s);
 }
 
+// A leader that took the silent incarnations for its own isolation would hand over its role, and each new
+// term would renew their leases and forget the failures.
+TEST_P(AdmissionTest, CrashLoopsOfMostNodesCauseOneFailoverAtMost) {
+  for (const Duration downtime : {1s, 5s}) {
+    const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
+    const Incarnation first_crashed = node_.get_incarnation();
+    for (const TimePoint end = simulator_.get_time() + 40s; simulator_.get_time() < end;) {
+      for (const size_t index : {0, 1}) cluster_.get_node(index).get_process().crash();
+      checker_.run_for(downtime);
+      for (const size_t index : {0, 1}) cluster_.get_node(index).get_process().restart();
+      checker_.run_for(1s);
+    }
+    EXPECT_LE(simulator_.get_counter_total("leader_term_count"), term_count + 1);
+    EXPECT_GE(checker_.get_view().get_state(first_crashed), MemberState::kFenced);
+    checker_.run_for(200s);
+  }
+}
+
 TEST_P(AdmissionTest, RunningNodeThatIsExpelledAgainWaits) {
   for (const Duration delay : {0s, 10s, 20s}) {
     const Incarnation previous = node_.get_incarnation();
