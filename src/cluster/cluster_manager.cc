@@ -21,6 +21,7 @@ class ClusterManager::Implementation {
     add_method<proto::ChangeDiskRequest, proto::ChangeDiskReply>();
     // An alert on the increase of a counter needs a sample from before the first event.
     environment.metrics.get_counter("forced_expulsion_count");
+    environment.metrics.get_counter("delayed_join_count");
   }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.

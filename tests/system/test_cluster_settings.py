@@ -10,10 +10,12 @@ import shutil
 import subprocess
 
 import pytest
-from harness import KIB, MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until, zero_file
-from test_disk_format import extract_image
+from harness import (KIB, MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until,
+                     zero_file)
 from make_format_image import describe_tree
-from test_disk_management import select_address
+from test_authentication import get_key_path
+from test_disk_format import extract_image
+from test_disk_management import ADDED, add_server, select_address
 
 pytestmark = pytest.mark.sanitizer
 
@@ -47,10 +49,13 @@ REFUSED_CHANGES = [
     ("lease_duration", set_key("lease_duration", "2s"), "lease_duration is 4s in the cluster, but 2s "),
     ("lease_duration", lambda config: config.update(lease_duration="1m", previous_lease_duration="4s"),
      "lease_duration is 4s in the cluster, but 1m "),
-    ("address_generation", set_key("address_generation", 7), "address_generation is 0 in the cluster, but 7 "),
+    ("address_generation", set_key("address_generation", 7),
+     "address_generation is 0 in the cluster, but 7 "),
     ("block_server", append_metadata_server, "block_server is 4 entries .* but 5 entries"),
-    ("block_server", lambda config: config["block_server"].pop(), "block_server is 4 entries .* but 3 entries"),
-    ("block_server", exchange_servers, "name of entry 3 is block-server-2 in the cluster, but block-server-3 "),
+    ("block_server", lambda config: config["block_server"].pop(),
+     "block_server is 4 entries .* but 3 entries"),
+    ("block_server", exchange_servers,
+     "name of entry 3 is block-server-2 in the cluster, but block-server-3 "),
     ("block_server.name", set_entry_key("block_server", 3, "name", "renamed"),
      "name of entry 4 is block-server-3 in the cluster, but renamed "),
     ("block_server.failure_group", set_entry_key("block_server", 3, "failure_group", "group-2"),
@@ -87,8 +92,9 @@ def write_changed_config(cluster, *changes):
                        if not isinstance(value, list))
 
     path = cluster.directory / "changed.toml"
-    path.write_text(format_values(config) + "".join(
-        f"[[{name}]]\n{format_values(entry)}" for name in ("block_server", "manager") for entry in config[name]))
+    entries = (f"[[{name}]]\n{format_values(entry)}"
+               for name in ("block_server", "manager") for entry in config[name])
+    path.write_text(format_values(config) + "".join(entries))
     return path
 
 
@@ -179,7 +185,8 @@ def test_processes_that_start_before_the_cluster_are_refused(cluster, tmp_path):
     path = write_changed_config(cluster, set_key("lease_duration", "2s"))
     disk_path = cluster.get_disk_path("block-server-0")
     disk_digest = compute_digest(disk_path)
-    assert "lease_duration is 4s on the disk, but 2s " in get_error_message("block-server", path, "block-server-0")
+    message = get_error_message("block-server", path, "block-server-0")
+    assert "lease_duration is 4s on the disk, but 2s " in message
     assert compute_digest(disk_path) == disk_digest
 
     with run_daemon("manager", path, "manager-0") as manager, run_daemon("mount", path, tmp_path) as node:
@@ -194,23 +201,36 @@ def test_manager_that_the_cluster_does_not_list_is_refused(cluster):
     cluster.terminate("manager-1")
     old_address, new_address = cluster.load_config()["manager"][1]["address"], select_address(cluster)
     for name, address in (("renamed", old_address), ("manager-1", new_address)):
-        path = write_changed_config(cluster, lambda config: config["manager"][1].update(name=name, address=address))
+        path = write_changed_config(cluster, set_entry_key("manager", 1, "name", name),
+                                    set_entry_key("manager", 1, "address", address))
         message = get_error_message("manager", path, name)
         assert f"manager-1 at {old_address}, but this manager is {name} at {address}" in message
+
+
+def test_data_only_server_is_refused_if_its_own_entry_differs(cluster):
+    add_server(cluster)
+    cluster.terminate(ADDED)
+    entry = cluster.load_config()["block_server"][4]
+    values = {"failure_group": "group-0", "address": select_address(cluster), "disk_size": 64 * MIB}
+    for key, value in values.items():
+        path = write_changed_config(cluster, set_entry_key("block_server", 4, key, value))
+        message = get_error_message("block-server", path, ADDED).splitlines()[-1]
+        assert re.search(f"{key}.* {entry[key]}.* {value}", message)
 
 
 def test_per_process_settings_may_differ(cluster):
     for name in ("manager-0", "manager-1", "block-server-0"):
         cluster.terminate(name)
-    shutil.copy(cluster.directory / f"{cluster.load_config()['cluster_name']}.key", cluster.directory / "copy.key")
+    shutil.copy(get_key_path(cluster), cluster.directory / "copy.key")
     (cluster.directory / "link.img").symlink_to(cluster.get_disk_path("block-server-0"))
     unused_address = select_address(cluster)
+    unknown_manager = {"name": "unknown", "address": unused_address.split(":")[0] + ":7999"}
     path = write_changed_config(
         cluster, lambda config: config.update(HARMLESS_VALUES, key_file="copy.key"),
         set_entry_key("block_server", 0, "disk", "link.img"),
         set_entry_key("block_server", 3, "address", unused_address),
         lambda config: config["manager"].reverse(),
-        lambda config: config["manager"].append({"name": "unknown", "address": unused_address.split(":")[0] + ":7999"}))
+        lambda config: config["manager"].append(unknown_manager))
     mount = cluster.directory / "mnt" / "changed"
     mount.mkdir()
     with (run_daemon("block-server", path, "block-server-0"), run_daemon("manager", path, "manager-0"),
@@ -252,10 +272,12 @@ def test_lease_duration_changes_only_with_previous_lease_duration(cluster):
     cluster.config_path.write_text(new_text)
     cluster.terminate("block-server-0")
     disk_path.write_bytes(old_disk_contents)
-    assert "lease_duration is 3s in the cluster, but 4s " in get_error_message("block-server", old_path, "block-server-0")
+    message = get_error_message("block-server", old_path, "block-server-0")
+    assert "lease_duration is 3s in the cluster, but 4s " in message
     cluster.start("block-server-0")
     wait_until(lambda: run_gyrefs("status", cluster.config_path, check=False).returncode == 0)
     cluster.down()
+    # It would refuse to start alone if it had not stored the new value.
     cluster.start("block-server-0")
 
 
@@ -270,7 +292,8 @@ def test_one_host_cannot_define_the_settings_of_a_migration(make_cluster, change
     path = write_changed_config(cluster, change)
     disk_path = cluster.directory / "disk" / "block-server-0.img"
     disk_digest = compute_digest(disk_path)
-    with run_daemon("block-server", path, "block-server-0") as server, run_daemon("manager", path, "manager-0") as manager:
+    with (run_daemon("block-server", path, "block-server-0") as server,
+          run_daemon("manager", path, "manager-0") as manager):
         wait_for_log_line(server, "Serving")
         wait_for_log_line(manager, "Listening")
         for index in range(1, 6):

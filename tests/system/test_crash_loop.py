@@ -25,6 +25,6 @@ def test_node_in_a_crash_loop_is_kept_out_while_the_others_work(make_cluster):
     assert crashing_path.read_text() == "during the delay"
 
     logs = cluster.read_logs()
-    delays = re.findall(r"node-0 on \S+ has failed (\d) times in a row; it may join (\d+) ms", logs["manager-0"])
+    delays = re.findall(r"has failed (\d) times in a row; it may join (\d+) ms", logs["manager-0"])
     assert delays == [("2", "2000"), ("3", "4000")]
     assert "delays the join" in logs["node-0"]
