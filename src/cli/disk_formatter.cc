@@ -74,7 +74,7 @@ class DiskFormatter {
     const BlockServerConfig& server = config_.block_servers[disk_id];
     if (std::exchange(has_asked_managers_, true)) return {};
     // A cluster with another name or key is not the one that this disk will join.
-    const Status refusal =
+    Status refusal =
         context_.get_runtime().run(SettingsCheck(context_.get_environment()).poll_servers()).status();
     if (get_error_number(refusal) == EINVAL) return refusal;
     if (server.is_data_only) return {};

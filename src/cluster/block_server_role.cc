@@ -97,7 +97,7 @@ Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& 
   SettingsCheck settings(environment, config.block_servers.at(disk_id).name);
   // The cluster's refusal comes first, because it names values of which the disk has only a fingerprint.
   CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await settings.poll_servers());
-  CO_RETURN_IF_ERROR(stored_duration);
+  if (!stored_duration.ok()) co_return stored_duration.status();
   if (!is_accepted && *stored_duration != config.lease_duration) {
     if (!settings_service) co_return make_stored_lease_error(config, *stored_duration);
     // The launcher may start the other processes only after this one is ready.
