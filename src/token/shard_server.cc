@@ -1,6 +1,7 @@
 #include "token/shard_server.h"
 
 #include "base/check.h"
+#include "base/invariant.h"
 
 namespace gyrefs {
 namespace {
@@ -26,6 +27,12 @@ ShardServer::ShardServer(const Environment& environment, Membership& membership,
 }
 
 void ShardServer::send_grant(Incarnation client, const TokenMessage& request, Range range) {
+  // A member that has not reported may hold a conflicting token until its recovery step.
+  for (const Incarnation member :
+       shards_[get_shard_index(request.inode, shards_.size())].unreported_members) {
+    GYREFS_CHECK_INVARIANT(
+        I13, membership_.get_view().get_state(member) >= handler_.get_release_state(request.kind));
+  }
   TokenMessage grant = request.make_reply(MessageType::kGrant);
   grant.mode = request.mode;
   grant.range = range;
@@ -93,7 +100,9 @@ void ShardServer::advance_rebuild(Shard& shard) {
   }
   if (std::exchange(shard.rebuild_state, state) == state) return;
   if (state == MemberState::kRecovered) {
-    shard.unreported_members.clear();
+    std::erase_if(shard.unreported_members, [&](Incarnation member) {
+      return membership_.get_view().get_state(member) == MemberState::kRecovered;
+    });
   } else {
     environment_.count_event("probe_token_rebuild_waits_for_recovery");
   }

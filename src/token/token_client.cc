@@ -1,6 +1,7 @@
 #include "token/token_client.h"
 
 #include "base/check.h"
+#include "base/invariant.h"
 #include "token/cached_token.h"
 #include "token/pending_calls.h"
 
@@ -46,6 +47,7 @@ class TokenClient::Implementation : ShardClient::Handler {
   Task<std::unique_ptr<PinRequest>> request_pin(TokenKey key, TokenMode mode, Range range,
                                                 AcquirePolicy policy) {
     GYREFS_CHECK(mode != TokenMode::kNone && (key.kind == TokenKind::kData || range == kWholeRange));
+    GYREFS_CHECK_INVARIANT(I6, key.kind == TokenKind::kMetanode || co_await MayWaitForResources());
     auto request = std::make_unique<PinRequest>(mode, range, policy);
     get_token(key).add_request(*request);
     if (request->state == PinRequest::State::kWaiting) {

@@ -1,5 +1,7 @@
 #include "token/token_queue.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 
 TokenQueue::TokenQueue(TokenQueueContext& context, TokenKey key)
@@ -247,6 +249,7 @@ void TokenQueue::grant_request(Waiter& waiter) {
   // A kIfUncontended request only fills a cache, so the first conflict takes back all of its grant.
   const bool is_speculative = waiter.request.policy == AcquirePolicy::kIfUncontended;
   holder.history.record_grant(is_speculative ? Range() : required.range, range, required.mode);
+  GYREFS_CHECK_INVARIANT(I12, !table_.find_conflict({required.holder, required.mode, range}));
   table_.raise_mode(waiter.client, range, required.mode);
   context_.shards.send_grant(waiter.client, waiter.request, range);
   remove_waiter(waiter);

@@ -25,7 +25,10 @@ Task<> Flusher::flush(InodeReference inode) {
   const LogPosition last_position = writes.back().record.sequence();
   co_await log_.wait_until_durable(last_position);
   const Mutex::Permit lock = co_await inode->flush_mutex.acquire();
-  while (!writes.empty() && writes.front().record.sequence() <= last_position) co_await flush_batch(inode);
+  while (!writes.empty() && writes.front().record.sequence() <= last_position) {
+    // A revoke may wait for this batch.
+    co_await flush_batch(inode).forbid_resource_waits();
+  }
 }
 
 Task<> Flusher::flush_all() {
@@ -104,7 +107,8 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
     }
   }
   if (packed_data.empty()) co_return;
-  const auto extents = co_await context_.extents.write(concatenate_buffers(packed_data), false);
+  const auto extents =
+      co_await context_.extents.write(concatenate_buffers(packed_data), !GYREFS_GUARD(flush_without_space));
   if (!extents.ok()) {
     context_.count_event("probe_flush_without_space");
     co_return;

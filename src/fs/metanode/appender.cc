@@ -125,7 +125,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
     if (append->request->sequence() > sender.request_sequence() || !GYREFS_GUARD(append_sequence)) {
       uint64_t length = 0;
       for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
-      sender.set_request_sequence(append->request->sequence());
+      advance_request_sequence(sender, append->request->sequence());
       sender.set_result(size);
       sender.set_error_number(length > kMaxFileSize - size ? EFBIG : get_error_number(append->lease_status));
       store_sender_state(inode, change, append->sender, sender);

@@ -1,5 +1,6 @@
 #include "fs/metanode/cleaner.h"
 
+#include "base/invariant.h"
 #include "fs/client/metanode_client.h"
 
 namespace gyrefs {
@@ -149,6 +150,7 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     }
     // An extent is freed only once the removal of its reference is durable.
     if (GYREFS_GUARD(free_before_durable)) co_await InodeOwner::unlock_durably(inode);
+    GYREFS_CHECK_INVARIANT(I4, inode.is_locked_state_durable());
     if (entries.empty() && !needs_block_map_free) co_return reply;
 
     inode = {};

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 
 namespace gyrefs {
@@ -85,6 +86,8 @@ Task<Result<LockedInode>> InodeOwner::take_over_live(InodeId id) {
 
 Task<Status> InodeOwner::apply(InodeChange change) {
   for (const auto& [id, inode] : change.updated_inodes) {
+    GYREFS_CHECK_INVARIANT(
+        I9, !context_.tokens.get_held_range({id, TokenKind::kMetanode}, TokenMode::kWrite, 0).is_empty());
     change.transaction.set_header(*inode->object, inode->record.SerializeAsString());
     inode->activity->last_change = context_.runtime.get_time();
   }
@@ -129,6 +132,7 @@ Task<Status> InodeOwner::open(LockedInode& inode) {
 
 Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   inode.lock = co_await inode.object->lock();
+  inode.locked_position = inode.object->get_last_position();
   CO_ASSIGN_OR_RETURN(inode.record,
                       parse_stored<proto::Inode>(inode.object->exists() ? inode.object->get_header() : ""));
   co_return Status();

@@ -25,6 +25,8 @@ struct LockedInode {
   InodeId get_id() const { return cached->id; }
   Attributes get_attributes() const { return make_attributes(get_id(), record); }
   bool is_live() const { return object->exists() && !record.is_deleted(); }
+  // Returns true once the state at the time of the lock is durable.
+  bool is_locked_state_durable() const { return object->is_durable(locked_position); }
   const std::shared_ptr<SizeState>& get_size_state() const {
     if (activity->size_state == nullptr) activity->size_state = std::make_shared<SizeState>();
     return activity->size_state;
@@ -48,6 +50,8 @@ struct LockedInode {
   Mutex::Permit lock{nullptr, {}};
   // The header. InodeChange::update stores it.
   proto::Inode record;
+  // The log position of the last change before the lock was taken.
+  LogPosition locked_position = 0;
 };
 
 using LockedInodes = std::map<InodeId, LockedInode>;

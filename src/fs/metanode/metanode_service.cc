@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 
 namespace gyrefs {
@@ -54,7 +55,9 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& 
   // A handler is cancelled only together with this object.
   ++request_count_;
   Result<Reply> reply = co_await (this->*handler)(request, call.caller);
+  const TimePoint answer_time = context_.runtime.get_time();
   if (GYREFS_GUARD(metanode_lease)) co_await context_.membership.wait_for_lease();
+  GYREFS_CHECK_INVARIANT(I7, answer_time < context_.membership.get_lease_end());
   --request_count_;
   latency_.record(context_.runtime.get_time() - start_time);
   co_return reply;
@@ -87,6 +90,7 @@ Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapReq
   reply.set_end(range.end);
   reply.set_size(inode.record.size());
   if (GYREFS_GUARD(undurable_map)) co_await InodeOwner::unlock_durably(inode);
+  GYREFS_CHECK_INVARIANT(I4, inode.is_locked_state_durable());
   co_return reply;
 }
 

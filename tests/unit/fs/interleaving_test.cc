@@ -123,5 +123,69 @@ TEST_F(InterleavingTest, LateReplayBatchHasNoEffectOnceTheSenderStateIsGone) {
   EXPECT_EQ(observer_.read_file(inode_), "new");
 }
 
+TEST_F(InterleavingTest, RelayedAppendOfARecoveredSenderIsRefused) {
+  proto::AppendGroupRequest request;
+  request.set_inode(inode_);
+  auto& entry = *request.add_entries();
+  entry.set_sender(writer_.get_incarnation());
+  proto::AppendRequest& append = *entry.mutable_append();
+  append.set_sequence(1);
+  Mapping::make_inline(0, Buffer::copy_from("late")).serialize(*append.add_mappings());
+  // A node that leaves is recovered at once, while the lease of its request is still valid.
+  append.mutable_lease()->set_metanode(metanode_.get_incarnation());
+  append.mutable_lease()->set_end_time((metanode_.get_process().get_time() + 1s).time_since_epoch().count());
+  writer_.shut_down();
+  wait_until([&] { return get_view().get_state(entry.sender()) == MemberState::kRecovered; });
+  Membership& relay = observer_.get_instance().get_context().membership;
+  ASSERT_OK(observer_.get_process().run(
+      relay.call_member<proto::AppendGroupReply>(metanode_.get_incarnation(), request)));
+  EXPECT_EQ(observer_.read_file(inode_), "");
+}
+
+TEST_F(InterleavingTest, AppendFollowsAWriteBelowTheSizeThatItSawBeforeATruncation) {
+  metanode_.write(inode_, 0, "0123456789");
+  ASSERT_EQ(writer_.read_file(inode_), "0123456789");
+  const FileHandle file = metanode_.get_handle(inode_);
+  TokenClient& tokens = observer_.get_instance().get_context().tokens;
+  // The first pin holds the truncation until the append has read the size. The second then holds the append.
+  TokenPin attribute_pin =
+      observer_.get_process().run(tokens.acquire({inode_, TokenKind::kAttributes}, TokenMode::kRead));
+  const auto truncation =
+      metanode_.start([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 2}); });
+  simulator_.run_for(10ms);
+  const auto offset =
+      metanode_.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("appended")); });
+  simulator_.run_for(10ms);
+  std::optional<TokenPin> data_pin;
+  observer_.get_process().spawn(internal::store_result(
+      tokens.acquire({inode_, TokenKind::kData}, TokenMode::kWrite, {20, 30}), data_pin));
+  simulator_.run_for(10ms);
+  attribute_pin.reset();
+  wait_until([&] { return truncation->has_value() && data_pin.has_value(); });
+  writer_.write(inode_, 2, "www");
+  EXPECT_FALSE(offset->has_value());
+  data_pin.reset();
+  wait_until([&] { return offset->has_value(); });
+  EXPECT_EQ((*offset)->value(), 5);
+  EXPECT_EQ(observer_.read_file(inode_), "01wwwappended");
+}
+
+TEST_F(InterleavingTest, SizeOmitsAWriteThatIsLostWithItsWriter) {
+  const auto get_attributes = [&](FileSystem& fs) { return fs.get_attributes(inode_); };
+  writer_.write(inode_, 0, "kept");
+  // After a stat, the writer reports each write to the metanode while it logs it.
+  ASSERT_EQ(observer_.run(get_attributes)->size, 4);
+  partition_from_disks(writer_);
+  const FileHandle file = writer_.get_handle(inode_);
+  writer_.start([=](FileSystem& fs) { return fs.write(file, 4, Buffer::copy_from("lost")); });
+  simulator_.run_for(100ms);
+  const auto attributes = observer_.start(get_attributes);
+  simulator_.run_for(100ms);
+  crash_and_recover(writer_);
+  wait_until([&] { return attributes->has_value(); });
+  EXPECT_EQ((*attributes)->value().size, 4);
+  EXPECT_EQ(observer_.read_file(inode_), "kept");
+}
+
 }  // namespace
 }  // namespace gyrefs
