@@ -211,10 +211,10 @@ Result<Frame> SimulatedNetwork::transcode_frame(Frame frame, bool flips_bit) {
   std::vector<uint8_t> bytes = encode_frames({std::move(frame)});
   if (flips_bit) bytes[events_.get_random_below(bytes.size())] ^= 1 << events_.get_random_below(8);
   std::list<Frame> frames;
-  const Status status = FrameDecoder().copy_from(bytes, frames);
+  Status status = FrameDecoder().copy_from(bytes, frames);
   // An intact frame is accepted, and the decoder does not wait for further bytes after a corrupt one.
   GYREFS_CHECK(status.ok() ? frames.size() == 1 : flips_bit);
-  RETURN_IF_ERROR(status);
+  if (!status.ok()) return status;
   return std::move(frames.front());
 }
 

@@ -148,6 +148,7 @@ def test_wrong_credentials_and_typos(cluster, make_cluster, tmp_path):
 
 def test_garbage_oversized_frames_and_other_versions(cluster):
     garbage = random.Random(2).randbytes(MIB)
+    garbage_frames = encode_two_frames(garbage[:100])
     # A frame prefix of type 1, and a hello with protocol_version 99.
     newer_hello = encode_two_frames(struct.pack("<QQIHB", 0, 0, 0, 0, 1) + bytes([8, 99]))
 
@@ -159,7 +160,7 @@ def test_garbage_oversized_frames_and_other_versions(cluster):
                 assert send_until_refused(address, preamble + garbage) == b""
                 for sizes in ((4 * KIB + 1, 0), (0, 4 * KIB + 1), (64 * MIB, 64 * MIB), (2**32 - 1, 0)):
                     assert send_until_refused(address, preamble + encode_descriptor(*sizes)) == b""
-                assert b"malformed" in send_until_refused(address, preamble + encode_two_frames(garbage[:100]))
+                assert b"malformed" in send_until_refused(address, preamble + garbage_frames)
                 assert b"protocol version 99" in send_until_refused(address, preamble + newer_hello)
 
     run_under_load(cluster, check_refusals)
