@@ -10,6 +10,7 @@
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
 #include "cluster/settings_check.h"
+#include "fuse/agent_process.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
 
@@ -78,9 +79,18 @@ Status run_node(const MountOptions& options) {
   return status;
 }
 
+// Only a mount daemon runs this command, so the empty group hides it from the help.
+void add_agent_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(fuse::kAgentCommandName)->group("");
+  const auto arguments = std::make_shared<std::pair<std::string, std::string>>();
+  command.add_option("MOUNT_POINT_AND_DEVICE", *arguments)->required();
+  command.callback([arguments] { fuse::run_agent_process(arguments->first, arguments->second); });
+}
+
 }  // namespace
 
 void add_mount_command(CLI::App& parent) {
+  add_agent_command(parent);
   CLI::App& command =
       *parent.add_subcommand("mount", "Run a node in the foreground, until umount or SIGTERM");
   const auto options = std::make_shared<MountOptions>();

@@ -21,6 +21,11 @@ class KernelCacheListener {
   // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
   // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
+  // The incarnation has ended, with its directory watches.
+  virtual void end_incarnation() = 0;
+  // Another node has renamed or removed the watched directory `inode`. `names` include its new name. The
+  // event is set once the kernel's entry is up to date.
+  virtual std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) = 0;
   // This node has changed the size of a file that it has open for reading. The operation that did so has not
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
@@ -55,6 +60,10 @@ class FileSystem {
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                                    size_t max_count) = 0;
   virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
+  // Until unwatch_directory, another node's rename or removal of `directory` returns only after
+  // KernelCacheListener::start_directory_update.
+  virtual Task<Result<FileHandle>> watch_directory(InodeId directory) = 0;
+  virtual Task<Status> unwatch_directory(FileHandle watch) = 0;
 
   virtual Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) = 0;
   virtual Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) = 0;

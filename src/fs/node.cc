@@ -91,6 +91,7 @@ Task<> Node::run_incarnations() {
       environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
     }
     environment_.count_event("expulsion_count");
+    if (listener_ != nullptr) listener_->end_incarnation();
   }
 }
 

@@ -47,6 +47,11 @@ class Node {
   std::invoke_result_t<Operation, FileSystem&> run(Operation operation) {
     return run(std::move(operation), environment_.runtime.get_time() + environment_.config.operation_timeout);
   }
+  // Runs one method of FileSystem, with copies of `arguments`.
+  template <typename Method, typename... Arguments>
+  auto call(TimePoint deadline, Method method, Arguments... arguments) {
+    return run([=](FileSystem& file_system) { return (file_system.*method)(arguments...); }, deadline);
+  }
 
  private:
   template <typename Operation, typename Value>

@@ -27,7 +27,8 @@ NodeInstance::NodeInstance(const Environment& environment, Membership& membershi
       writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_),
       reader_(context_, write_log_, flusher_),
       metadata_(context_, inodes_, flusher_, publisher_),
-      directories_(context_, inodes_, metadata_),
+      watches_(context_, server, inodes_),
+      directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
@@ -124,6 +125,15 @@ Task<Result<std::vector<DirectoryEntry>>> NodeInstance::read_directory(InodeId d
 }
 
 Task<Result<std::string>> NodeInstance::read_symlink(InodeId inode) { return metadata_.read_symlink(inode); }
+
+Task<Result<FileHandle>> NodeInstance::watch_directory(InodeId directory) {
+  co_return co_await watches_.add_watch(directory);
+}
+
+Task<Status> NodeInstance::unwatch_directory(FileHandle watch) {
+  co_await watches_.remove_watch(watch);
+  co_return Status();
+}
 
 Task<Result<std::string>> NodeInstance::get_extended_attribute(InodeId inode, std::string name) {
   return metadata_.get_extended_attribute(inode, std::move(name));

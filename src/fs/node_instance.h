@@ -37,6 +37,8 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<std::string>> read_symlink(InodeId inode) override;
+  Task<Result<FileHandle>> watch_directory(InodeId directory) override;
+  Task<Status> unwatch_directory(FileHandle watch) override;
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) override;
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) override;
   Task<Status> set_extended_attribute(InodeId inode, std::string name, std::optional<std::string> value,
@@ -78,6 +80,7 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   FileWriter writer_;
   FileReader reader_;
   MetadataReader metadata_;
+  DirectoryWatches watches_;
   DirectoryClient directories_;
   OpenFiles files_;
 

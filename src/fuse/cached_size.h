@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <linux/fuse.h>
 
 #include "runtime/synchronization.h"
 
@@ -8,7 +8,7 @@ namespace gyrefs::fuse {
 
 // A reply that changes the cached size when its thread runs next, whatever the kernel has learned meanwhile.
 struct UnappliedReply : ListHook {
-  uint32_t thread_id = 0;
+  fuse_in_header header{};
   // The reply replaces the size. Otherwise it can only raise it.
   bool replaces_size = false;
 };
@@ -35,12 +35,13 @@ class CachedSize {
   // A reply carries `size`. The kernel may apply or drop it.
   void record_reply(uint64_t size) {
     lower_bound_ = std::min(lower_bound_, size);
-    upper_bound_ = std::max(upper_bound_, size);
+    raise_upper_bound(size);
   }
   // The kernel will raise its size to `end`, for a change that began in `generation`.
   void record_extension(uint64_t generation, uint64_t end) {
     predates_truncation_ |= generation < generation_;
-    upper_bound_ = std::max(upper_bound_, end);
+    if (!predates_truncation_) size_ = std::max(size_, end);
+    raise_upper_bound(end);
   }
   // The kernel's size is at least `size`.
   void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
@@ -53,18 +54,30 @@ class CachedSize {
     lower_bound_ = upper_bound_ = size;
     predates_truncation_ = false;
   }
-  // The file ends below the upper bound.
-  void record_truncation() { predates_truncation_ = true; }
+  // The kernel's size is observed between these two calls, after all earlier replies have taken effect.
+  void begin_refresh() { recent_upper_bound_ = 0; }
+  void finish_refresh(uint64_t observed_size) {
+    lower_bound_ = std::min(lower_bound_, observed_size);
+    upper_bound_ = std::max(observed_size, recent_upper_bound_);
+    predates_truncation_ = upper_bound_ > size_;
+  }
 
   IntrusiveList<UnappliedReply> unapplied_replies;
 
  private:
+  void raise_upper_bound(uint64_t size) {
+    upper_bound_ = std::max(upper_bound_, size);
+    recent_upper_bound_ = std::max(recent_upper_bound_, size);
+  }
+
   uint64_t generation_ = 0;
   uint64_t size_ = 0;
   uint64_t lower_bound_ = 0;
   uint64_t upper_bound_ = 0;
   // No later append has a lower offset.
   uint64_t locked_size_ = 0;
+  // Covers only what has happened since begin_refresh.
+  uint64_t recent_upper_bound_ = 0;
   // The upper bound may stem from an earlier generation. Otherwise it exceeds size_ only by local writes.
   bool predates_truncation_ = false;
 };

@@ -1,6 +1,56 @@
 #include "fuse/kernel_cache.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include <thread>
+
+#include "runtime/combinators.h"
+
 namespace gyrefs::fuse {
+namespace {
+
+constexpr Duration kRefreshTimeout = 4s;
+
+// Returns once `thread`, which has been woken by a reply, has blocked again or has used two clock ticks.
+Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
+  // The positions in /proc/PID/stat after the command name.
+  constexpr size_t kStateIndex = 0;
+  constexpr size_t kUserTimeIndex = 11;
+  constexpr size_t kSystemTimeIndex = 12;
+  std::optional<uint64_t> first_tick_count;
+  for (Duration delay = 20us;; delay = std::min<Duration>(2 * delay, 2ms)) {
+    // A thread that has ended has no file.
+    const std::string text = thread.read_file(absl::StrCat("task/", thread.get_id(), "/stat")).value_or("");
+    const std::vector<std::string> fields =
+        absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+    uint64_t user_ticks = 0;
+    uint64_t system_ticks = 0;
+    if (fields.size() <= kSystemTimeIndex || fields[kStateIndex] != "R" ||
+        !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
+        !absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks)) {
+      return true;
+    }
+    if (!first_tick_count) first_tick_count = user_ticks + system_ticks;
+    if (user_ticks + system_ticks >= *first_tick_count + 2) return true;
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+}  // namespace
+
+KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads,
+                         PageCacheTracker& pages, DirectoryTracker& directories, CallerInspector& callers,
+                         MountIdentity mount)
+    : environment_(environment),
+      nodes_(nodes),
+      threads_(threads),
+      pages_(pages),
+      directories_(directories),
+      callers_(callers),
+      agent_(environment, std::move(mount)),
+      tasks_(environment.tasks) {}
 
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) node->size.record_size(generation, size);
@@ -19,8 +69,10 @@ Task<> KernelCache::synchronize_readers(InodeId inode, NodeId excluded_id) {
 
 Task<> KernelCache::synchronize_size(NodeReference node) {
   CachedSize& size = node->size;
-  if (!size.may_be_too_low()) co_return;
+  if (!size.may_be_too_low() && !size.may_be_too_high()) co_return;
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
+  if (size.may_be_too_high()) co_await refresh_attributes(node);
+  if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
   if (!size.may_be_too_low()) co_return;
   const uint64_t generation = size.get_generation();
   const uint64_t minimum_size = size.get_size();
@@ -29,24 +81,108 @@ Task<> KernelCache::synchronize_size(NodeReference node) {
   if (generation == size.get_generation()) size.record_lower_bound(minimum_size);
 }
 
+void KernelCache::start_size_correction(NodeReference node) {
+  if (node->reader_count > 0 && node->size.may_be_too_high()) tasks_.spawn(synchronize_size(std::move(node)));
+}
+
+Task<> KernelCache::synchronize_permissions(NodeReference node) {
+  if (!node->has_outdated_permissions) co_return;
+  const Mutex::Permit lock = co_await node->update_mutex.acquire();
+  co_await refresh_attributes(node);
+}
+
+// The kernel drops the reply to the agent's GETATTR if another request ends meanwhile, so it is repeated. It
+// drops every such reply during a truncating SETATTR, whose own reply then replaces the attributes.
+Task<> KernelCache::refresh_attributes(NodeReference node) {
+  const TimePoint deadline = environment_.runtime.get_time() + kRefreshTimeout;
+  while ((node->size.may_be_too_high() || node->has_outdated_permissions) &&
+         node->pending_change_count == 0) {
+    node->size.begin_refresh();
+    co_await wait_for_unapplied_replies(*node, true);
+    Result<AgentResult> cached;
+    co_await pages_.run_page_operation(node->attributes.inode,
+                                       stat_through_agent(node->id, deadline, cached));
+    if (get_error_number(cached.status()) == EAGAIN) continue;
+    if (!cached.ok()) {
+      // Lookups then give a file a new id, Authorizer repeats the kernel's checks, and read_pages refuses
+      // the truncated end.
+      environment_.count_event("attribute_refresh_failure_count");
+      node->is_superseded |= node->needs_new_id();
+      node->has_outdated_permissions = false;
+      co_return;
+    }
+    node->size.finish_refresh(cached->size);
+    const Attributes& attributes = node->attributes;
+    node->has_outdated_permissions = cached->mode != attributes.mode ||
+                                     cached->user_id != attributes.user_id ||
+                                     cached->group_id != attributes.group_id;
+  }
+}
+
+Task<> KernelCache::stat_through_agent(NodeId id, TimePoint deadline, Result<AgentResult>& result) {
+  Runtime& runtime = environment_.runtime;
+  result = (co_await run_with_timeout(runtime, deadline - runtime.get_time(), agent_.stat_node(id)))
+               .value_or(make_error(ETIMEDOUT));
+}
+
+// A thread applies its reply when it runs next, and would undo a correction that came before.
+Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, bool includes_extensions) {
+  IntrusiveList<UnappliedReply>& replies = node.size.unapplied_replies;
+  std::vector<fuse_in_header> headers;
+  for (const UnappliedReply& reply : replies) {
+    if (includes_extensions || reply.replaces_size) headers.push_back(reply.header);
+  }
+  for (const fuse_in_header& header : headers) {
+    const auto is_same_request = [&](const UnappliedReply& reply) {
+      return reply.header.unique == header.unique;
+    };
+    if (std::ranges::none_of(replies, is_same_request)) continue;
+    const Request request{.header = header, .deadline = environment_.runtime.get_time() + kRefreshTimeout};
+    (co_await callers_.inspect_caller(request, wait_until_thread_has_run)).IgnoreError();
+    replies.remove_if(is_same_request);
+  }
+}
+
 Task<> KernelCache::finish_extension(const Request& request, NodeReference node, uint64_t generation,
                                      uint64_t end) {
   // The kernel computes the end of an append from its cached size.
   const bool has_remote_growth = node->size.get_size() > end;
   co_await synchronize_readers(node->attributes.inode, has_remote_growth ? 0 : node->id);
   node->size.record_extension(generation, end);
-  threads_.get_state(request).add_unapplied_reply(request.header.pid, *node, false);
+  threads_.get_state(request).add_unapplied_reply(request, *node, false);
+  // The change may precede a truncation that has overtaken its reply.
+  start_size_correction(node);
 }
 
 Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
   node.size.record_reply(node.size.get_size());
-  threads_.get_state(request).add_unapplied_reply(request.header.pid, node, true);
+  threads_.get_state(request).add_unapplied_reply(request, node, true);
   return node.get_attributes();
 }
 
 Task<Result<BufferList>> KernelCache::read_pages(NodeReference node, Range range,
                                                  PageCacheTracker::ReadFunction read) {
-  co_return co_await pages_.read_pages(node->attributes.inode, node->id, range, std::move(read));
+  return pages_.read_pages(
+      node->attributes.inode, node->id, range,
+      std::bind_front(&KernelCache::read_checked_pages, this, node, range, std::move(read)));
+}
+
+Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
+                                                         PageCacheTracker::ReadFunction read,
+                                                         bool use_token) {
+  while (true) {
+    const uint64_t previous_bound = node->size.get_upper_bound();
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await read(use_token));
+    const uint64_t end = range.begin + get_total_size(data);
+    // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
+    if (end < range.end) co_await wait_for_unapplied_replies(*node, false);
+    if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;
+    // Otherwise the file has grown during the read.
+    if (end < previous_bound) break;
+  }
+  environment_.count_event("truncated_page_read_count");
+  start_size_correction(node);
+  co_return make_error(EIO, "the file was truncated by another node");
 }
 
 }  // namespace gyrefs::fuse

@@ -1,25 +1,36 @@
 #pragma once
 
+#include "fuse/caller_inspector.h"
+#include "fuse/directory_tracker.h"
 #include "fuse/page_cache_tracker.h"
 #include "fuse/thread_table.h"
 
 namespace gyrefs::fuse {
 
-// Keeps the pages and the size that the kernel has cached for each node id equal to those of its inode.
+// Keeps the pages, the size and the permissions that the kernel has cached for each node id equal to those of
+// its inode.
 class KernelCache : public KernelCacheListener {
  public:
-  KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages)
-      : environment_(environment), nodes_(nodes), threads_(threads), pages_(pages) {}
+  KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
+              DirectoryTracker& directories, CallerInspector& callers, MountIdentity mount);
 
   Task<> invalidate_pages(InodeId inode, Range range) override {
     return pages_.invalidate_pages(inode, range);
+  }
+  void end_incarnation() override { directories_.renew_watches(); }
+  std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
+    return directories_.start_update(inode, std::move(names));
   }
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
 
   // Returns once the kernel's size of `node` is the newest known one.
   Task<> synchronize_size(NodeReference node);
-  // Does that for each id of `inode` that is open for reading, except `excluded_id`.
+  // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
+  void start_size_correction(NodeReference node);
+  // Returns once the kernel's mode and owner of `node` are the newest known ones.
+  Task<> synchronize_permissions(NodeReference node);
+  // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`.
   Task<> synchronize_readers(InodeId inode, NodeId excluded_id = 0);
   // Precedes the reply to a successful `request` after which the kernel raises its size of request.node to
   // `end`: a WRITE, FALLOCATE or COPY_FILE_RANGE. The change began in `generation`.
@@ -28,14 +39,29 @@ class KernelCache : public KernelCacheListener {
   // request that adds an entry. The caller replies without a suspension.
   Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
 
-  // Serves a READ that fills the pages of `range`.
+  // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
+  bool is_agent_request(const Request& request) const { return agent_.is_sender_of(request); }
+
+  // Serves a READ that fills the pages of `range`. Fails with EIO if the file ends in it, and below the size
+  // that the kernel may have: the kernel would take the missing bytes for zeros.
   Task<Result<BufferList>> read_pages(NodeReference node, Range range, PageCacheTracker::ReadFunction read);
 
  private:
+  Task<> refresh_attributes(NodeReference node);
+  Task<> stat_through_agent(NodeId id, TimePoint deadline, Result<AgentResult>& result);
+  Task<> wait_for_unapplied_replies(KernelNode& node, bool includes_extensions);
+  Task<Result<BufferList>> read_checked_pages(NodeReference node, Range range,
+                                              PageCacheTracker::ReadFunction read, bool use_token);
+
   Environment environment_;
   NodeTable& nodes_;
   ThreadTable& threads_;
   PageCacheTracker& pages_;
+  DirectoryTracker& directories_;
+  CallerInspector& callers_;
+  // Not that of directories_, which waits for inode locks.
+  KernelAgent agent_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fuse

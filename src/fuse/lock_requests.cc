@@ -62,8 +62,8 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   if (status.ok() && lock.mode != TokenMode::kNone && request.node->reader_count == 0) {
     const Result<Attributes> attributes =
         co_await context_.call(request, &FileSystem::get_attributes, file.inode);
-    CO_RETURN_IF_ERROR(attributes);
-    request.node->record_attributes(*attributes);
+    // The lock is held by now, so the call must succeed.
+    if (attributes.ok()) request.node->record_attributes(*attributes);
     co_await context_.cache.synchronize_size(request.node);
   }
   co_return make_empty_reply(status);

@@ -45,10 +45,10 @@ Status negotiate_protocol(const Device& device, RequestLimit limit) {
 // What serves the connection. The kernel aborts the connection when this is destroyed.
 struct Server {
   Server(const Environment& environment, Node& node, const std::shared_ptr<Device>& device,
-         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit)
+         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount)
       : notifier(std::move(kernel_notifier)),
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
-        session(environment, node, device, pages, limit),
+        session(environment, node, device, pages, limit, mount),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
         supervisor(environment, device, std::bind_front(&RequestReader::read_forwarded_requests, &reader)) {}
 
@@ -115,7 +115,9 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Nod
   const auto device = std::make_shared<fuse::Device>(descriptor, limit.get_size(), std::move(shared_state));
   RETURN_IF_ERROR(fuse::negotiate_protocol(*device, limit));
   ASSIGN_OR_RETURN(auto notifier, fuse::KernelNotifier::create(environment.runtime, descriptor));
-  auto server = std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit);
+  const fuse::MountIdentity identity{kernel_mount->get_path(), kernel_mount->get_device()};
+  auto server =
+      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit, identity);
   RETURN_IF_ERROR(server->supervisor.start());
   return std::make_unique<fuse::KernelMount>(environment.runtime, node, std::move(kernel_mount),
                                              std::move(server));

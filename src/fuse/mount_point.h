@@ -40,6 +40,9 @@ class MountPoint {
 
   // The descriptor of /dev/fuse. The destructor closes it.
   int get_descriptor() const;
+  const std::string& get_path() const { return path_; }
+  // As in MountTableEntry.
+  std::string get_device() const { return entry_.value_or(MountTableEntry()).device; }
 
  private:
   const std::string path_;

@@ -16,35 +16,74 @@ bool has_error(const Status& status, int error_number) { return get_error_number
 }  // namespace
 
 Task<Reply> NamespaceRequests::look_up_entry(const Request& request) {
+  const Location location{request.header.nodeid, request.get_string()};
+  const NodeReference cached = context_.nodes.find_entry(location);
+  std::shared_ptr<EntryLookups> lookups;
+  if (cached != nullptr && S_ISDIR(cached->attributes.mode)) {
+    if (cached->entry_lookups == nullptr) cached->entry_lookups = std::make_shared<EntryLookups>();
+    lookups = cached->entry_lookups;
+  }
+  const Result<NodeReference> result = co_await look_up_node(request);
+  const NodeReference node = result.value_or(nullptr);
+  ThreadState& thread = context_.threads.get_state(request);
+  thread.record_lookup({location, node == nullptr ? 0 : node->id});
+  if (lookups != nullptr && node != cached) {
+    lookups->has_failure = true;
+    if (!context_.is_agent_request(request)) thread.entry_lookups = lookups;
+  }
+  if (node == nullptr) co_return result.status();
+  node->size.record_reply(node->size.get_size());
+  co_return make_reply(encode_entry(node->id, node->get_attributes()));
+}
+
+Task<Result<NodeReference>> NamespaceRequests::look_up_node(const Request& request) {
   CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, X_OK));
-  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await context_.call(request, &FileSystem::lookup,
-                                                                    request.inode, request.get_string()));
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await context_.directories.look_up_entry(request));
   int& retained_lookup_count = context_.threads.get_state(request).retained_lookup_count;
   if (retained_lookup_count > 0 && S_ISREG(attributes.mode)) {
     --retained_lookup_count;
     CO_ASSIGN_OR_RETURN(attributes, co_await look_up_and_retain(request));
   }
-  const NodeReference node = add_lookup(request, attributes);
-  node->size.record_reply(node->size.get_size());
-  co_return make_reply(encode_entry(node->id, node->get_attributes()));
+  const Result<bool> needs_private_id = co_await check_rename_target(request, attributes.inode);
+  if (!needs_private_id.ok()) context_.directories.release_watch(attributes.inode);
+  if (!needs_private_id.ok()) co_return needs_private_id.status();
+  co_return add_lookup(request, attributes, *needs_private_id);
 }
 
-// The kernel skips a rename whose source and target have one id. They would if another node renamed the
-// source to the target between the two lookups, so the target gets an id of its own.
-NodeReference NamespaceRequests::add_lookup(const Request& request, const Attributes& attributes) {
+// The kernel ends a rename without a request if its two lookups give one id, or if RENAME_NOREPLACE finds a
+// target. But another node may have renamed the source between them.
+Task<Result<bool>> NamespaceRequests::check_rename_target(const Request& request, InodeId target) {
+  const CompletedLookup* const previous =
+      context_.threads.get_state(request).find_rename_source({request.header.nodeid, request.get_string()});
+  if (previous == nullptr || request.header.pid == 0) co_return false;
+  const CompletedLookup source = *previous;
+  const NodeReference source_node = context_.nodes.find_node(source.result);
+  const NodeReference directory = context_.nodes.find_node(source.location.parent);
+  if (source_node == nullptr || directory == nullptr) co_return false;
+  CO_ASSIGN_OR_RETURN(const Attributes current_source,
+                      co_await context_.call(request, &FileSystem::lookup, directory->attributes.inode,
+                                             source.location.name));
+  const bool are_hard_links =
+      current_source.inode == target && !S_ISDIR(current_source.mode) && current_source.link_count > 1;
+  co_return source_node->attributes.inode == target && !are_hard_links;
+}
+
+NodeReference NamespaceRequests::add_lookup(const Request& request, const Attributes& attributes,
+                                            bool needs_private_id) {
   const Location location{request.header.nodeid, request.get_string()};
-  ThreadState& thread = context_.threads.get_state(request);
+  // The threads of another PID namespace all have the id 0, so each of their lookups may be a rename's
+  // second.
   const NodeReference current = context_.nodes.find_current_node(attributes.inode);
-  // The threads of another PID namespace all have the id 0, so each of their lookups may be such a target.
-  const bool may_be_rename_target =
-      current != nullptr && (request.header.pid == 0 ? current->location != location
-                                                     : current->id == thread.get_rename_source(location));
-  if (may_be_rename_target) context_.count_event("probe_rename_target_is_source");
-  if (may_be_rename_target && request.header.pid == 0) current->is_superseded = true;
-  NodeReference node = may_be_rename_target && request.header.pid != 0
-                           ? context_.nodes.add_private_lookup(attributes, location)
-                           : context_.nodes.add_lookup(attributes, location);
-  thread.record_lookup(location, node->id);
+  if (request.header.pid == 0 && current != nullptr && current->location != location)
+    current->is_superseded = true;
+  NodeReference node = needs_private_id ? context_.nodes.add_private_lookup(attributes, location)
+                                        : context_.nodes.add_lookup(attributes, location);
+  if (node->may_have_moved && !context_.is_agent_request(request)) {
+    context_.count_event("probe_lookup_of_moving_directory");
+    ThreadState& thread = context_.threads.get_state(request);
+    thread.moved_directory = node->id;
+    thread.directory_update = context_.directories.start_update(attributes.inode, {location.name});
+  }
   return node;
 }
 
@@ -125,7 +164,7 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
       if (attributes.ok())
         co_await context_.cache.update_size(attributes->inode, attributes->generation, attributes->size);
     }
-    CO_RETURN_IF_ERROR(attributes);
+    if (!attributes.ok()) co_return attributes.status();
     const NodeReference node = context_.nodes.add_lookup(*attributes, {request.header.nodeid, name});
     const Result<fuse_open_out> file = co_await opens_.open_file(request, node, flags);
     if (file.ok()) {
@@ -153,7 +192,18 @@ Task<Reply> NamespaceRequests::remove_entry(const Request& request) {
       request.header.opcode == FUSE_RMDIR ? &FileSystem::remove_directory : &FileSystem::unlink;
   const std::string name = request.get_string();
   const AuthorizationScope scope{.entries = {{request.inode, name}}};
-  co_return make_empty_reply(co_await context_.call_as_caller(request, scope, remove, request.inode, name));
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, remove, request.inode, name));
+  retire_replaced_directory(request, {request.header.nodeid, name});
+  co_return make_reply();
+}
+
+// The kernel marks the directory that it has found at `location` as dead. If another node has moved it away
+// meanwhile, it lives on, and needs a new id.
+void NamespaceRequests::retire_replaced_directory(const Request& request, const Location& location) {
+  const CompletedLookup& lookup = context_.threads.get_state(request).last_lookup;
+  const NodeReference node = context_.nodes.find_node(lookup.result);
+  if (node != nullptr && lookup.location == location && S_ISDIR(node->attributes.mode))
+    node->is_superseded = true;
 }
 
 Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
@@ -170,8 +220,12 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   const InodeId target_directory = target_node->attributes.inode;
   const AuthorizationScope scope{.other_node = target_node,
                                  .entries = {{request.inode, source_name}, {target_directory, target_name}}};
-  co_return make_empty_reply(co_await context_.call_as_caller(
-      request, scope, &FileSystem::rename, request.inode, source_name, target_directory, target_name, mode));
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, &FileSystem::rename, request.inode,
+                                                      source_name, target_directory, target_name, mode));
+  if (mode != RenameMode::kExchange) retire_replaced_directory(request, {input.newdir, target_name});
+  context_.nodes.move_entry({request.header.nodeid, source_name}, {input.newdir, target_name},
+                            mode == RenameMode::kExchange);
+  co_return make_reply();
 }
 
 Task<Reply> NamespaceRequests::read_directory(const Request& request) {

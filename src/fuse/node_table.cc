@@ -1,25 +1,22 @@
 #include "fuse/node_table.h"
 
-#include <linux/fuse.h>
 #include <sys/stat.h>
 
 #include "base/check.h"
 
 namespace gyrefs::fuse {
-namespace {
 
-bool needs_new_id(const KernelNode& node) {
-  const uint32_t mode = node.attributes.mode;
-  if (S_ISDIR(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) || node.pending_change_count > 0) return false;
-  return node.has_outdated_permissions || node.size.may_be_too_high();
+bool KernelNode::needs_new_id() const {
+  const uint32_t mode = attributes.mode;
+  if (S_ISDIR(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) || pending_change_count > 0) return false;
+  return has_outdated_permissions || size.may_be_too_high();
 }
-
-}  // namespace
 
 void KernelNode::record_attributes(const Attributes& latest) {
   size.record_size(latest.generation, latest.size);
   if (latest.permission_version < attributes.permission_version) return;
-  has_outdated_permissions |= latest.permission_version > attributes.permission_version;
+  has_outdated_permissions |=
+      attributes.mode != 0 && latest.permission_version > attributes.permission_version;
   if (latest.permission_version > attributes.permission_version) approval_time = TimePoint::max();
   attributes = latest;
 }
@@ -31,9 +28,9 @@ Attributes KernelNode::get_attributes() const {
   return newest;
 }
 
-NodeTable::NodeTable() : next_id_(FUSE_ROOT_ID) {
-  // The kernel starts with a root that has no permission bits, and never forgets it.
-  add_node({.inode = kRootInode, .mode = S_IFDIR, .link_count = 2}, {})->lookup_count = 1;
+NodeTable::NodeTable(Metrics& metrics) : node_count_(metrics.get_counter("kernel_node_count")) {
+  // The kernel has the root from the start, without attributes, and never forgets it.
+  add_node({.inode = kRootInode}, {})->lookup_count = 1;
 }
 
 NodeReference NodeTable::find_node(NodeId id) const {
@@ -53,18 +50,27 @@ NodeTable::NodeList NodeTable::get_nodes(InodeId inode) const {
   return entry == nodes_by_inode_.end() ? NodeList() : entry->second;
 }
 
+std::vector<InodeId> NodeTable::list_directories() const {
+  std::vector<InodeId> directories;
+  for (const auto& [inode, nodes] : nodes_by_inode_) {
+    if (S_ISDIR(nodes.front()->attributes.mode) && inode != kRootInode) directories.push_back(inode);
+  }
+  return directories;
+}
+
 NodeReference NodeTable::add_lookup(const Attributes& attributes, Location location) {
   NodeReference node = find_current_node(attributes.inode);
   if (node == nullptr) {
     node = add_node(attributes, std::move(location));
   } else {
     node->record_attributes(attributes);
-    node->is_superseded = needs_new_id(*node);
+    node->is_superseded = node->needs_new_id();
     if (node->is_superseded) {
       node = add_node(node->get_attributes(), std::move(location));
-    } else if (!S_ISDIR(attributes.mode) || node->location.parent == location.parent) {
-      // The kernel can fail to move a directory to another parent.
-      node->location = std::move(location);
+    } else if (S_ISDIR(attributes.mode) && node->location.parent != location.parent) {
+      node->may_have_moved = true;
+    } else {
+      set_location(*node, std::move(location));
     }
   }
   ++node->lookup_count;
@@ -84,11 +90,37 @@ NodeReference NodeTable::forget_lookups(NodeId id, uint64_t count) {
   node->lookup_count -= std::min(count, node->lookup_count);
   if (node->lookup_count > 0) return nullptr;
   nodes_.erase(id);
+  node_count_ = nodes_.size();
+  remove_location(*node);
   const auto entry = nodes_by_inode_.find(node->attributes.inode);
   GYREFS_CHECK(entry != nodes_by_inode_.end());
   entry->second.erase(std::ranges::find(entry->second, node));
   if (entry->second.empty()) nodes_by_inode_.erase(entry);
   return node;
+}
+
+void NodeTable::set_location(KernelNode& node, Location location) {
+  if (find_node(node.id) == nullptr) return;
+  if (node.location != location) remove_location(node);
+  ids_by_location_[location] = node.id;
+  node.location = std::move(location);
+}
+
+void NodeTable::move_entry(const Location& source, const Location& target, bool is_exchange) {
+  const NodeReference source_node = find_entry(source);
+  const NodeReference target_node = find_entry(target);
+  if (source_node != nullptr) set_location(*source_node, target);
+  if (target_node != nullptr && is_exchange) set_location(*target_node, source);
+}
+
+NodeReference NodeTable::find_entry(const Location& location) const {
+  const auto entry = ids_by_location_.find(location);
+  return entry == ids_by_location_.end() ? nullptr : find_node(entry->second);
+}
+
+void NodeTable::remove_location(const KernelNode& node) {
+  const auto entry = ids_by_location_.find(node.location);
+  if (entry != ids_by_location_.end() && entry->second == node.id) ids_by_location_.erase(entry);
 }
 
 NodeReference NodeTable::add_node(const Attributes& attributes, Location location) {
@@ -97,8 +129,9 @@ NodeReference NodeTable::add_node(const Attributes& attributes, Location locatio
   node->attributes = attributes;
   node->size.record_size(attributes.generation, attributes.size);
   node->size.record_cached_size(attributes.size);
-  node->location = std::move(location);
   nodes_[node->id] = node;
+  node_count_ = nodes_.size();
+  set_location(*node, std::move(location));
   nodes_by_inode_[attributes.inode].push_back(node);
   return node;
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "base/metrics.h"
 #include "fs/types.h"
 #include "fuse/cached_size.h"
 
@@ -19,6 +20,16 @@ struct Location {
   std::string name;
 
   bool operator==(const Location&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Location& location) {
+    return Hash::combine(std::move(hash), location.parent, location.name);
+  }
+};
+
+// Shared by the lookups of one directory entry, each until the kernel has acted on its reply.
+struct EntryLookups {
+  // A reply did not name the directory, so the kernel drops the directory's entry, wherever that is by then.
+  bool has_failure = false;
 };
 
 // One inode object of the kernel: a view of a file system inode, from its first lookup until FORGET.
@@ -27,6 +38,7 @@ struct KernelNode {
   void record_attributes(const Attributes& latest);
   // Returns the newest known attributes.
   Attributes get_attributes() const;
+  bool needs_new_id() const;
   bool is_newer_than(const Attributes& other) const {
     return attributes.permission_version > other.permission_version ||
            size.get_generation() > other.generation;
@@ -38,6 +50,10 @@ struct KernelNode {
   CachedSize size;
   // For a directory, the entry that the kernel has. For other types, the entry of the latest lookup.
   Location location;
+  // A lookup has found the directory in another parent, to which the kernel may have failed to move it.
+  bool may_have_moved = false;
+  // Those of a directory at `location`, or null.
+  std::shared_ptr<EntryLookups> entry_lookups;
   uint64_t lookup_count = 0;
   // Lookups return another id for the inode.
   bool is_superseded = false;
@@ -66,14 +82,16 @@ class NodeTable {
  public:
   using NodeList = absl::InlinedVector<NodeReference, 1>;
 
-  NodeTable();
+  explicit NodeTable(Metrics& metrics);
 
   // Returns null for an unknown id.
   NodeReference find_node(NodeId id) const;
   // Returns the node that lookups of `inode` get, or null.
   NodeReference find_current_node(InodeId inode) const;
+  // Returns the node that got `location` last, or null.
+  NodeReference find_entry(const Location& location) const;
   NodeList get_nodes(InodeId inode) const;
-  size_t get_node_count() const { return nodes_.size(); }
+  std::vector<InodeId> list_directories() const;
 
   // Counts a lookup for a reply that names the inode of `attributes` at `location`, and returns its node.
   NodeReference add_lookup(const Attributes& attributes, Location location);
@@ -81,13 +99,20 @@ class NodeTable {
   NodeReference add_private_lookup(const Attributes& attributes, Location location);
   // Returns the node if that has removed it.
   NodeReference forget_lookups(NodeId id, uint64_t count);
+  void set_location(KernelNode& node, Location location);
+  // Follows a successful RENAME.
+  void move_entry(const Location& source, const Location& target, bool is_exchange);
 
  private:
+  void remove_location(const KernelNode& node);
   NodeReference add_node(const Attributes& attributes, Location location);
 
-  NodeId next_id_;
+  NodeId next_id_ = FUSE_ROOT_ID;
+  uint64_t& node_count_;
   absl::flat_hash_map<NodeId, NodeReference> nodes_;
   absl::flat_hash_map<InodeId, NodeList> nodes_by_inode_;
+  // The node that got each location last.
+  absl::flat_hash_map<Location, NodeId> ids_by_location_;
 };
 
 }  // namespace gyrefs::fuse

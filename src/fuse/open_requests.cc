@@ -27,7 +27,7 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
     // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
     const Result<Attributes> attributes = co_await context_.call(request, &FileSystem::get_attributes, inode);
     if (!attributes.ok()) tasks_.spawn(release_file(number));
-    CO_RETURN_IF_ERROR(attributes);
+    if (!attributes.ok()) co_return attributes.status();
     node->record_attributes(*attributes);
     // The reply to CREATE carries the size.
     if (request.header.opcode == FUSE_OPEN) co_await context_.cache.synchronize_size(node);

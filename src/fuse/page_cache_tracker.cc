@@ -86,6 +86,11 @@ Task<> PageCacheTracker::raise_cached_size(InodeId inode, NodeId node_id, uint64
   while (state->finished_notification_count < required_count) co_await state->changed.wait();
 }
 
+Task<> PageCacheTracker::run_page_operation(InodeId inode, Task<> operation) {
+  const StateReference state = acquire_state(inode);
+  co_await settle_reads_during(inode, *state, std::move(operation));
+}
+
 void PageCacheTracker::forget_pages(InodeId inode) {
   if (states_.contains(inode)) acquire_state(inode)->cached = {};
 }
@@ -110,10 +115,10 @@ void PageCacheTracker::mark_outdated(InodeId inode, InodeState& state, Range ran
 void PageCacheTracker::start_notifications(InodeId inode, InodeState& state) {
   if (state.has_notification_task || tasks_.is_cancelled()) return;
   state.has_notification_task = true;
-  tasks_.spawn(run_notifications(acquire_state(inode)));
+  tasks_.spawn(run_notifications(inode, acquire_state(inode)));
 }
 
-Task<> PageCacheTracker::run_notifications(StateReference state) {
+Task<> PageCacheTracker::run_notifications(InodeId inode, StateReference state) {
   while (!state->outdated.is_empty() || !state->minimum_sizes.empty()) {
     for (const Range range : state->outdated.get_ranges()) state->settle_reads(range);
     while (std::ranges::any_of(state->reads, &PendingRead::is_settling)) co_await state->changed.wait();
@@ -131,15 +136,7 @@ Task<> PageCacheTracker::run_notifications(StateReference state) {
     if (state->is_invalidating) environment_.count_event("page_invalidation_count");
     ++state->started_notification_count;
 
-    std::optional<bool> is_sent;
-    Condition sent;
-    TaskGroup sender(environment_.runtime);
-    sender.spawn(internal::store_result(send_notifications(std::move(notifications)), is_sent, &sent));
-    while (!is_sent) {
-      co_await sent.wait_until(environment_.runtime.get_time() + kSettleDelay);
-      // Read-ahead locks pages beyond its current READ, so any pending READ may be the obstacle.
-      if (!is_sent) state->settle_reads(kWholeRange);
-    }
+    co_await settle_reads_during(inode, *state, send_notifications(std::move(notifications)));
     state->is_invalidating = false;
     ++state->finished_notification_count;
     state->changed.notify_all();
@@ -147,12 +144,22 @@ Task<> PageCacheTracker::run_notifications(StateReference state) {
   state->has_notification_task = false;
 }
 
-Task<bool> PageCacheTracker::send_notifications(std::map<NodeId, Notification> notifications) {
+Task<> PageCacheTracker::settle_reads_during(InodeId inode, InodeState& state, Task<> operation) {
+  Event finished;
+  TaskGroup group(environment_.runtime);
+  group.spawn(set_event_after(std::move(operation), &finished));
+  while (!co_await finished.wait_until(environment_.runtime.get_time() + kSettleDelay)) {
+    // Read-ahead locks pages beyond its current READ, so any pending READ may be the obstacle.
+    state.settle_reads(kWholeRange);
+    if (!state.outdated.is_empty()) start_notifications(inode, state);
+  }
+}
+
+Task<> PageCacheTracker::send_notifications(std::map<NodeId, Notification> notifications) {
   for (auto& [node_id, notification] : notifications) {
     notification.node_id = node_id;
     co_await notify_(std::move(notification));
   }
-  co_return true;
 }
 
 }  // namespace gyrefs::fuse

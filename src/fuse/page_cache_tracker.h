@@ -39,6 +39,8 @@ class PageCacheTracker {
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   // Returns once the kernel's cached size is at least `size`.
   Task<> raise_cached_size(InodeId inode, NodeId node_id, uint64_t size);
+  // Runs `operation`, which may wait for locked pages of `inode` as a notification does.
+  Task<> run_page_operation(InodeId inode, Task<> operation);
   // For the last close of `inode`: the next open drops its pages.
   void forget_pages(InodeId inode);
   // Waits until no call and no notification is in progress.
@@ -84,8 +86,9 @@ class PageCacheTracker {
   StateReference acquire_state(InodeId inode);
   void mark_outdated(InodeId inode, InodeState& state, Range range);
   void start_notifications(InodeId inode, InodeState& state);
-  Task<> run_notifications(StateReference state);
-  Task<bool> send_notifications(std::map<NodeId, Notification> notifications);
+  Task<> run_notifications(InodeId inode, StateReference state);
+  Task<> settle_reads_during(InodeId inode, InodeState& state, Task<> operation);
+  Task<> send_notifications(std::map<NodeId, Notification> notifications);
 
   Environment environment_;
   NotifyFunction notify_;

@@ -25,20 +25,23 @@ bool is_change(uint32_t opcode) {
 }  // namespace
 
 Session::Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
-                 PageCacheTracker& pages, RequestLimit limit)
+                 PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount)
     : environment_(environment),
       device_(std::move(device)),
       files_(*device_->get_shared_state()),
       callers_(environment),
       authorizer_(environment, node, nodes_, callers_),
-      cache_(environment, nodes_, threads_, pages),
       background_tasks_(environment.tasks),
+      directories_(environment.with_tasks(background_tasks_), node, nodes_, mount),
+      cache_(environment.with_tasks(background_tasks_), nodes_, threads_, pages, directories_, callers_,
+             mount),
       context_{environment.with_tasks(background_tasks_),
                node,
                nodes_,
                threads_,
                files_,
                pages,
+               directories_,
                cache_,
                callers_,
                authorizer_},
@@ -69,14 +72,17 @@ void Session::dispatch_request(Request request) {
 }
 
 void Session::forget_lookups(const Request& request) {
+  const auto forget_node = [this](NodeId id, uint64_t count) {
+    if (const NodeReference node = nodes_.forget_lookups(id, count))
+      directories_.release_watch(node->attributes.inode);
+  };
   if (request.header.opcode == FUSE_FORGET) {
-    nodes_.forget_lookups(request.header.nodeid, request.get_argument<fuse_forget_in>().nlookup);
-    return;
+    return forget_node(request.header.nodeid, request.get_argument<fuse_forget_in>().nlookup);
   }
   for (size_t index = 0; index < request.get_argument<fuse_batch_forget_in>().count; ++index) {
     const auto entry =
         request.get_argument<fuse_forget_one>(sizeof(fuse_batch_forget_in) + index * sizeof(fuse_forget_one));
-    nodes_.forget_lookups(entry.nodeid, entry.nlookup);
+    forget_node(entry.nodeid, entry.nlookup);
   }
 }
 
@@ -153,6 +159,9 @@ Task<Reply> Session::read_pages(const Request& request) {
 }
 
 Task<Reply> Session::handle_request(Request& request) {
+  if (directories_.is_agent_request(request)) {
+    if (std::optional<Reply> reply = directories_.answer_move_request(request)) co_return *std::move(reply);
+  }
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
       co_return co_await names_.look_up_entry(request);

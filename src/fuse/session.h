@@ -12,7 +12,7 @@ namespace gyrefs::fuse {
 class Session {
  public:
   Session(const Environment& environment, Node& node, std::shared_ptr<Device> device, PageCacheTracker& pages,
-          RequestLimit limit);
+          RequestLimit limit, const MountIdentity& mount);
 
   KernelCacheListener& get_cache_listener() { return cache_; }
   void dispatch_request(Request request);
@@ -28,14 +28,15 @@ class Session {
 
   Environment environment_;
   std::shared_ptr<Device> device_;
-  NodeTable nodes_;
+  NodeTable nodes_{environment_.metrics};
   ThreadTable threads_;
   OpenFileTable files_;
   CallerInspector callers_;
   Authorizer authorizer_;
-  KernelCache cache_;
-  // The parent of the handlers' tasks.
+  // The parent of the tasks of the members below.
   TaskGroup background_tasks_;
+  DirectoryTracker directories_;
+  KernelCache cache_;
   SessionContext context_;
 
   LockRequests locks_;

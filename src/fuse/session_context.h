@@ -14,10 +14,10 @@ struct SessionContext : Environment {
   auto run(const Request& request, Operation operation) const {
     return node.run(std::move(operation), request.deadline);
   }
-  // Runs one method of FileSystem, with copies of `arguments`.
+  // Node::call within the deadline of `request`.
   template <typename Method, typename... Arguments>
   auto call(const Request& request, Method method, Arguments... arguments) const {
-    return run(request, [=](FileSystem& file_system) { return (file_system.*method)(arguments...); });
+    return node.call(request.deadline, method, arguments...);
   }
   // Like call, for a method whose last parameter is the Credentials of its caller.
   template <typename Method, typename... Arguments>
@@ -27,12 +27,16 @@ struct SessionContext : Environment {
       return call(request, method, arguments..., caller);
     });
   }
+  bool is_agent_request(const Request& request) const {
+    return cache.is_agent_request(request) || directories.is_agent_request(request);
+  }
 
   Node& node;
   NodeTable& nodes;
   ThreadTable& threads;
   OpenFileTable& files;
   PageCacheTracker& pages;
+  DirectoryTracker& directories;
   KernelCache& cache;
   CallerInspector& callers;
   Authorizer& authorizer;

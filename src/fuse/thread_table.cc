@@ -9,17 +9,24 @@ constexpr Duration kMaxThreadIdleDuration = 2min;
 
 }  // namespace
 
-void ThreadState::add_unapplied_reply(uint32_t thread_id, KernelNode& node, bool replaces_size) {
+void ThreadState::add_unapplied_reply(const Request& request, KernelNode& node, bool replaces_size) {
   unapplied_reply.unlink();
-  unapplied_reply.thread_id = thread_id;
+  unapplied_reply.header = request.header;
   unapplied_reply.replaces_size = replaces_size;
   node.size.unapplied_replies.push_back(unapplied_reply);
 }
 
-void ThreadState::record_lookup(const Location& location, NodeId result) {
-  previous_lookup_result = get_rename_source(location);
-  lookup_location = location;
-  lookup_result = result;
+const CompletedLookup* ThreadState::find_rename_source(const Location& target) const {
+  if (adjacent_lookup_count > 0 && target != last_lookup.location) return &last_lookup;
+  return adjacent_lookup_count > 1 ? &previous_lookup : nullptr;
+}
+
+void ThreadState::record_lookup(CompletedLookup lookup) {
+  if (adjacent_lookup_count == 0 || lookup.location != last_lookup.location) {
+    previous_lookup = std::move(last_lookup);
+    adjacent_lookup_count = std::min(adjacent_lookup_count + 1, 2);
+  }
+  last_lookup = std::move(lookup);
 }
 
 void ThreadTable::begin_request(Request& request, TimePoint now) {
@@ -34,12 +41,13 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
   ThreadState& state = get_state(request);
   state.request_time = now;
   state.unapplied_reply.unlink();
+  state.entry_lookups.reset();
   request.follows_capability_check = std::exchange(state.capability_check, 0) == header.nodeid;
   if (header.opcode == FUSE_GETXATTR &&
       request.get_string(sizeof(fuse_getxattr_in)) == "security.capability") {
     state.capability_check = header.nodeid;
   }
-  if (header.opcode != FUSE_LOOKUP) state.lookup_result = state.previous_lookup_result = 0;
+  if (header.opcode != FUSE_LOOKUP) state.adjacent_lookup_count = 0;
 }
 
 }  // namespace gyrefs::fuse

@@ -8,16 +8,20 @@
 
 namespace gyrefs::fuse {
 
+struct CompletedLookup {
+  Location location;
+  // 0 after a failure.
+  NodeId result = 0;
+};
+
 // What the previous requests of one application thread say about its next one.
 struct ThreadState {
   // Records that the reply to the current request changes the cached size of `node`.
-  void add_unapplied_reply(uint32_t thread_id, KernelNode& node, bool replaces_size);
-  // Returns the id that the preceding LOOKUP of another name has returned, if no other request lies between,
-  // or 0. Only rename looks up two names without a permission check between them.
-  NodeId get_rename_source(const Location& location) const {
-    return location == lookup_location ? previous_lookup_result : lookup_result;
-  }
-  void record_lookup(const Location& location, NodeId result);
+  void add_unapplied_reply(const Request& request, KernelNode& node, bool replaces_size);
+  // Returns the preceding LOOKUP of a name other than `target` if no other request lies between, or null.
+  // Only rename looks up two names without a permission check between them.
+  const CompletedLookup* find_rename_source(const Location& target) const;
+  void record_lookup(CompletedLookup lookup);
 
   TimePoint request_time;
   CallState call;
@@ -25,9 +29,15 @@ struct ThreadState {
   NodeId capability_check = 0;
   // The number of further lookups that keep their file alive, after an ESTALE.
   int retained_lookup_count = 0;
-  Location lookup_location;
-  NodeId lookup_result = 0;
-  NodeId previous_lookup_result = 0;
+  CompletedLookup last_lookup;
+  CompletedLookup previous_lookup;
+  // How many of these two have been followed by lookups only.
+  int adjacent_lookup_count = 0;
+  // Held after a failed lookup of a directory's entry.
+  std::shared_ptr<EntryLookups> entry_lookups;
+  // The last lookup has found this directory in a new parent. The event is set once its entry is there.
+  NodeId moved_directory = 0;
+  std::shared_ptr<Event> directory_update;
   UnappliedReply unapplied_reply;
 };
 

@@ -10,6 +10,7 @@ namespace gyrefs {
 // Tokens are acquired in the order of their kinds, and within a kind in object order.
 enum class TokenKind : uint8_t {
   kOpen,        // Read: the file is open. Write: the right to delete an unlinked inode.
+  kLocation,    // Read only: the kernel has an entry for the directory.
   kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
   kRename,      // One token, on kRootInode, for moving a directory to another parent.
   kAttributes,  // Attributes that writes do not change, extended attributes and directory entries.
@@ -20,7 +21,7 @@ enum class TokenKind : uint8_t {
 enum class TokenMode : uint8_t { kNone, kRead, kWrite };
 
 // Indexed by the enumerators, for commands.
-constexpr std::array kTokenKindNames{"open", "data", "rename", "attributes", "metanode"};
+constexpr std::array kTokenKindNames{"open", "location", "data", "rename", "attributes", "metanode"};
 constexpr std::array kTokenModeNames{"none", "read", "write"};
 
 // The tokens of one inode are in one shard.

@@ -18,6 +18,12 @@ class KernelSizes final : public KernelCacheListener {
   SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
+  std::shared_ptr<Event> start_directory_update(InodeId, std::vector<std::string>) override {
+    auto finished = std::make_shared<Event>();
+    finished->set();
+    return finished;
+  }
+  void end_incarnation() override {}
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});
   }

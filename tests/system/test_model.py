@@ -1,12 +1,10 @@
 """Seeded random operations from several mounts, with a local directory as the model."""
 
 import contextlib
-import errno
 import functools
 import os
 import random
 import stat
-import threading
 
 import pytest
 from harness import MIB, open_descriptor, run_concurrently
@@ -32,45 +30,6 @@ def describe_tree(root):
 def sync_directory(path):
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         os.fsync(descriptor)
-
-
-class RenameTracker:
-    """The kernel fails the lookup of a directory that another node has moved with ESTALE, if a rename between
-    directories is in progress on that mount. The runs share their mounts."""
-
-    def __init__(self):
-        self.lock = threading.Lock()
-        # Odd during a rename.
-        self.sequence = 0
-
-    def rename(self, source, target):
-        with self.lock:
-            self.sequence += 1
-            try:
-                os.rename(source, target)
-            except OSError as error:
-                assert error.errno != errno.ESTALE, f"{error}, although no other rename was in progress"
-                raise
-            finally:
-                self.sequence += 1
-
-    def call_with_retry(self, function, argument):
-        """Repeats the call, with renames excluded, only if it got ESTALE during another thread's rename."""
-        sequence = self.sequence
-        try:
-            return function(argument)
-        except OSError as error:
-            if error.errno != errno.ESTALE or (sequence % 2 == 0 and self.sequence == sequence):
-                raise
-        with self.lock:
-            return function(argument)
-
-
-TRACKERS_BY_MOUNT = {}
-
-
-def get_tracker(root):
-    return TRACKERS_BY_MOUNT.setdefault(root.parent, RenameTracker())
 
 
 def capture_outcome(function, argument):
@@ -108,17 +67,13 @@ class ModelRun:
                 with contextlib.suppress(OSError):
                     os.close(descriptor)
         for root in self.roots:
-            self.compare_path_outcomes("final tree", describe_tree, (root, self.model_root))
+            self.compare_outcomes("final tree", describe_tree, (root, self.model_root))
 
     def compare_outcomes(self, description, function, arguments):
         actual, expected = (capture_outcome(function, argument) for argument in arguments)
         is_equal = actual == expected
         assert is_equal, (f"seed {self.seed}, operation {self.operation_index}, {description}: "
                           f"{repr(actual)[:200]} instead of {repr(expected)[:200]}")
-
-    def compare_path_outcomes(self, description, function, roots):
-        self.compare_outcomes(description, lambda root: get_tracker(root).call_with_retry(function, root),
-                              roots)
 
     def choose_roots(self):
         return self.generator.choice(self.roots), self.model_root
@@ -127,9 +82,9 @@ class ModelRun:
         name = self.generator.choice(FILE_NAMES)
         flags = os.O_RDWR | self.generator.choice(OPEN_FLAGS)
         descriptors = []
-        self.compare_path_outcomes(f"open {name} {flags:#o}",
-                                   lambda root: descriptors.append(os.open(root / name, flags)),
-                                   self.choose_roots())
+        self.compare_outcomes(f"open {name} {flags:#o}",
+                              lambda root: descriptors.append(os.open(root / name, flags)),
+                              self.choose_roots())
         if descriptors:
             self.open_files.append(tuple(descriptors))
 
@@ -162,16 +117,16 @@ class ModelRun:
             (2, "read", lambda root: (root / file).read_bytes()),
             (1, "truncate", lambda root: os.truncate(root / file, size)),
             (3, "unlink", lambda root: (root / file).unlink()),
-            (2, "rename", lambda root: get_tracker(root).rename(root / file, root / other_file)),
+            (2, "rename", lambda root: os.rename(root / file, root / other_file)),
             (1, "link", lambda root: os.link(root / file, root / other_file)),
             (3, "mkdir", lambda root: (root / directory).mkdir()),
             (1, "rmdir", lambda root: (root / directory).rmdir()),
             (1, "rename directory",
-             lambda root: get_tracker(root).rename(root / directory, root / other_directory)),
+             lambda root: os.rename(root / directory, root / other_directory)),
             (2, "listdir", lambda root: sorted(os.listdir(root / directory))),
             (1, "fsync directory", lambda root: sync_directory(root / directory)),
         ])
-        self.compare_path_outcomes(f"{name} with {file} {other_file} {directory} {other_directory}", function,
+        self.compare_outcomes(f"{name} with {file} {other_file} {directory} {other_directory}", function,
                                    self.choose_roots())
 
     def choose_operation(self, operations):

@@ -54,8 +54,10 @@ Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool i
                                      Credentials caller) {
   proto::DirectoryChangeRequest request;
   request.mutable_remove()->set_is_directory(is_directory);
-  co_return (co_await send_change(directory, std::move(name), std::move(request), std::move(caller)))
-      .status();
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, std::move(name), std::move(request),
+                                                             std::move(caller)));
+  co_await watches_.notify_watchers(reply, {});
+  co_return Status();
 }
 
 Task<Status> DirectoryClient::rename(InodeId source_directory, std::string source_name,
@@ -64,11 +66,12 @@ Task<Status> DirectoryClient::rename(InodeId source_directory, std::string sourc
   CO_RETURN_IF_ERROR(check_name(target_name));
   proto::DirectoryChangeRequest request;
   request.mutable_rename()->set_target_directory(target_directory);
-  request.mutable_rename()->set_target_name(std::move(target_name));
+  request.mutable_rename()->set_target_name(target_name);
   request.mutable_rename()->set_mode(static_cast<uint32_t>(mode));
-  co_return (
-      co_await send_change(source_directory, std::move(source_name), std::move(request), std::move(caller)))
-      .status();
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(source_directory, source_name,
+                                                             std::move(request), std::move(caller)));
+  co_await watches_.notify_watchers(reply, {std::move(target_name), std::move(source_name)});
+  co_return Status();
 }
 
 Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,

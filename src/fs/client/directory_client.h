@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/directory_watches.h"
 #include "fs/client/metadata_reader.h"
 
 namespace gyrefs {
@@ -8,8 +9,9 @@ namespace gyrefs {
 // commit and move no token. The arguments are those of FileSystem.
 class DirectoryClient {
  public:
-  DirectoryClient(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata)
-      : context_(context), inodes_(inodes), metadata_(metadata) {}
+  DirectoryClient(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata,
+                  DirectoryWatches& watches)
+      : context_(context), inodes_(inodes), metadata_(metadata), watches_(watches) {}
 
   Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties,
                                   Credentials caller);
@@ -27,6 +29,7 @@ class DirectoryClient {
   NodeContext context_;
   InodeCache& inodes_;
   MetadataReader& metadata_;
+  DirectoryWatches& watches_;
   uint64_t last_sequence_ = 0;
 };
 

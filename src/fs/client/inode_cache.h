@@ -92,6 +92,7 @@ class InodeCache {
   Task<> evict_all();
 
   void set_kernel_cache_listener(KernelCacheListener* listener) { listener_ = listener; }
+  KernelCacheListener* get_kernel_cache_listener() const { return listener_; }
   Task<> invalidate_pages(InodeId id, Range range);
   // As in KernelCacheListener. Both do nothing unless the file is open for reading.
   void record_size(const CachedInode& inode, SizeVersion version);

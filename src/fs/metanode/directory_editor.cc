@@ -151,6 +151,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
       if (get_error_number(status) == EAGAIN) co_return false;
       advance_request_sequence(sender, request.sequence());
       sender.set_result(attempt.new_id);
+      *sender.mutable_moved_directories() = attempt.reply.moved_directories();
       sender.set_error_number(get_error_number(status));
       store_sender_state(directory, attempt.change, attempt.sender, sender);
       if (status.ok() || request.is_retry())
@@ -160,6 +161,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
     }
     attempt.reply.set_error_number(sender.error_number());
     attempt.reply.set_created_inode(sender.result());
+    *attempt.reply.mutable_moved_directories() = sender.moved_directories();
   } else {
     if (request.is_retry())
       co_return make_error(EIO, "the directory was removed, with the result of an earlier attempt");
@@ -195,6 +197,7 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
   CO_RETURN_IF_ERROR(co_await check_no_entries(child));
   remove_entry(directory, attempt.change, request.name(), *entry, attempt.time);
   drop_link(child, attempt.change, attempt.time);
+  if (S_ISDIR(entry->type())) attempt.reply.add_moved_directories(entry->inode());
   co_return Status();
 }
 
@@ -260,6 +263,8 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
     CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   }
 
+  if (S_ISDIR(entry.type())) attempt.reply.add_moved_directories(entry.inode());
+  if (target && S_ISDIR(target->type())) attempt.reply.add_moved_directories(target->inode());
   InodeChange& change = attempt.change;
   remove_entry(source_directory, change, attempt.request.name(), entry, attempt.time);
   if (target) {

@@ -1,0 +1,87 @@
+#include "fuse/agent_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "base/result.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// FILEID_INO64_GEN: the high and the low half of the node id, and its generation.
+constexpr int kFuseHandleType = 0x81;
+
+Result<struct statx> get_cached_status(int descriptor) {
+  struct statx status{};
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0) {
+    return make_error(errno);
+  }
+  return status;
+}
+
+// Makes the root of the mount the working directory, relative to which handles are opened.
+Status enter_mount(const std::string& mount_path, const std::string& device) {
+  const int root = open(mount_path.c_str(), O_PATH | O_DIRECTORY);
+  if (root < 0) return make_error(ENODEV);
+  const absl::Cleanup close_root = [root] { close(root); };
+  ASSIGN_OR_RETURN(const struct statx status, get_cached_status(root));
+  if (absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor) != device) return make_error(ENODEV);
+  return fchdir(root) == 0 ? Status() : make_error(errno);
+}
+
+// Sends no request, and takes no lock. Fails with EBADF if the kernel has no inode for `node_id`.
+Result<int> open_node(uint64_t node_id) {
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
+                                      0};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
+  auto* const handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof(words);
+  handle->handle_type = kFuseHandleType;
+  std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
+  const int descriptor = open_by_handle_at(AT_FDCWD, handle, O_PATH);
+  if (descriptor < 0) return make_error(errno == ESTALE ? EBADF : errno);
+  return descriptor;
+}
+
+Status execute_command(const AgentCommand& command, AgentResult& result) {
+  ASSIGN_OR_RETURN(const int node, open_node(command.entry.directory_id));
+  const absl::Cleanup close_node = [node] { close(node); };
+  const char* const name = command.entry.name.data();
+  if (command.target.name[0] != '\0') {
+    ASSIGN_OR_RETURN(const int target, open_node(command.target.directory_id));
+    const absl::Cleanup close_target = [target] { close(target); };
+    return renameat(node, name, target, command.target.name.data()) == 0 ? Status() : make_error(errno);
+  }
+  struct stat ignored{};
+  if (fstatat(node, name, &ignored, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) != 0) return make_error(errno);
+  ASSIGN_OR_RETURN(const struct statx status, get_cached_status(node));
+  result = {.mode = status.stx_mode,
+            .user_id = status.stx_uid,
+            .group_id = status.stx_gid,
+            .size = status.stx_size};
+  return {};
+}
+
+}  // namespace
+
+void run_agent_process(const std::string& mount_path, const std::string& device) {
+  for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
+    AgentResult result;
+    Status status = enter_mount(mount_path, device);
+    if (status.ok()) status = execute_command(command, result);
+    // An idle agent must not keep the mount busy.
+    std::ignore = chdir("/");
+    result.sequence = command.sequence;
+    result.error_number = get_error_number(status);
+    send(STDIN_FILENO, &result, sizeof(result), MSG_NOSIGNAL);
+  }
+}
+
+}  // namespace gyrefs::fuse

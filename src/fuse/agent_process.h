@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/types.h"
+
+// The side of KernelAgent that runs in its own process.
+namespace gyrefs::fuse {
+
+// The hidden subcommand that calls run_agent_process.
+constexpr const char* kAgentCommandName = "kernel-agent";
+
+struct AgentEntry {
+  uint64_t directory_id = 0;
+  // NUL-terminated. If it is empty, the entry is the node `directory_id` itself, which may be of any type.
+  std::array<char, 256> name{};
+};
+
+struct AgentCommand {
+  uint64_t sequence = 0;
+  AgentEntry entry;
+  // If it has a name, `entry` is renamed to it. Otherwise the agent calls stat on `entry`.
+  AgentEntry target;
+};
+
+struct AgentResult {
+  uint64_t sequence = 0;
+  int error_number = 0;
+  // The kernel's cached attributes after a stat.
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint64_t size = 0;
+};
+
+// Executes the commands that arrive on the standard input, a socket, until it is closed. `device` is the
+// "MAJOR:MINOR" of the mount at `mount_path`.
+void run_agent_process(const std::string& mount_path, const std::string& device);
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,178 @@
+#include "fuse/directory_tracker.h"
+
+#include <sys/stat.h>
+
+#include "fuse/conversions.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr size_t kScanBatchSize = 4096;
+constexpr Duration kEntryLookupTimeout = 200ms;
+
+}  // namespace
+
+DirectoryTracker::DirectoryTracker(const Environment& environment, Node& node, NodeTable& nodes,
+                                   MountIdentity mount)
+    : environment_(environment),
+      node_(node),
+      nodes_(nodes),
+      agent_(environment, std::move(mount)),
+      tasks_(environment.tasks) {}
+
+Task<Result<Attributes>> DirectoryTracker::look_up_entry(const Request& request) {
+  for (InodeId watched_inode = 0;;) {
+    const uint64_t start_sequence = sequence_;
+    Result<Attributes> attributes =
+        co_await node_.call(request.deadline, &FileSystem::lookup, request.inode, request.get_string());
+    if (!attributes.ok() || attributes->inode != watched_inode) release_watch(watched_inode);
+    if (!attributes.ok() || !S_ISDIR(attributes->mode)) co_return attributes;
+    watched_inode = attributes->inode;
+    const auto watch = watches_.find(watched_inode);
+    if (watch == watches_.end()) {
+      CO_RETURN_IF_ERROR(co_await add_watch(watched_inode, request.deadline));
+    } else if (watch->second.sequence <= start_sequence) {
+      co_return attributes;
+    }
+  }
+}
+
+Task<Status> DirectoryTracker::add_watch(InodeId inode, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                      co_await node_.call(deadline, &FileSystem::watch_directory, inode));
+  if (!watches_.emplace(inode, Watch{handle, ++sequence_}).second) tasks_.spawn(close_watch(handle));
+  co_return Status();
+}
+
+void DirectoryTracker::release_watch(InodeId inode) {
+  const auto watch = watches_.find(inode);
+  if (watch == watches_.end() || !nodes_.get_nodes(inode).empty()) return;
+  tasks_.spawn(close_watch(watch->second.handle));
+  watches_.erase(watch);
+}
+
+Task<> DirectoryTracker::close_watch(FileHandle handle) {
+  (co_await node_.call(TimePoint::max(), &FileSystem::unwatch_directory, handle)).IgnoreError();
+}
+
+void DirectoryTracker::renew_watches() {
+  watches_.clear();
+  tasks_.spawn(renew_each_watch(nodes_.list_directories()));
+}
+
+Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {
+  for (const InodeId inode : inodes) {
+    // A failure means another expulsion, after which all watches are renewed again.
+    if (!(co_await add_watch(inode, TimePoint::max())).ok()) co_return;
+    co_await update_entry(inode, {});
+    release_watch(inode);
+  }
+}
+
+std::shared_ptr<Event> DirectoryTracker::start_update(InodeId inode, std::vector<std::string> names) {
+  if (const auto watch = watches_.find(inode); watch != watches_.end()) watch->second.sequence = ++sequence_;
+  auto finished = std::make_shared<Event>();
+  if (tasks_.is_cancelled()) finished->set();
+  tasks_.spawn(set_event_after(update_entry(inode, std::move(names)), finished));
+  return finished;
+}
+
+Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> names) {
+  const Mutex::Permit lock = co_await update_mutex_.acquire();
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.config.lease_duration;
+  Status status;
+  do {
+    if (nodes_.find_current_node(inode) == nullptr) co_return;
+    status = co_await try_to_update_entry(inode, names);
+  } while (get_error_number(status) == EAGAIN && environment_.runtime.get_time() < deadline);
+  if (!status.ok()) environment_.count_event("directory_update_failure_count");
+}
+
+Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<std::string> names) {
+  if (inode == kRootInode) co_return Status();
+  const Result<Attributes> attributes = co_await call(&FileSystem::get_attributes, inode);
+  const NodeReference node = nodes_.find_current_node(inode);
+  if (attributes.ok() ? attributes->link_count == 0 : get_error_number(attributes.status()) == ESTALE) {
+    // The lookup fails or finds another inode, and the kernel drops the entry of the removed directory.
+    if (node != nullptr) (co_await agent_.stat_entry(node->location)).IgnoreError();
+    co_return Status();
+  }
+  if (!attributes.ok()) co_return attributes.status();
+  if (node != nullptr) names.push_back(node->location.name);
+  CO_ASSIGN_OR_RETURN(std::string name, co_await find_name(attributes->parent, inode, std::move(names)));
+  const NodeReference parent = nodes_.find_current_node(attributes->parent);
+  const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
+  if (node != nullptr && node->location == target && !node->may_have_moved) co_return Status();
+
+  const Status status = parent == nullptr ? make_error(EBADF) : co_await agent_.stat_entry(target);
+  switch (get_error_number(status)) {
+    case 0:
+      co_return node == nullptr ? status : co_await confirm_location(*node, target);
+    case EBADF:
+    case ELOOP:
+      // The kernel lacks the new parent, or has it below the directory.
+      CO_RETURN_IF_ERROR(co_await try_to_update_entry(attributes->parent, {}));
+      break;
+    case ESTALE:
+      // A lookup moves an entry only if the kernel's rename locks are free. A rename call waits for them.
+      if (node == nullptr) break;
+      environment_.count_event("probe_directory_moved_by_rename");
+      move_ = {node, target};
+      (co_await agent_.rename_entry(node->location, target)).IgnoreError();
+      move_.reset();
+      break;
+    case ENOENT:
+      break;
+    default:
+      co_return status;
+  }
+  co_return make_error(EAGAIN);
+}
+
+// Fails with EAGAIN if a lookup of the previous location may have made the kernel drop the moved entry.
+Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location location) {
+  nodes_.set_location(node, std::move(location));
+  const std::shared_ptr<EntryLookups> lookups = std::exchange(node.entry_lookups, nullptr);
+  // The kernel follows each drop with another LOOKUP. A thread that found no entry may send no further
+  // request.
+  const TimePoint deadline = environment_.runtime.get_time() + kEntryLookupTimeout;
+  while (lookups.use_count() > 1 && environment_.runtime.get_time() < deadline)
+    co_await environment_.runtime.sleep_for(200us);
+  node.may_have_moved = lookups != nullptr && lookups->has_failure;
+  co_return node.may_have_moved ? make_error(EAGAIN) : Status();
+}
+
+std::optional<Reply> DirectoryTracker::answer_move_request(const Request& request) {
+  if (request.header.opcode == FUSE_RENAME) {
+    if (!move_) return make_error(EIO);
+    nodes_.set_location(*move_->node, move_->target);
+    move_->node->may_have_moved = true;
+    return make_reply();
+  }
+  if (request.header.opcode != FUSE_LOOKUP || !move_) return std::nullopt;
+  const Location location{request.header.nodeid, request.get_string()};
+  if (location != move_->node->location || move_->node->lookup_count == 0) return make_error(ENOENT);
+  ++move_->node->lookup_count;
+  return make_reply(encode_entry(move_->node->id, move_->node->get_attributes()));
+}
+
+// An inode does not store its name, so without a matching candidate the directory is listed.
+Task<Result<std::string>> DirectoryTracker::find_name(InodeId directory, InodeId inode,
+                                                      std::vector<std::string> candidates) {
+  for (std::string& name : candidates) {
+    const Result<Attributes> attributes = co_await call(&FileSystem::lookup, directory, name);
+    if (attributes.ok() && attributes->inode == inode) co_return std::move(name);
+  }
+  for (uint64_t cookie = 0;;) {
+    const auto entries = co_await call(&FileSystem::read_directory, directory, cookie, kScanBatchSize);
+    if (get_error_number(entries.status()) == EIO) co_return entries.status();
+    if (!entries.ok() || entries->empty()) co_return make_error(EAGAIN, "the directory has moved again");
+    for (const DirectoryEntry& entry : *entries) {
+      if (entry.inode == inode && entry.name != "." && entry.name != "..") co_return entry.name;
+    }
+    cookie = entries->back().cookie;
+  }
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "fs/node.h"
+#include "fuse/kernel_agent.h"
+
+namespace gyrefs::fuse {
+
+// Keeps the kernel's entry of each cached directory where the directory is.
+//
+// getcwd, ".." and the links in /proc follow cached entries without a request. So the node watches each
+// directory that the kernel has looked up. When another node renames or removes one, the agent looks it up
+// again before that call returns, upon which the kernel moves or drops its entry.
+class DirectoryTracker {
+ public:
+  DirectoryTracker(const Environment& environment, Node& node, NodeTable& nodes, MountIdentity mount);
+
+  // FileSystem::lookup. A directory is watched from before the returned result was valid. The caller adds the
+  // result to the table without a suspension.
+  Task<Result<Attributes>> look_up_entry(const Request& request);
+  // Ends the watch of `inode` if the kernel has no id for it.
+  void release_watch(InodeId inode);
+  // For the end of an incarnation, during which notices may have been missed.
+  void renew_watches();
+
+  // Moves or drops the entry of `inode` in the background. `names` are candidates for its new name. The event
+  // is set afterwards.
+  std::shared_ptr<Event> start_update(InodeId inode, std::vector<std::string> names);
+  bool is_agent_request(const Request& request) const { return agent_.is_sender_of(request); }
+  // Returns the reply to a request with which the agent moves an entry, and nullopt for other requests.
+  std::optional<Reply> answer_move_request(const Request& request);
+
+ private:
+  struct Watch {
+    FileHandle handle;
+    // The value of sequence_ after the start of the watch, or its last notice.
+    uint64_t sequence = 0;
+  };
+  struct Move {
+    NodeReference node;
+    Location target;
+  };
+
+  template <typename Method, typename... Arguments>
+  auto call(Method method, Arguments... arguments) {
+    return node_.call(environment_.runtime.get_time() + environment_.config.operation_timeout, method,
+                      arguments...);
+  }
+  Task<Status> add_watch(InodeId inode, TimePoint deadline);
+  Task<> close_watch(FileHandle handle);
+  Task<> renew_each_watch(std::vector<InodeId> inodes);
+  Task<> update_entry(InodeId inode, std::vector<std::string> names);
+  // Fails with EAGAIN if it must be repeated.
+  Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
+  Task<Status> confirm_location(KernelNode& node, Location location);
+  Task<Result<std::string>> find_name(InodeId directory, InodeId inode, std::vector<std::string> candidates);
+
+  Environment environment_;
+  Node& node_;
+  NodeTable& nodes_;
+  KernelAgent agent_;
+  absl::flat_hash_map<InodeId, Watch> watches_;
+  uint64_t sequence_ = 0;
+  // Held during an update.
+  Mutex update_mutex_;
+  // The rename call that the agent is making.
+  std::optional<Move> move_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

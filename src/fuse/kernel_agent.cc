@@ -1,0 +1,83 @@
+#include "fuse/kernel_agent.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "runtime/linux/linux_runtime.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+AgentEntry make_agent_entry(const Location& location) {
+  AgentEntry entry{.directory_id = location.parent};
+  location.name.copy(entry.name.data(), entry.name.size() - 1);
+  return entry;
+}
+
+}  // namespace
+
+Task<Result<AgentResult>> KernelAgent::stat_node(NodeId id) {
+  return execute_command({.entry = {.directory_id = id}});
+}
+
+Task<Status> KernelAgent::stat_entry(Location location) {
+  co_return (co_await execute_command({.entry = make_agent_entry(location)})).status();
+}
+
+Task<Status> KernelAgent::rename_entry(Location source, Location target) {
+  co_return (
+      co_await execute_command({.entry = make_agent_entry(source), .target = make_agent_entry(target)}))
+      .status();
+}
+
+Task<Result<AgentResult>> KernelAgent::execute_command(AgentCommand command) {
+  const Mutex::Permit lock = co_await mutex_.acquire();
+  if (!socket_) CO_RETURN_IF_ERROR(start_process());
+  environment_.count_event("agent_command_count");
+  command.sequence = ++last_sequence_;
+  const int descriptor = socket_->native_handle();
+  ssize_t size = send(descriptor, &command, sizeof(command), MSG_DONTWAIT | MSG_NOSIGNAL);
+  // The results of cancelled commands come first.
+  AgentResult result;
+  while (size > 0 && result.sequence != command.sequence) {
+    while ((size = recv(descriptor, &result, sizeof(result), MSG_DONTWAIT)) < 0 && errno == EAGAIN) {
+      co_await wait_until_ready(*socket_, Descriptor::wait_read);
+    }
+  }
+  if (size <= 0) {
+    socket_.reset();
+    environment_.runtime.post_to_worker([process_id = process_id_] { waitpid(process_id, nullptr, 0); });
+    co_return make_error(EAGAIN, "the agent process has ended");
+  }
+  if (result.error_number != 0) co_return make_error(result.error_number);
+  co_return result;
+}
+
+Status KernelAgent::start_process() {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) return make_error(errno);
+  Descriptor socket(dynamic_cast<LinuxRuntime&>(environment_.runtime).get_event_loop().get_context(),
+                    sockets[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const absl::Cleanup release_resources = [&] {
+    posix_spawn_file_actions_destroy(&actions);
+    close(sockets[1]);
+  };
+  posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
+  // The agent must not keep the daemon's connections open after its death.
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  const std::array<const char*, 5> arguments{"gyrefs", kAgentCommandName, mount_.path.c_str(),
+                                             mount_.device.c_str(), nullptr};
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr,
+                                const_cast<char**>(arguments.data()), environ);
+  if (error != 0) return make_error(error);
+  process_id_ = process_id;
+  socket_.emplace(std::move(socket));
+  return {};
+}
+
+}  // namespace gyrefs::fuse

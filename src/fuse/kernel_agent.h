@@ -1,0 +1,51 @@
+#pragma once
+
+#include "fuse/agent_process.h"
+#include "fuse/node_table.h"
+#include "fuse/request.h"
+#include "runtime/environment.h"
+#include "runtime/linux/event_loop.h"
+
+namespace gyrefs::fuse {
+
+struct MountIdentity {
+  std::string path;
+  // "MAJOR:MINOR".
+  std::string device;
+};
+
+// A child process that makes system calls on the daemon's own mount, one at a time. It starts on first use.
+//
+// No notification lowers a cached size, replaces a cached mode or moves a directory entry. Only the reply to
+// a request does, and the agent causes such requests. It is a process because a thread that waits for its own
+// process could be neither stopped nor killed.
+//
+// The calls fail with EBADF if the kernel has no inode for a node id, with EPERM if the daemon lacks
+// CAP_DAC_READ_SEARCH, and with ENODEV if the mount is no longer at its path.
+class KernelAgent {
+ public:
+  KernelAgent(const Environment& environment, MountIdentity mount)
+      : environment_(environment), mount_(std::move(mount)) {}
+
+  bool is_sender_of(const Request& request) const { return socket_ && request.header.pid == process_id_; }
+  // Causes a GETATTR, and returns the attributes that the kernel has afterwards. Takes no inode lock.
+  Task<Result<AgentResult>> stat_node(NodeId id);
+  // Causes a LOOKUP.
+  Task<Status> stat_entry(Location location);
+  // Causes a LOOKUP of each location, and a RENAME.
+  Task<Status> rename_entry(Location source, Location target);
+
+ private:
+  Task<Result<AgentResult>> execute_command(AgentCommand command);
+  Status start_process();
+
+  Environment environment_;
+  const MountIdentity mount_;
+  Mutex mutex_;
+  // The process ends when this is closed.
+  std::optional<Descriptor> socket_;
+  uint32_t process_id_ = 0;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,166 @@
+"""getcwd and ".." follow the kernel's cached directory entries, which other nodes rename and remove."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+
+import pytest
+from fault_support import SHORT_LEASE
+from harness import open_descriptor, run_concurrently, wait_until
+from system_calls import RENAME_EXCHANGE, expect_error, rename_with_flags
+
+pytestmark = pytest.mark.sanitizer
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=3)
+
+
+def get_cached_path(descriptor):
+    """Like getcwd, this sends no request."""
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+@pytest.mark.parametrize("target", ["renamed", "other/moved", "new/unknown/moved"])
+def test_working_directory_follows_remote_rename_of_ancestor(cluster, target):
+    local, remote, _ = cluster.mounts
+    for path in [local / "run/output", local / "other", remote / "new/unknown"]:
+        path.mkdir(parents=True)
+    (remote / target).with_name("sibling").write_text("data")
+    with contextlib.chdir(local / "run/output"):
+        (remote / "run").rename(remote / target)
+        (remote / "run/output").mkdir(parents=True)
+        assert os.getcwd() == str(local / target / "output")
+        with open("../../sibling") as file:
+            assert file.read() == "data"
+
+
+def test_working_directories_follow_remote_exchange(cluster):
+    local, remote, _ = cluster.mounts
+    for name in ["first", "parent/second"]:
+        (remote / name).mkdir(parents=True)
+    with (open_descriptor(local / "first", os.O_PATH) as first,
+          open_descriptor(local / "parent/second", os.O_PATH) as second):
+        rename_with_flags(remote / "first", remote / "parent/second", RENAME_EXCHANGE)
+        assert get_cached_path(first) == str(local / "parent/second")
+        assert get_cached_path(second) == str(local / "first")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["rmdir", "rename"])
+def test_removed_working_directory_has_no_path(cluster, is_replaced):
+    local, remote, _ = cluster.mounts
+    (remote / "run").mkdir()
+    (remote / "next").mkdir()
+    with contextlib.chdir(local / "run"):
+        if not is_replaced:
+            (remote / "run").rmdir()
+        (remote / "next").rename(remote / "run")
+        with expect_error(errno.ENOENT):
+            os.getcwd()
+
+
+def make_file_mover(root, name):
+    """Returns a function that keeps the kernel's rename mutex of `root` busy."""
+    paths = [root / f"{name}-{index}" / "file" for index in range(2)]
+    for path in paths:
+        path.parent.mkdir()
+    paths[0].touch()
+    return lambda: paths[0].rename(paths[1]).rename(paths[0])
+
+
+def test_moves_arrive_while_local_renames_hold_the_kernel_locks(cluster):
+    local, remote, _ = cluster.mounts
+    names = ["0/moved", "1/moved"]
+    (remote / "1").mkdir()
+    (remote / names[0]).mkdir(parents=True)
+
+    def move_and_check(descriptor):
+        for index in range(100):
+            source, target = names[index % 2], names[1 - index % 2]
+            (remote / source).rename(remote / target)
+            assert get_cached_path(descriptor) == str(local / target)
+            assert (local / target).is_dir()
+
+    def look_up_both_names():
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                os.stat(local / name)
+
+    with open_descriptor(local / names[0], os.O_PATH) as descriptor:
+        run_concurrently([lambda: move_and_check(descriptor)],
+                         background=[look_up_both_names, *(make_file_mover(local, name) for name in "ab")])
+    assert cluster.get_stats(0)["probe_directory_moved_by_rename"] > 0
+
+
+def test_nodes_that_move_directories_for_each_other_do_not_deadlock(cluster):
+    for index in range(3):
+        (cluster.mounts[0] / "0" / str(index)).mkdir(parents=True)
+    (cluster.mounts[0] / "1").mkdir()
+
+    def move_directory(index):
+        for step in range(41):
+            root = cluster.mounts[index]
+            (root / str(step % 2) / str(index)).rename(root / str(1 - step % 2) / str(index))
+
+    with contextlib.ExitStack() as stack:
+        descriptors = {str(mount / "1" / name): stack.enter_context(open_descriptor(mount / "0" / name, os.O_PATH))
+                       for mount in cluster.mounts for name in "012"}
+        run_concurrently([lambda index=index: move_directory(index) for index in range(3)])
+        wait_until(lambda: all(get_cached_path(descriptor) == path for path, descriptor in descriptors.items()))
+    assert all(cluster.get_stats(index)["expulsion_count"] == 0 for index in range(3))
+
+
+def test_directory_stays_usable_after_opposite_renames(cluster):
+    """Each kernel may take the directory for the replaced target of its own rename."""
+    first, second, _ = cluster.mounts
+    (first / "0").mkdir()
+    (first / "0/file").touch()
+
+    def rename_repeatedly(source, target):
+        for _ in range(300):
+            with contextlib.suppress(FileNotFoundError):
+                source.rename(target)
+
+    run_concurrently([lambda: rename_repeatedly(first / "0", first / "1"),
+                      lambda: rename_repeatedly(second / "1", second / "0")])
+    for mount in cluster.mounts:
+        [name] = os.listdir(mount)
+        assert (mount / name / "file").is_file()
+
+
+def test_only_nodes_that_have_looked_up_a_directory_are_told(cluster):
+    local, remote, _ = cluster.mounts
+    (remote / "first").mkdir()
+    (remote / "first").rename(remote / "second")
+    assert "directory_notice_count" not in cluster.get_stats(1)
+    os.stat(local / "second")
+    (remote / "second").rename(remote / "third")
+    assert cluster.get_stats(1)["directory_notice_count"] == 1
+
+
+def test_node_catches_up_with_moves_after_its_expulsion(make_cluster):
+    cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE)
+    local, remote = cluster.mounts
+    (remote / "first").mkdir()
+    with open_descriptor(local / "first", os.O_PATH) as descriptor:
+        cluster.pause("node-0")
+        (remote / "first").rename(remote / "second")
+        cluster.resume("node-0")
+        wait_until(lambda: get_cached_path(descriptor) == str(local / "second"))
+        (remote / "second").rename(remote / "third")
+        assert get_cached_path(descriptor) == str(local / "third")
+
+
+def test_killed_agent_is_replaced(cluster):
+    local, remote, _ = cluster.mounts
+    (remote / "0").mkdir()
+    with open_descriptor(local / "0", os.O_PATH) as descriptor:
+        for index in range(3):
+            (remote / str(index)).rename(remote / str(index + 1))
+            assert get_cached_path(descriptor) == str(local / str(index + 1))
+            agent = int(subprocess.check_output(
+                ["pgrep", "--parent", str(cluster.pids["node-0"]), "--full", "kernel-agent"]))
+            os.kill(agent, signal.SIGKILL)

@@ -1,0 +1,106 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "fuse/thread_table.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+const Location kFileLocation{FUSE_ROOT_ID, "file"};
+constexpr Attributes kFileAttributes{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
+
+TEST(NodeTableTest, KeepsIdWhileFileGrowsAndUntilLastForget) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const NodeId id = nodes.add_lookup(kFileAttributes, kFileLocation)->id;
+  Attributes grown = kFileAttributes;
+  grown.size = 200;
+  grown.generation = 1;
+  EXPECT_EQ(nodes.add_lookup(grown, kFileLocation)->id, id);
+  EXPECT_EQ(nodes.forget_lookups(id, 1), nullptr);
+  EXPECT_NE(nodes.forget_lookups(id, 1), nullptr);
+  EXPECT_EQ(nodes.find_node(id), nullptr);
+  EXPECT_NE(nodes.add_lookup(grown, kFileLocation)->id, id);
+}
+
+TEST(NodeTableTest, GivesNewIdAfterTruncationAndIgnoresLateResult) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const NodeId first_id = nodes.add_lookup(kFileAttributes, kFileLocation)->id;
+  Attributes truncated = kFileAttributes;
+  truncated.size = 10;
+  truncated.generation = 1;
+  const NodeReference node = nodes.add_lookup(truncated, kFileLocation);
+  EXPECT_NE(node->id, first_id);
+  EXPECT_EQ(nodes.add_lookup(kFileAttributes, kFileLocation), node);
+  EXPECT_EQ(node->get_attributes().size, 10);
+  EXPECT_EQ(nodes.get_nodes(kFileAttributes.inode).size(), 2);
+}
+
+TEST(NodeTableTest, GivesNewIdAfterPermissionChangeOnlyToTypesWithoutLocalState) {
+  for (const uint32_t type : {S_IFREG, S_IFLNK, S_IFCHR, S_IFDIR, S_IFIFO, S_IFSOCK}) {
+    Metrics metrics;
+    NodeTable nodes(metrics);
+    const Attributes before{.inode = 7, .mode = type | 0644};
+    const NodeReference first = nodes.add_lookup(before, kFileLocation);
+    const NodeReference second =
+        nodes.add_lookup({.inode = 7, .mode = type | 0600, .permission_version = 1}, kFileLocation);
+    EXPECT_EQ(first == second, type == S_IFDIR || type == S_IFIFO || type == S_IFSOCK);
+    EXPECT_TRUE(first->has_outdated_permissions);
+    EXPECT_EQ(nodes.add_lookup(before, kFileLocation)->get_attributes().mode, type | 0600);
+  }
+}
+
+TEST(NodeTableTest, FollowsLocalRenames) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const Location other_location{FUSE_ROOT_ID, "other"};
+  const NodeReference first = nodes.add_lookup(kFileAttributes, kFileLocation);
+  const NodeReference second = nodes.add_lookup({.inode = 8, .mode = S_IFDIR}, other_location);
+  nodes.move_entry(kFileLocation, other_location, true);
+  EXPECT_EQ(first->location, other_location);
+  EXPECT_EQ(second->location, kFileLocation);
+  nodes.move_entry(other_location, kFileLocation, false);
+  nodes.forget_lookups(second->id, 1);
+  nodes.move_entry(kFileLocation, {FUSE_ROOT_ID, "third"}, false);
+  EXPECT_EQ(first->location.name, "third");
+}
+
+TEST(CachedSizeTest, TreatsWriteThatOverlapsTruncationAsPossiblyEarlier) {
+  CachedSize size;
+  size.record_extension(0, 100);
+  EXPECT_FALSE(size.may_be_too_high());
+  size.record_size(1, 10);
+  EXPECT_TRUE(size.may_be_too_high());
+  size.begin_refresh();
+  size.record_extension(0, 50);
+  size.finish_refresh(10);
+  EXPECT_TRUE(size.may_be_too_high());
+  size.begin_refresh();
+  size.finish_refresh(10);
+  EXPECT_FALSE(size.may_be_too_high());
+  EXPECT_EQ(size.get_upper_bound(), 10);
+}
+
+TEST(ThreadTableTest, RecognizesRenameByAdjacentLookupsOfTwoNames) {
+  ThreadTable threads;
+  const Location target{FUSE_ROOT_ID, "target"};
+  Request request{.header = {.opcode = FUSE_LOOKUP, .pid = 5}};
+  ThreadState& thread = threads.get_state(request);
+  thread.record_lookup({kFileLocation, 2});
+  EXPECT_EQ(thread.find_rename_source(kFileLocation), nullptr);
+  // The kernel repeats a lookup whose result differs from its cached entry.
+  for (int count = 0; count < 2; ++count) {
+    threads.begin_request(request, TimePoint());
+    EXPECT_EQ(thread.find_rename_source(target)->result, 2);
+    thread.record_lookup({target, 3});
+  }
+  request.header.opcode = FUSE_GETATTR;
+  threads.begin_request(request, TimePoint());
+  EXPECT_EQ(thread.find_rename_source(kFileLocation), nullptr);
+}
+
+}  // namespace
+}  // namespace gyrefs::fuse
