@@ -37,10 +37,9 @@ class LockClient::Implementation : ShardClient::Handler {
       co_await lower_mode(lock, TokenMode::kNone);
     // A release that crosses the grant, for another call of the owner, removes a part of it.
     while (lock.mode != TokenMode::kNone && !is_held(lock)) {
-      if (environment_.runtime.get_time() >= deadline)
-        co_return make_error(EIO, "the lock request timed out");
-      const Status status = co_await run_until_first(environment_.runtime, request_lock(lock, cancellation),
-                                                     wait_for_timeout(cancellation, deadline));
+      const Status status =
+          co_await run_until_first(environment_.runtime, request_lock(lock, cancellation, deadline),
+                                   wait_for_timeout(cancellation, deadline));
       if (status.ok() || is_held(lock)) continue;
       if (GYREFS_GUARD(lock_withdrawal)) withdraw_request(lock);
       co_return status;
@@ -71,7 +70,8 @@ class LockClient::Implementation : ShardClient::Handler {
     return entry != owners_.end() && entry->second.held.get_ranges(lock.mode).contains(lock.range);
   }
 
-  Task<Status> request_lock(FileLock lock, Event* cancellation) {
+  Task<Status> request_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
+    if (environment_.runtime.get_time() >= deadline) co_return make_error(EIO, "the lock request timed out");
     TokenMessage request = make_message(MessageType::kAcquire, lock);
     request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
     ++owners_[get_owner_key(lock)].request_count;
