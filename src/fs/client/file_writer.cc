@@ -135,6 +135,8 @@ Task<Result<TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range r
     co_await log_.wait_for_space();
     TokenPin pin =
         co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+    // If the call times out in the log, this node's cached pages must not show the old data meanwhile (I14).
+    co_await inodes_.invalidate_pages(inode->id, range);
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
     // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
     if (!log_.is_full() && context_.has_metadata_space(use)) co_return pin;

@@ -65,6 +65,8 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
     const Range range{sets_explicit_time ? 0 : *changes.size, kInfinity};
     data_pin = co_await context_.tokens.acquire(cached->get_key(TokenKind::kData), TokenMode::kWrite, range);
     if (GYREFS_GUARD(truncate_flush)) co_await flusher_.flush(cached);
+    // If the call times out in the commit, this node's cached pages must not outlast it (I14).
+    if (changes.size) co_await inodes_.invalidate_pages(id, {*changes.size, kInfinity});
   }
 
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
