@@ -154,8 +154,8 @@ void add_check_command(CLI::App& parent) {
       ->required();
   add_duration_option(command, "--clock-skew", arguments->options.clock_skew_us,
                       "Greatest difference between the clocks of two machines");
-  add_duration_option(command, "--operation-timeout", arguments->options.operation_timeout_us,
-                      "The cluster's operation_timeout");
+  // Accepted for existing scripts. A call that times out is checked like any other that fails.
+  command.add_option("--operation-timeout")->group("");
   command.add_flag("--json", arguments->prints_json, "Print the result as JSON");
   set_action(command, [=] {
     return bench::check_history_files(arguments->paths, arguments->options, arguments->prints_json);

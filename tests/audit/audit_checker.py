@@ -10,8 +10,6 @@ from collections.abc import Iterable, Iterator
 from audit_history import INITIAL_VALUE, Call, Fault
 
 STALL_LIMIT = 60
-# A call that fails at the default operation_timeout of 55 s may still take effect later.
-MINIMUM_TIMEOUT = 54
 # A node may learn of its expulsion, and rejoin, this long after its fault has ended.
 REJOIN_TIME = 30
 # The errors of a node that is dead, is unmounting or has been expelled.
@@ -27,8 +25,8 @@ def select_acknowledged(calls: Iterable[Call], *kinds: str) -> list[Call]:
 
 
 def get_effect_deadline(write: Call) -> float:
-    """Returns the time after which `write` must not take effect. A failed data write is fenced (P4)."""
-    is_fenced = write.kind == "write" and write.end - write.start < MINIMUM_TIMEOUT
+    """Returns the time after which `write` must not take effect. Only an aborted append has none (P4)."""
+    is_fenced = write.kind == "write" or write.error == "EIO"
     return write.end if write.is_acknowledged or is_fenced else math.inf
 
 

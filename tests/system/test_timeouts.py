@@ -25,6 +25,8 @@ def test_append_that_timed_out_has_no_later_effect(make_cluster):
                 os.write(descriptor, bytes(100 * KIB))
         finally:
             cluster.resume("node-1")
+        # The metanode receives the failed append meanwhile.
+        time.sleep(1)
         os.write(descriptor, b"third")
     assert observer_path.read_bytes() == b"first second third"
 

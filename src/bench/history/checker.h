@@ -12,8 +12,6 @@ constexpr Duration kMaxStall = 60s;
 struct CheckOptions {
   // The greatest difference between the clocks of two machines.
   uint64_t clock_skew_us = 0;
-  // The setting of the cluster.
-  uint64_t operation_timeout_us = 55'000'000;
 };
 
 struct Violation {

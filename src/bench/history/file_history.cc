@@ -8,13 +8,12 @@ namespace {
 using enum OperationKind;
 
 // Returns the time after which the operation can no longer take effect.
-WallTime get_effect_deadline(const Operation& operation, const CheckOptions& options) {
-  if (operation.has_succeeded()) return *operation.end_time;
-  // A call that timed out, or whose caller was killed, may still be running in its node.
-  const WallTime timeout = options.operation_timeout_us * 1000;
-  if (!operation.end_time || *operation.end_time - operation.begin_time >= timeout * 0.99) return kNever;
-  // Otherwise the node is dead or expelled. Later accesses to the range of a write wait for its recovery, but
-  // a request to a metanode can be accepted until the node is fenced.
+WallTime get_effect_deadline(const Operation& operation) {
+  // A call whose caller was killed may still be running in its node.
+  if (!operation.end_time) return kNever;
+  if (operation.has_succeeded() || operation.error_number == EIO) return *operation.end_time;
+  // Otherwise the mount may have been aborted. Later accesses to the range of a write wait for its recovery,
+  // but a request to a metanode can be accepted until its lease ends.
   return *operation.end_time + (operation.kind == kWrite ? 0 : kMaxStall.count());
 }
 
@@ -41,7 +40,7 @@ FileHistory::FileHistory(const std::vector<const Operation*>& operations, const 
     }
     const bool is_observation = has_succeeded && (operation->kind == kRead || operation->kind == kStat);
     if (!is_observation && !operation->is_mutation()) continue;
-    const WallTime deadline = get_effect_deadline(*operation, options);
+    const WallTime deadline = get_effect_deadline(*operation);
     events_.push_back({operation, get_effect_range(*operation), operation->begin_time - margin,
                        deadline == kNever ? kNever : deadline + margin, has_succeeded});
     if (is_observation) continue;

@@ -147,8 +147,15 @@ TEST_F(HistoryTest, DetectsWriteThatTakesEffectAfterItsNodeWasExpelled) {
   add_write(0, 1);
   add_read(0, 1, {{zombie, 0, 1}});
   EXPECT_THAT(get_violated_promises(), ElementsAre(kP4));
-  // A call that timed out is still in doubt.
-  EXPECT_THAT(get_violated_promises({.operation_timeout_us = 1'000'000}), IsEmpty());
+}
+
+TEST_F(HistoryTest, DetectsWriteThatTakesEffectAfterItTimedOut) {
+  const uint64_t late = add_write(0, 1);
+  get_operation(late).error_number = EIO;
+  get_operation(late).begin_time -= 55 * kSecond;
+  add_write(0, 1);
+  add_read(0, 1, {{late, 0, 1}});
+  EXPECT_THAT(get_violated_promises(), ElementsAre(kP4));
 }
 
 TEST_F(HistoryTest, DetectsLongStallAndUnexplainedError) {
