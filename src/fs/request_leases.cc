@@ -19,9 +19,9 @@ proto::RequestLease RequestLeases::Request::grant_lease(Incarnation metanode) {
   const auto [remote_time, local_time] = sample->second;
   // A sample from after the deadline gives no lower bound of the metanode's clock at the deadline.
   if (lease_end_ <= local_time) return lease;
+  const TimePoint remote_end = remote_time + subtract_drift_margin(lease_end_ - local_time);
   lease.set_metanode(metanode);
-  lease.set_end_time(
-      (remote_time + subtract_drift_margin(lease_end_ - local_time)).time_since_epoch().count());
+  lease.set_end_time(remote_end.time_since_epoch().count());
   return lease;
 }
 

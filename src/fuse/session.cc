@@ -1,7 +1,9 @@
 #include "fuse/session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
 
+#include "cluster/lease_timing.h"
 #include "cluster/membership.h"
 #include "runtime/combinators.h"
 
@@ -93,7 +95,12 @@ Task<> Session::shut_down(LeaseListener& supervisor) {
   co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
   co_await supervisor.end_lease();
   for (const auto& [number, file] : files_.get_files()) request_tasks_.spawn(opens_.release_file(number));
-  co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests());
+  if (!co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests())) {
+    // The operation of a cancelled request would run on, and could take effect after its reply (I14).
+    co_await context_.node.shut_down();
+    co_await run_with_timeout(environment_.runtime, LeaseTiming(environment_.config).request,
+                              wait_for_requests());
+  }
   request_tasks_.cancel();
 }
 
@@ -127,7 +134,10 @@ Task<> Session::serve_request(Request request) {
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
-  if (!reply.ok() && get_error_number(reply.status()) == EIO) ++io_error_count_;
+  if (!reply.ok() && get_error_number(reply.status()) == EIO) {
+    ++io_error_count_;
+    if (is_change(header.opcode)) background_tasks_.spawn(refresh_cached_size(get_changed_node(request)));
+  }
   if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
     threads_.get_state(request).retained_lookup_count = kRetainedLookupCount;
   }
@@ -145,6 +155,20 @@ Task<> Session::serve_request(Request request) {
                        : header.opcode == FUSE_WRITE ? write_latency_
                                                      : metadata_latency_;
   latency.record(environment_.runtime.get_time() - start_time);
+}
+
+NodeReference Session::get_changed_node(const Request& request) const {
+  if (request.header.opcode != FUSE_COPY_FILE_RANGE) return request.node;
+  return nodes_.find_node(request.get_argument<fuse_copy_file_range_in>().nodeid_out);
+}
+
+// The kernel learns the result of this node's own change from the reply, and an error carries none.
+Task<> Session::refresh_cached_size(NodeReference node) {
+  if (!S_ISREG(node->attributes.mode)) co_return;
+  const InodeId inode = node->attributes.inode;
+  const Result<Attributes> attributes = co_await context_.node.run(
+      [inode](FileSystem& file_system) { return file_system.get_attributes(inode); }, TimePoint::max());
+  if (attributes.ok()) co_await cache_.update_size(inode, attributes->generation, attributes->size);
 }
 
 // If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.

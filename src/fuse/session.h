@@ -24,6 +24,8 @@ class Session {
   Task<> serve_request(Request request);
   Task<Reply> read_pages(const Request& request);
   Task<Reply> handle_request(Request& request);
+  NodeReference get_changed_node(const Request& request) const;
+  Task<> refresh_cached_size(NodeReference node);
   Task<bool> wait_for_requests();
 
   Environment environment_;

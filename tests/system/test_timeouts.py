@@ -5,6 +5,7 @@ import os
 import select
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness import KIB, open_descriptor, run_concurrently, wait_until
@@ -89,3 +90,30 @@ def test_signal_ends_a_lock_wait_without_a_manager_and_leaves_no_lock(make_clust
         finally:
             os.kill(waiter_pid, signal.SIGKILL)
             os.waitpid(waiter_pid, 0)
+
+
+def test_kernel_shows_a_write_that_timed_out_in_the_log(make_cluster):
+    cluster = make_cluster(nodes=1, operation_timeout="2s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    read_end, write_end = os.pipe()
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor, ThreadPoolExecutor(1) as reader:
+        os.write(descriptor, b"old")
+
+        def read_cached_pages():
+            """sendfile reads the page cache, and stops at the kernel's cached size."""
+            size = os.sendfile(write_end, descriptor, 0, 100)
+            return os.read(read_end, size)
+
+        assert read_cached_pages() == b"old"
+        cluster.pause(*block_servers)
+        try:
+            with expect_error(errno.EIO):
+                os.pwrite(descriptor, b"new data", 0)
+            first_read = reader.submit(read_cached_pages)
+            wait([first_read], timeout=0.5)
+        finally:
+            cluster.resume(*block_servers)
+        first_data = b"" if first_read.exception() else first_read.result()
+        final_data = os.pread(descriptor, 100, 0)
+        assert final_data.startswith(first_data)
+        wait_until(lambda: read_cached_pages() == final_data)

@@ -1,5 +1,6 @@
 #include "fs/metanode/appender.h"
 
+#include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
@@ -102,6 +103,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   for (const auto& group : batch) {
     for (Append& append : *group) appends.push_back(&append);
   }
+  GYREFS_CHECK_INVARIANT(I14, inode.lock != nullptr);
   std::vector<Task<>> confirmations;
   for (Append* append : appends) {
     if (!context_.request_leases.is_unexpired(append->request->lease()))
