@@ -101,7 +101,8 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   const int error_number = get_error_number(reply.status());
   call.continuing_opcodes = get_continuing_opcodes(request, error_number, call.continuing_opcodes);
   call.reply_time = now;
-  // The wait for a file lock is no stall. The request's deadline counts from the end of that wait.
+  // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
+  // wait.
   if (request.header.opcode == FUSE_SETLKW) call.start_time = begin = request.deadline - timeout_;
   if (error_number == EIO && now >= request.deadline) {
     std::erase_if(timeout_times_, [&](const auto& entry) { return now > entry.second + kStallDuration; });

@@ -17,10 +17,18 @@ Task<> set_event_at(Runtime& runtime, TimePoint deadline, std::shared_ptr<Event>
   event->set();
 }
 
+// The timeout of a blocking request starts when its wait for the lock ends or is interrupted.
+void start_timeout(const Environment& environment, Request& request) {
+  request.deadline =
+      std::min(request.deadline, environment.runtime.get_time() + environment.config.operation_timeout);
+}
+
 // An interrupted caller cannot be killed before it has its answer, even if the node has no lease with
 // which to confirm it. LockClient has withdrawn the request by then.
-Task<Status> fail_after_cancellation(Environment environment, std::shared_ptr<Event> cancellation) {
+Task<Status> fail_after_cancellation(Environment environment, std::shared_ptr<Event> cancellation,
+                                     Request& request) {
   co_await cancellation->wait();
+  start_timeout(environment, request);
   co_await environment.runtime.sleep_for(2 * LockClient::kCancellationTimeout);
   co_return make_error(EIO, "the cancellation of a lock request timed out");
 }
@@ -40,15 +48,15 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   const auto input = request.get_argument<fuse_lk_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
   const FileLock lock = decode_lock(file.inode, input);
-  const uint64_t unique = request.header.unique;
   Status status;
   if (request.header.opcode == FUSE_SETLKW && lock.mode != TokenMode::kNone) {
-    status = co_await wait_for_lock(unique, file, lock, TimePoint::max());
-    request.deadline = context_.runtime.get_time() + context_.config.operation_timeout;
+    request.deadline = TimePoint::max();
+    status = co_await wait_for_lock(request, file, lock, TimePoint::max());
+    start_timeout(context_, request);
   } else {
     status = co_await context_.call(request, &FileSystem::set_lock, file, lock, nullptr);
     if (lock.family == LockFamily::kFlock && get_error_number(status) == EAGAIN) {
-      status = co_await wait_for_lock(unique, file, lock, context_.runtime.get_time() + kReleaseGracePeriod);
+      status = co_await wait_for_lock(request, file, lock, context_.runtime.get_time() + kReleaseGracePeriod);
       if (get_error_number(status) == EINTR) status = make_error(EAGAIN);
     }
   }
@@ -69,8 +77,9 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   co_return make_empty_reply(status);
 }
 
-Task<Status> LockRequests::wait_for_lock(uint64_t unique, FileHandle file, FileLock lock,
+Task<Status> LockRequests::wait_for_lock(Request& request, FileHandle file, FileLock lock,
                                          TimePoint cancellation_time) {
+  const uint64_t unique = request.header.unique;
   const auto cancellation = std::make_shared<Event>();
   if (is_shutting_down_ || std::erase(unmatched_interrupts_, unique) > 0) cancellation->set();
   lock_waits_[unique] = cancellation;
@@ -81,7 +90,7 @@ Task<Status> LockRequests::wait_for_lock(uint64_t unique, FileHandle file, FileL
     return file_system.set_lock(file, lock, cancellation.get());
   };
   co_return co_await run_until_first(context_.runtime, context_.node.run(request_lock, TimePoint::max()),
-                                     fail_after_cancellation(context_, cancellation));
+                                     fail_after_cancellation(context_, cancellation, request));
 }
 
 Task<Status> LockRequests::release_locks(FileHandle file, OpenFileTable::LockOwner owner,

@@ -19,8 +19,9 @@ class LockRequests {
   void shut_down();
 
  private:
-  // Gives up with EINTR at `cancellation_time`, or after an interrupt.
-  Task<Status> wait_for_lock(uint64_t unique, FileHandle file, FileLock lock, TimePoint cancellation_time);
+  // Gives up with EINTR at `cancellation_time`, or after an interrupt, which also starts the timeout of
+  // `request`.
+  Task<Status> wait_for_lock(Request& request, FileHandle file, FileLock lock, TimePoint cancellation_time);
 
   SessionContext context_;
   // The cancellation event of each lock request that waits.
