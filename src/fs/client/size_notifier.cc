@@ -85,6 +85,8 @@ Task<Result<proto::SizeNoticeReply>> SizeNotifier::answer_notice(const proto::Si
     publication.observe_generation(notice.generation());
     reply.set_is_watching(publication.reader_count > 0);
     publication.is_registered &= reply.is_watching();
+    if (notice.has_announced_size())
+      publication.observe_announcement({notice.generation(), notice.announced_size()});
     if (notice.has_size()) {
       co_await inodes_.update_size(inode, {notice.generation(), notice.size()});
     } else {

@@ -19,6 +19,7 @@ class SizeAnnouncer {
  private:
   NodeContext context_;
   SizeNotifier& notifier_;
+  Histogram& latency_ = context_.metrics.get_histogram("size_announcement_latency");
 };
 
 }  // namespace gyrefs

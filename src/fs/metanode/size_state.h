@@ -59,7 +59,8 @@ struct SizeState {
   std::map<Incarnation, uint64_t> watchers;
   // Every watcher has this version, or fetches a later one before its open returns.
   SizeVersion announced;
-  bool is_announcing = false;
+  SizeVersion started;
+  int announcement_count = 0;
   Condition announcement_finished;
 };
 
