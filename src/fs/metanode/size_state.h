@@ -59,8 +59,7 @@ struct SizeState {
   std::map<Incarnation, uint64_t> watchers;
   // Every watcher has this version, or fetches a later one before its open returns.
   SizeVersion announced;
-  SizeVersion started;
-  int announcement_count = 0;
+  bool is_announcing = false;
   Condition announcement_finished;
 };
 
