@@ -1,0 +1,208 @@
+// Delegations, their recall, and the announcement of sizes.
+
+#include "file_system_fixture.h"
+#include "simulation/kernel_sizes.h"
+
+namespace gyrefs {
+namespace {
+
+// The file has committed data and two dirty writers, so a stat asks only the holders of a delegation.
+class SizePublicationTest : public FileSystemFixture {
+ protected:
+  static constexpr uint64_t kInitialSize = 100;
+
+  SizePublicationTest() {
+    watcher_.get_instance().get_inodes().set_kernel_cache_listener(&kernel_);
+    move_metanode(metanode_);
+    const FileHandle file = second_writer_.get_handle(inode_, OpenMode::kUnreadable);
+    EXPECT_OK(second_writer_.run([=](FileSystem& fs) { return fs.append(file, Buffer::allocate_zeroed(kInitialSize)); }));
+    first_writer_.get_handle(inode_, OpenMode::kUnreadable);
+  }
+
+  void TearDown() override { EXPECT_THAT(run_fsck(), testing::IsEmpty()); }
+
+  void move_metanode(TestNode& node) const {
+    EXPECT_OK(node.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.mode = 0666}); }));
+  }
+  // Gives both writers a delegation, and a dirty write below the end of the file.
+  void start_writers() const {
+    for (int count = 0; count < 5; ++count) {
+      first_writer_.write(inode_, 0, "a");
+      second_writer_.write(inode_, 1, "b");
+    }
+  }
+  auto start_write(TestNode& node, uint64_t end) const {
+    return node.start([file = node.get_handle(inode_), end](FileSystem& fs) {
+      return fs.write(file, end - 1, Buffer::copy_from("x"));
+    });
+  }
+  auto start_stat(TestNode& node) const {
+    return node.start([inode = inode_](FileSystem& fs) { return fs.get_attributes(inode); });
+  }
+  template <typename Value>
+  Value wait_for_result(const std::shared_ptr<std::optional<Value>>& result) {
+    wait_until([&] { return result->has_value(); });
+    return result->value();
+  }
+  Attributes get_attributes(TestNode& node) { return wait_for_result(start_stat(node)).value(); }
+  uint64_t get_count(const std::string& name) { return simulator_.get_counter_total(name); }
+  uint64_t get_kernel_size() { return kernel_.get_version(inode_).size; }
+
+  TestNode& first_writer_ = nodes_[0];
+  TestNode& second_writer_ = nodes_[1];
+  TestNode& watcher_ = nodes_[2];
+  TestNode& metanode_ = nodes_.emplace_back(simulator_.add_process("metanode"));
+  SimulatedNetwork& network_ = simulator_.get_network();
+  KernelSizes kernel_{simulator_, watcher_.get_process()};
+  const InodeId inode_ = metanode_.create_file("file");
+};
+
+TEST_F(SizePublicationTest, UnwatchedExtensionsSendNoReportAndStatSeesThem) {
+  start_writers();
+  const uint64_t report_count = get_count("size_report_count");
+  for (uint64_t offset = kInitialSize; offset < 200; ++offset)
+    (offset % 2 == 0 ? first_writer_ : second_writer_).write(inode_, offset, "x");
+  EXPECT_EQ(get_count("size_report_count"), report_count);
+  EXPECT_EQ(get_attributes(metanode_).size, 200);
+}
+
+TEST_F(SizePublicationTest, FrequentStatsAskNoWriter) {
+  start_writers();
+  WallTime time = get_attributes(watcher_).modification_time;
+  const uint64_t notice_count = get_count("size_notice_count");
+  for (int count = 0; count < 20; ++count) {
+    first_writer_.write(inode_, 0, "a");
+    const WallTime previous_time = std::exchange(time, get_attributes(watcher_).modification_time);
+    EXPECT_GT(time, previous_time);
+  }
+  EXPECT_EQ(get_count("size_notice_count"), notice_count);
+}
+
+TEST_F(SizePublicationTest, NewWatcherIsToldOfExtensionsByADelegatedWriterAndANewMetanode) {
+  start_writers();
+  watcher_.get_handle(inode_);
+  first_writer_.write(inode_, 199, "x");
+  EXPECT_EQ(get_kernel_size(), 200);
+  move_metanode(second_writer_);
+  first_writer_.write(inode_, 299, "x");
+  EXPECT_EQ(get_kernel_size(), 300);
+}
+
+TEST_F(SizePublicationTest, ClosedFileStopsTheReports) {
+  const FileHandle file = watcher_.get_handle(inode_);
+  start_writers();
+  ASSERT_OK(watcher_.run([=](FileSystem& fs) { return fs.close(file); }));
+  for (const uint64_t offset : {100, 101}) first_writer_.write(inode_, offset, "x");
+  const uint64_t report_count = get_count("size_report_count");
+  first_writer_.write(inode_, 102, "x");
+  EXPECT_EQ(get_count("size_report_count"), report_count);
+}
+
+TEST_F(SizePublicationTest, ReadOfADeadWritersExtensionReturnsAfterItsAnnouncement) {
+  watcher_.get_handle(inode_);
+  const FileHandle file = metanode_.run([&](FileSystem& fs) { return fs.open(inode_); }).value();
+  start_writers();
+  network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+  start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  first_writer_.get_process().crash(CrashKind::kPowerLoss);
+  const auto data = metanode_.run([=](FileSystem& fs) { return fs.read(file, 199, 1); });
+  ASSERT_EQ(get_total_size(data.value()), 1);
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
+TEST_F(SizePublicationTest, WriteFromASlowerClockChangesTheTime) {
+  second_writer_.get_process().set_wall_clock_offset(1h);
+  start_writers();
+  const Attributes before = get_attributes(watcher_);
+  first_writer_.write(inode_, 0, "a");
+  const Attributes after = get_attributes(watcher_);
+  EXPECT_GT(after.modification_time, before.modification_time);
+  metanode_.get_process().crash();
+  EXPECT_EQ(get_attributes(watcher_).modification_time, after.modification_time);
+}
+
+TEST_F(SizePublicationTest, WriteChangesATimeThatWasShownUnderAToken) {
+  watcher_.get_handle(inode_);
+  first_writer_.write(inode_, 0, "a");
+  watcher_.get_process().set_wall_clock_offset(1h);
+  watcher_.write(inode_, 0, "b");
+  // A read of a quiet file gets a token on all of it.
+  simulator_.run_for(6s);
+  watcher_.read_file(inode_);
+  const Attributes before = get_attributes(watcher_);
+  first_writer_.write(inode_, 0, "a");
+  EXPECT_GT(get_attributes(watcher_).modification_time, before.modification_time);
+}
+
+TEST_F(SizePublicationTest, ReplyThatARecallHasOvertakenGrantsNothing) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  watcher_.get_process().pause();
+  const auto write = start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  const auto stat = start_stat(metanode_);
+  simulator_.run_for(100ms);
+  ASSERT_FALSE(write->has_value() || stat->has_value());
+  watcher_.get_process().resume();
+  ASSERT_OK(wait_for_result(write));
+  const Attributes before = wait_for_result(stat).value();
+  first_writer_.write(inode_, 0, "a");
+  EXPECT_GT(get_attributes(metanode_).modification_time, before.modification_time);
+}
+
+TEST_F(SizePublicationTest, SlowRecallDoesNotShowTheEndOfAWriteThatDidNotExtend) {
+  start_writers();
+  network_.partition_one_way(metanode_.get_host(), second_writer_.get_host());
+  const auto stat = start_stat(watcher_);
+  simulator_.run_for(100ms);
+  for (uint64_t offset = 1990; offset < 2000; ++offset) first_writer_.write(inode_, offset, "x");
+  first_writer_.write(inode_, 2999, "x");
+  second_writer_.write(inode_, 2499, "x");
+  network_.heal_all();
+  EXPECT_EQ(wait_for_result(stat).value().size, 3000);
+}
+
+TEST_F(SizePublicationTest, WriteThatTimesOutBeforeItsReportArrivesHasNoEffect) {
+  start_writers();
+  get_attributes(watcher_);
+  network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+  const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
+  EXPECT_ERROR(EIO, wait_for_result(start_write(first_writer_, 200)));
+  simulator_.get_config().operation_timeout = timeout;
+  EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
+  network_.heal_all();
+  simulator_.run_for(2s);
+  EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
+}
+
+TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
+  start_writers();
+  get_attributes(watcher_);
+  for (const SimulatedProcess* server : cluster_.block_servers)
+    network_.partition_one_way(first_writer_.get_host(), server->get_host());
+  start_write(first_writer_, 200);
+  simulator_.run_for(simulator_.get_config().lease_duration + 100ms);
+  const auto stat = start_stat(watcher_);
+  simulator_.run_for(100ms);
+  network_.heal_all();
+  EXPECT_EQ(wait_for_result(stat).value().size, 200);
+}
+
+TEST_F(SizePublicationTest, ReportThatIsRepeatedAfterATruncationDoesNotUndoIt) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  // The metanode loses its role while the writer cannot reach it, and the flush goes to the next one.
+  network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+  const auto write = start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  move_metanode(first_writer_);
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 10}); }));
+  network_.heal_all();
+  ASSERT_OK(wait_for_result(write));
+  EXPECT_EQ(get_attributes(second_writer_).size, 10);
+  EXPECT_EQ(get_kernel_size(), 10);
+}
+
+}  // namespace
+}  // namespace gyrefs
