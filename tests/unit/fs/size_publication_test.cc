@@ -15,7 +15,8 @@ class SizePublicationTest : public FileSystemFixture {
     watcher_.get_instance().get_inodes().set_kernel_cache_listener(&kernel_);
     move_metanode(metanode_);
     const FileHandle file = second_writer_.get_handle(inode_, OpenMode::kUnreadable);
-    EXPECT_OK(second_writer_.run([=](FileSystem& fs) { return fs.append(file, Buffer::allocate_zeroed(kInitialSize)); }));
+    EXPECT_OK(second_writer_.run(
+        [=](FileSystem& fs) { return fs.append(file, Buffer::allocate_zeroed(kInitialSize)); }));
     first_writer_.get_handle(inode_, OpenMode::kUnreadable);
   }
 

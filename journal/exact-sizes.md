@@ -1,0 +1,87 @@
+# Exact sizes and modification times
+
+## Problem
+
+Three wrong results had one cause: only the writer knew of a dirty write. Each test of `test_size_publication.py` that checks a
+result fails on `d6dd66b`.
+
+| Result | Cause |
+|---|---|
+| libaio, io_uring, `sendfile`, `splice` and `copy_file_range` returned end of file after a remote extension | They stop at the kernel's cached size. It was refreshed once a second, and only for read-only descriptors. |
+| `fstat` returned 38,501 for a file whose size was always a multiple of 1,000 | A size round read the writers at different moments. A extended after its answer, and B then wrote below the new end before its own. |
+| An overwrite left the modification time unchanged until its flush, and `tar` then reported a changed file | A round asked only the writers at the end of the file. |
+
+## Options for the size and the time
+
+These were compared by counting messages. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Ask the writers again until two rounds agree | Does not terminate while the file grows: each new maximum needs its own confirmation. An atomic snapshot needs help from the writers. |
+| Ask all writers for the time | 700 messages for each `stat`, at 100 per second from the benchmark's monitor, and as slow as the slowest node |
+| Flush each extending write | [Measured earlier](metanode-updates.md): a quarter of the rate. It does nothing for the time of an overwrite. |
+| Report every write, without a commit | Exact, but a lone writer pays a round trip after each log record |
+| A token that permits unreported writes | Failover comes with it, but writers and observers are two shared classes, which read and write modes cannot express. It also adds a token request to each small file. |
+| The token server stamps its grants with a time | A cached token sends no request |
+| Reports, and delegations that a query recalls | Chosen. A lone writer sends one report for the file, concurrent with its first log record. A busy monitor causes no recall. |
+
+The state of the metanode is volatile. Every writer and watcher pins the open token, so its holders are the list from which a
+new metanode rebuilds, and no new token is needed.
+
+A writer gets its delegation back after four reports, and not after a delay. A recall costs one call, so the total is
+within a small factor of the better of the two modes at any ratio of writes to `stat` calls. In a forecast cycle with 500
+writes and appends, the size rounds fell from 148 to 5.
+
+Reports are not relayed. 8,500 per second are a fifth of the 40,700 committed updates that one metanode
+[was measured to accept](metanode-updates.md#700-writers). 100,000 per second under a monitor would need the relays of the
+appends, or would get delegations, because each writer is then faster than the monitor.
+
+## Announcements
+
+The kernel asks nothing, so every watcher needs a message for every new size. Only the batching is free.
+
+| Option | Verdict |
+|---|---|
+| Announce a larger size in advance | `sendfile` returns zeros beyond the end |
+| Announce while the log record is written | Would hide the whole latency, but the size never exists if the writer dies |
+| The writer calls the watchers | Saves two hops, but each of 700 writers would call 699 nodes |
+| The metanode announces the highest size, through relays | Chosen |
+
+The commit "Add switches that compare ways to schedule size announcements" has the variants below, and the next one removes
+them. 16 mounts with disks in memory, on a machine with a load average of 50 to 60. MB/s, median (worst) of five alternating
+runs, and the CPU time of all daemons. The spread exceeds every difference in the first column.
+
+| Variant | Checkpoint of 1 GiB | CPU s for the cycle | 47,008-byte records | CPU s | Reports, notices for 1,530 records |
+|---|---|---|---|---|---|
+| No announcements (the parent commit, wrong) | 1,512 (1,265) | 12.5 | 134 (79) | 5.0 | |
+| One in flight | 1,486 (1,122) | 10.6 | 75 (57) | 6.7 | 1,470, 3,663 |
+| The same, and a notice carries the last completed size (kept) | 1,579 (1,228) | 10.7 | 85 (56) | 6.6 | 1,385, 3,904 |
+| That with up to four in flight | 1,558 (1,199) | 11.4 | 77 (63) | 6.6 | 1,417, 6,093 |
+| That with a delay of 300 µs before each | 1,259 (1,069) | 11.2 | 70 (56) | 6.4 | 1,420, 3,321 |
+
+An earlier series at a load average of up to 87, with 2 GiB and "one in flight", was worse: 1,228 (1,184) against 1,472 (1,332)
+for the parent commit and 1,521 (1,408) for `d6dd66b`, at equal CPU time. An announcement waits for the slowest of 16 nodes to
+be scheduled twice, so it suffers more from a run queue than a write does. Records with the log and the monitor gave 26 (24)
+against 35 (35). Appends without a watcher gave 7,276 per second (5,303) against 7,151 (6,282).
+
+The wrong guess was that ranks drift apart, so that only the leading one extends the file and the others write below an announced
+size. But only the leader is delayed, so the others catch up, and 90% of the records then end beyond the size that their node
+knows to be announced. The announcement acts as a barrier for each step. Large writes hide it, because other ranks use the
+bandwidth meanwhile. Small records lose about a third, and no schedule recovers that: a step cannot be shorter than a write
+plus an announcement. `O_WRONLY`, or an `ftruncate` to the final size, avoids the announcements.
+
+The barrier does batch well. In `simulate --forecast-nodes 700`, 2,800 extending writes and 2,800 appends, with a
+metanode failure, took 17 announcements: 284 calls from the metanode, 13,937 from relays, and 4,205 reports.
+
+## What the checks and reviews found
+
+| Finding | Fix |
+|---|---|
+| The first announcement after a truncation could omit a write that was flushed during the recall, and so shrink a kernel's size below a returned write | The new generation starts from the durable size after the recall. Found by reading. |
+| With clocks 2 s apart, the maximum of the times does not change when the slower node writes | The reply to a report has the committed change time, and the writer then has a later one committed. Stamping at the metanode would need a durable sequence number for each writer, to tell a report from the flush of the same write. |
+| Two nodes that wrote alternately sent one report for each write, in 5 of 10 runs | A `stat` had cached a read token on the whole file, which each remote write revoked piece by piece. The first conflict now takes all of such a grant. |
+| In 1 of 3,100 seeds, a write after `utimes` brought back a modification time that a `stat` had shown earlier | The write's clock was behind, and an explicit time is replaced by any other. The inode now stores the change time of the `utimes` as a lower bound. |
+| A write that times out while its report is in transit would appear later | A write near its deadline obtains a delegation first. Doing that for every write would put a round trip before each log record. |
+
+Three unit tests cut off a node that had the file open for reading, and expected a read or a truncation elsewhere to return at
+once. That is now wrong by design, so they open the file without read access.
