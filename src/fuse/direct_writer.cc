@@ -34,12 +34,11 @@ Task<Status> DirectWriter::write_file(Request& request) {
   }
   co_await context_.session.cache.finish_extension(request, request.node, generation, end);
   request.node->size.record_locked_size(generation, end);
-  const TransferCall& call = *committed->call;
-  if (!committed->has_further_requests && call.position_descriptor && call.is_append == true) {
+  if (committed->corrected_position && !committed->has_further_requests) {
     co_await positions_.correct_position(request, {.file_number = input.fh,
-                                                   .descriptor = *call.position_descriptor,
+                                                   .descriptor = committed->call->position_descriptor.value(),
                                                    .kernel_position = end,
-                                                   .position = committed->end});
+                                                   .position = *committed->corrected_position});
   }
   co_return Status();
 }
@@ -61,17 +60,19 @@ auto DirectWriter::begin_call(const Request& request, Transfer transfer) -> Task
     CO_ASSIGN_OR_RETURN(permit, co_await context_.memory.acquire(request.header.uid, size, request.deadline));
     CO_ASSIGN_OR_RETURN(data, co_await copy_call_data(request, call));
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await commit_data(request, transfer, call->is_append, data));
+  CO_ASSIGN_OR_RETURN(std::optional<uint64_t> position,
+                      co_await commit_data(request, transfer, call->is_append, data));
+  if (!call->position_descriptor) position.reset();
   if (size > transfer.size) {
     context_.split_calls.add_call(request.header.pid,
                                   {.first_transfer = transfer,
                                    .call = call,
-                                   .committed_offset = offset,
+                                   .corrected_position = position,
                                    .finished_size = transfer.size,
                                    .data = std::deque{data.get_slice(transfer.size, size - transfer.size)},
                                    .permit = *std::move(permit)});
   }
-  co_return CommittedCall{call, offset + size, size > transfer.size};
+  co_return CommittedCall{call, position, size > transfer.size};
 }
 
 auto DirectWriter::continue_call(const Request& request, Transfer transfer)
@@ -87,8 +88,7 @@ auto DirectWriter::continue_call(const Request& request, Transfer transfer)
     CO_ASSIGN_OR_RETURN(const bool is_same_call, co_await context_.confirm_call(request, *split, transfer));
     if (!is_same_call) co_return std::nullopt;
   }
-  co_return CommittedCall{split->call, split->committed_offset + split->call->size.value(),
-                          split->get_remaining_size() > 0};
+  co_return CommittedCall{split->call, split->corrected_position, split->get_remaining_size() > 0};
 }
 
 Status DirectWriter::check_call(const Request& request, const Transfer& transfer, const TransferCall& call) {
@@ -118,8 +118,9 @@ Task<Result<Buffer>> DirectWriter::copy_call_data(const Request& request,
   co_return make_error(EIO, "cannot copy the data of a write from the caller");
 }
 
-Task<Result<uint64_t>> DirectWriter::commit_data(const Request& request, const Transfer& transfer,
-                                                 std::optional<bool> is_append, Buffer data) {
+Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& request,
+                                                                const Transfer& transfer,
+                                                                std::optional<bool> is_append, Buffer data) {
   const SessionContext& session = context_.session;
   const auto input = request.get_argument<fuse_write_in>();
   CO_ASSIGN_OR_RETURN(const FileHandle file, session.files.find_handle(input.fh));
@@ -128,7 +129,13 @@ Task<Result<uint64_t>> DirectWriter::commit_data(const Request& request, const T
                                                        &FileSystem::clear_privileges, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
-    co_return co_await session.call(request, &FileSystem::append, file, data);
+    co_return co_await session.run(
+        request, [=](FileSystem& file_system) -> Task<Result<std::optional<uint64_t>>> {
+          CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await file_system.append(file, data));
+          // Corrections would cost a log with hundreds of appenders a third of its rate.
+          if (file_system.has_congested_appends(file)) co_return std::nullopt;
+          co_return offset + data.size();
+        });
   }
   // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
   const WriteMode mode =
@@ -136,7 +143,7 @@ Task<Result<uint64_t>> DirectWriter::commit_data(const Request& request, const T
   const Status status = co_await session.call(request, &FileSystem::write, file, input.offset, data, mode);
   if (get_error_number(status) == EEXIST) co_return co_await refuse_possible_append(request);
   CO_RETURN_IF_ERROR(status);
-  co_return input.offset;
+  co_return std::nullopt;
 }
 
 // With the true size in the kernel, a repetition of the call is unambiguous.

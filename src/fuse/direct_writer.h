@@ -17,8 +17,7 @@ class DirectWriter {
  private:
   struct CommittedCall {
     std::shared_ptr<const TransferCall> call;
-    // The end of its data in the file.
-    uint64_t end = 0;
+    std::optional<uint64_t> corrected_position;
     bool has_further_requests = false;
   };
 
@@ -27,9 +26,9 @@ class DirectWriter {
   Task<Result<std::optional<CommittedCall>>> continue_call(const Request& request, Transfer transfer);
   Status check_call(const Request& request, const Transfer& transfer, const TransferCall& call);
   Task<Result<Buffer>> copy_call_data(const Request& request, std::shared_ptr<const TransferCall> call);
-  // Returns the offset of `data` in the file.
-  Task<Result<uint64_t>> commit_data(const Request& request, const Transfer& transfer,
-                                     std::optional<bool> is_append, Buffer data);
+  // Returns the end of an append, if the file position should be set to it.
+  Task<Result<std::optional<uint64_t>>> commit_data(const Request& request, const Transfer& transfer,
+                                                    std::optional<bool> is_append, Buffer data);
   Task<Status> refuse_possible_append(const Request& request);
   bool may_be_cached_size(const Request& request, uint64_t offset) const;
 

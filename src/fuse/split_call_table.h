@@ -18,8 +18,8 @@ struct SplitCall {
 
   Transfer first_transfer;
   std::shared_ptr<const TransferCall> call;
-  // For a write, where its data went.
-  uint64_t committed_offset = 0;
+  // The file position that an append should leave.
+  std::optional<uint64_t> corrected_position;
   // The number of bytes of the requests so far.
   uint64_t finished_size = 0;
   // The bytes after those. They are dropped if the call takes too long.

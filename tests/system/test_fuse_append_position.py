@@ -1,5 +1,6 @@
 """The file position after an append is the end of the appended data, whatever other nodes have appended."""
 
+import ctypes
 import functools
 import os
 import signal
@@ -8,6 +9,7 @@ import sys
 
 import pytest
 from harness import KIB, open_descriptor, run_concurrently, wait_until
+from system_calls import submit_io_uring
 
 pytestmark = pytest.mark.sanitizer
 APPEND_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND
@@ -92,11 +94,24 @@ def test_appending_process_gets_its_signals_and_can_be_killed(cluster):
     assert outputs == [b"%d\n" % signal_count, b"", b""]
 
 
-def test_position_of_an_untraceable_caller_is_a_known_limit(cluster):
-    cluster.restart_without_tracing("node-0")
+@pytest.mark.parametrize("is_congested", [False, True], ids=["untraceable", "congested"])
+def test_position_without_correction_is_a_known_limit(make_cluster, is_congested):
+    cluster = make_cluster(nodes=2, disk_size="128MiB", append_relay_threshold=1 if is_congested else 64)
+    if not is_congested:
+        cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("log")
     with open_descriptor(local, APPEND_FLAGS) as descriptor:
         remote.write_bytes(b"remote")
         os.write(descriptor, b"local")
         assert get_position(descriptor) == len(b"local")
     assert remote.read_bytes() == b"remotelocal"
+
+
+def test_position_after_an_io_uring_append_is_a_known_limit(cluster):
+    """The kernel stores the offset at which it began the write."""
+    path = cluster.mounts[0] / "log"
+    path.write_bytes(b"first")
+    with open_descriptor(path, APPEND_FLAGS) as descriptor:
+        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"second"), 6, -1) == 6
+        assert get_position(descriptor) == len(b"first")
+    assert path.read_bytes() == b"firstsecond"
