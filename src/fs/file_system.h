@@ -42,7 +42,7 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual Task<Result<Attributes>> lookup(InodeId directory, std::string name) = 0;
-  // The size is exact.
+  // The size and the times are exact.
   virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId inode, AttributeChanges changes,
                                                   Credentials caller = {}) = 0;
@@ -90,7 +90,7 @@ class FileSystem {
   // Like AttributeChanges::is_write. Precedes every write of an unprivileged user, so it decides from the
   // cached mode, and sends no message unless the file has a set-id bit.
   virtual Task<Status> clear_privileges(FileHandle file, Credentials caller = {}) = 0;
-  // For fsync and close: makes the times of the file exact on every node. Cheap if nothing is dirty.
+  // For fsync and close: makes the allocated bytes exact on every node. Cheap if nothing is dirty.
   virtual Task<Status> flush(FileHandle file) = 0;
   // fallocate: turns `range` into a hole if `punch_hole`, and extends the file over it unless `keep_size`.
   virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) = 0;

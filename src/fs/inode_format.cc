@@ -50,6 +50,7 @@ void record_change(proto::Inode& record, WallTime time) {
 void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_size) {
   record.set_size(std::max(record.size(), minimum_size));
   if (time == 0) return;
+  if (record.has_explicit_time()) time = std::max(time, record.explicit_change_time() + 1);
   if (record.has_explicit_time() || record.modification_time() < time) record.set_modification_time(time);
   record.set_has_explicit_time(false);
   record_change(record, time);

@@ -24,6 +24,7 @@ void apply_size_and_times(proto::Inode& record, const AttributeChanges& changes,
   } else if (changes.modification_time) {
     record.set_modification_time(*changes.modification_time);
     record.set_has_explicit_time(true);
+    record.set_explicit_change_time(now);
   }
   if (changes.size || changes.modification_time) record.set_generation(record.generation() + 1);
   record_change(record, now);

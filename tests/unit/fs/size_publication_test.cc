@@ -123,6 +123,20 @@ TEST_F(SizePublicationTest, WriteFromASlowerClockChangesTheTime) {
   EXPECT_EQ(get_attributes(watcher_).modification_time, after.modification_time);
 }
 
+TEST_F(SizePublicationTest, ReplayedWriteFromASlowerClockReplacesAnExplicitTimeWithANewOne) {
+  second_writer_.get_process().set_wall_clock_offset(1h);
+  second_writer_.write(inode_, 0, "b");
+  const Attributes before = get_attributes(watcher_);
+  ASSERT_OK(
+      metanode_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = 1}); }));
+  network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+  start_write(first_writer_, 1);
+  simulator_.run_for(100ms);
+  first_writer_.get_process().crash(CrashKind::kPowerLoss);
+  ASSERT_EQ(watcher_.read_file(inode_).front(), 'x');
+  EXPECT_GT(get_attributes(watcher_).modification_time, before.modification_time);
+}
+
 TEST_F(SizePublicationTest, WriteChangesATimeThatWasShownUnderAToken) {
   watcher_.get_handle(inode_);
   first_writer_.write(inode_, 0, "a");
