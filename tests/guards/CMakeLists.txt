@@ -1,9 +1,15 @@
+# A debug or sanitizer build is never released, so it needs no second copy of the libraries.
+if(GYREFS_SANITIZERS OR CMAKE_CXX_FLAGS MATCHES -O0)
+  set(is_test_only_build ON)
+else()
+  add_test(NAME guard_list COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-list $<TARGET_FILE:gyrefs>)
+endif()
+
 # Defines switchable_NAME, a copy of the library gyrefs_NAME in which a guard can be disabled (src/base/guard.h).
 set(names rpc block storage cluster space token fs manager fsck)
 list(JOIN names "|" name_pattern)
 foreach(name ${names})
-  # A debug or sanitizer build is never released, so it needs no second copy.
-  if(GYREFS_SANITIZERS OR CMAKE_CXX_FLAGS MATCHES -O0)
+  if(is_test_only_build)
     target_compile_definitions(gyrefs_${name} PUBLIC GYREFS_SWITCHABLE_GUARDS)
     add_library(switchable_${name} ALIAS gyrefs_${name})
     continue()

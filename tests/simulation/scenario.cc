@@ -6,6 +6,7 @@
 #include "fsck/fsck.h"
 #include "simulation/disk_administrator.h"
 #include "simulation/fault_injector.h"
+#include "simulation/token_checker.h"
 #include "simulation/workload.h"
 
 namespace gyrefs {
@@ -215,6 +216,7 @@ class Scenario {
         co_await workload.run_operation(client);
         operation_start_times_.erase(client.name);
         environment.count_event("operation_count");
+        if (const auto violation = token_checker_.find_violation()) client.report_violation(*violation);
       }
       const Duration delay = simulator_.get_time() < burst_end_ ? 3ms : 3s;
       if (phase_ != Phase::kLoad) break;
@@ -235,7 +237,9 @@ class Scenario {
   Task<> observe_incarnation(NodeInstance& instance, Incarnation& incarnation) {
     Membership& membership = instance.get_context().membership;
     incarnation = membership.get_incarnation();
+    token_checker_.add_instance(instance);
     const absl::Cleanup forget_incarnation = [&] {
+      token_checker_.remove_instance(incarnation);
       schedule_call_failures(std::exchange(incarnation, kNoIncarnation));
     };
     while (true) {
@@ -248,6 +252,7 @@ class Scenario {
   }
 
   ScenarioOptions options_;
+  TokenChecker token_checker_;
   Simulator simulator_;
   bool fills_disks_ = false;
   SimulatedCluster cluster_;
