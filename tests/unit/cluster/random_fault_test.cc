@@ -20,6 +20,8 @@ class FaultRun {
                               .removes_fenced_members = true}),
         checker_(simulator_, cluster_) {}
 
+  Simulator& get_simulator() { return simulator_; }
+
   // Returns the first violation, or an empty string.
   std::string run() {
     cluster_.start([this](MemberContext context) { return allocate_epochs(context); });
@@ -103,7 +105,10 @@ class FaultRun {
 
   void end_faults(bool is_final = true) {
     simulator_.get_network().heal_all();
-    if (is_final) simulator_.get_network().get_options() = {};
+    if (is_final) {
+      simulator_.get_network().get_options() = {};
+      simulator_.get_delay_options() = {};
+    }
     for (const auto& process : simulator_.get_processes()) process->resume();
     // A leave may be in progress, and needs time to end the process.
     if (is_final) checker_.run_for(6s);
@@ -122,6 +127,14 @@ class FaultRun {
 
 TEST(RandomFaultTest, InvariantsHoldAndTheClusterRecovers) {
   for (const uint64_t seed : list_seeds(1, 100)) EXPECT_EQ(FaultRun(seed).run(), "");
+}
+
+TEST(RandomFaultDelayTest, InvariantsHoldAndTheClusterRecovers) {
+  for (const uint64_t seed : list_seeds(1001, 20)) {
+    FaultRun run(seed);
+    run.get_simulator().enable_random_delays();
+    EXPECT_EQ(run.run(), "");
+  }
 }
 
 class InjectedBugTest : public testing::TestWithParam<const char*> {};

@@ -25,6 +25,8 @@ class RandomFaultScenario {
                   .node_count = kNodeCount,
                   .data_cache_size = seed % 2 * kMiB}) {}
 
+  Simulator& get_simulator() { return simulator_; }
+
   // Returns the number of simulator events.
   uint64_t run() {
     simulator_.get_network().get_options().reset_probability = 0.001;
@@ -41,6 +43,7 @@ class RandomFaultScenario {
       heal_cluster();
     }
     simulator_.get_network().get_options().reset_probability = 0;
+    simulator_.get_delay_options() = {};
     cluster_.free(0, freed_);
     cluster_.expect_consistent(live_);
     EXPECT_GT(write_count_, 0);
@@ -149,6 +152,15 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 TEST_P(RandomFaultTest, LosesAndLeaksNothing) { RandomFaultScenario(GetParam()).run(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::ValuesIn(list_seeds(0, 60)));
+
+TEST(RandomFaultDelayTest, LosesAndLeaksNothing) {
+  for (const uint64_t seed : list_seeds(100, 8)) {
+    SCOPED_TRACE(seed);
+    RandomFaultScenario scenario(seed);
+    scenario.get_simulator().enable_random_delays();
+    scenario.run();
+  }
+}
 
 TEST(RandomFaultReplayTest, DependsOnlyOnTheSeed) {
   EXPECT_EQ(RandomFaultScenario(3).run(), RandomFaultScenario(3).run());

@@ -36,6 +36,7 @@ class RandomScenario {
       inject_fault();
     }
     simulator.get_network().get_options() = {};
+    simulator.get_delay_options() = {};
     simulator.run_for(60s);
     cluster_.cluster.wait_until_ready();
     // Without cancellations and new operations, a deadlock leaves workers unfinished.
@@ -46,7 +47,7 @@ class RandomScenario {
     return cluster_.checker.get_violations();
   }
 
-  const Simulator& get_simulator() const { return cluster_.simulator; }
+  Simulator& get_simulator() { return cluster_.simulator; }
 
  private:
   uint64_t get_random(uint64_t bound) { return cluster_.simulator.get_random_below(bound); }
@@ -241,6 +242,14 @@ TEST(RandomFaultTest, KeepsMutualExclusionAndLiveness) {
     }
   }
   expect_probe_coverage(totals);
+}
+
+TEST(RandomFaultDelayTest, KeepsMutualExclusionAndLiveness) {
+  for (const uint64_t seed : list_seeds(101, 4)) {
+    RandomScenario scenario(seed);
+    scenario.get_simulator().enable_random_delays();
+    ASSERT_THAT(scenario.run(), testing::IsEmpty()) << "seed " << seed;
+  }
 }
 
 TEST(RandomFaultTest, IsDeterministic) {
