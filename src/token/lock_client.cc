@@ -57,11 +57,18 @@ class LockClient::Implementation : ShardClient::Handler {
   bool has_owner(const OwnerKey& key) const { return owners_.contains(key); }
 
  private:
+  // A request whose call has not withdrawn it yet.
+  struct TimedRequest : ListHook {
+    FileLock lock;
+    TimePoint deadline;
+  };
+
   struct Owner {
     ModeRanges held;
     uint32_t process_id = 0;
     // The number of unanswered kAcquire requests.
     size_t request_count = 0;
+    IntrusiveList<TimedRequest> timed_requests;
     ReleaseLog release_log;
   };
 
@@ -74,7 +81,10 @@ class LockClient::Implementation : ShardClient::Handler {
     if (environment_.runtime.get_time() >= deadline) co_return make_error(EIO, "the lock request timed out");
     TokenMessage request = make_message(MessageType::kAcquire, lock);
     request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
-    ++owners_[get_owner_key(lock)].request_count;
+    Owner& owner = owners_[get_owner_key(lock)];
+    ++owner.request_count;
+    TimedRequest timed_request{.lock = lock, .deadline = deadline};
+    owner.timed_requests.push_back(timed_request);
     const TokenMessage answer = co_await calls_.call(std::move(request), cancellation);
     co_return answer.type == MessageType::kGrant ? Status()
                                                  : make_error(cancellation != nullptr ? EINTR : EAGAIN);
@@ -127,6 +137,11 @@ class LockClient::Implementation : ShardClient::Handler {
     if (!request || request->type != MessageType::kAcquire) return;
     Owner& owner = owners_.at(get_owner_key(*request));
     if (answer.type == MessageType::kGrant) {
+      // A call fails at its deadline, even if its coroutine runs only after this grant (I14).
+      for (const TimedRequest& timed_request : owner.timed_requests) {
+        if (GYREFS_GUARD(late_lock_grant) && environment_.runtime.get_time() >= timed_request.deadline)
+          withdraw_request(timed_request.lock);
+      }
       owner.held.merge(owner.release_log.apply_to_grant(environment_, answer));
       owner.process_id = request->process_id;
     }

@@ -88,6 +88,19 @@ TEST_F(LockTest, RequestThatTimesOutLeavesTheEarlierLocksOfItsOwner) {
   EXPECT_OK(try_lock(1, make_lock(kWrite, {20, 30})));
 }
 
+TEST_F(LockTest, GrantAfterTheDeadlineIsReleasedAlthoughTheCallResumesLate) {
+  simulator.get_delay_options() = {.probability = 0.1, .maximum_delay = 100ms};
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_OK(try_lock(0, make_lock(kWrite)));
+    const TimePoint deadline = get_node(1).context.environment.runtime.get_time() + 200ms;
+    const auto status = start(1, get_node(1).locks.set_lock(make_lock(kWrite), &cancellations_[1], deadline));
+    simulator.run_for(200ms);
+    ASSERT_OK(try_lock(0, make_lock(kNone)));
+    simulator.run_for(1s);
+    ASSERT_EQ(get_error_number(status->value()), EIO);
+  }
+}
+
 TEST_F(LockTest, RequestSucceedsAlthoughAnotherOfItsOwnerIsWithdrawn) {
   simulator.get_network().get_options() = {.minimum_latency = 10ms, .maximum_latency = 10ms};
   LockClient& locks = get_node(0).locks;
