@@ -60,11 +60,13 @@ Task<Result<bool>> NamespaceRequests::check_rename_target(const Request& request
   const NodeReference source_node = context_.nodes.find_node(source.result);
   const NodeReference directory = context_.nodes.find_node(source.location.parent);
   if (source_node == nullptr || directory == nullptr) co_return false;
-  CO_ASSIGN_OR_RETURN(const Attributes current_source,
-                      co_await context_.call(request, &FileSystem::lookup, directory->attributes.inode,
-                                             source.location.name));
+  const Result<Attributes> current_source =
+      co_await context_.call(request, &FileSystem::lookup, directory->attributes.inode, source.location.name);
+  if (has_error(current_source.status(), ENOENT))
+    co_return context_.threads.get_state(request).refuse_rename_target();
+  if (!current_source.ok()) co_return current_source.status();
   const bool are_hard_links =
-      current_source.inode == target && !S_ISDIR(current_source.mode) && current_source.link_count > 1;
+      current_source->inode == target && !S_ISDIR(current_source->mode) && current_source->link_count > 1;
   co_return source_node->attributes.inode == target && !are_hard_links;
 }
 
@@ -81,6 +83,7 @@ NodeReference NamespaceRequests::add_lookup(const Request& request, const Attrib
   if (node->may_have_moved && !context_.is_agent_request(request)) {
     context_.count_event("probe_lookup_of_moving_directory");
     ThreadState& thread = context_.threads.get_state(request);
+    thread.retry_time = thread.request_time;
     thread.moved_directory = node->id;
     thread.directory_update = context_.directories.start_update(attributes.inode, {location.name});
   }

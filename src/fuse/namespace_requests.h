@@ -24,8 +24,8 @@ class NamespaceRequests {
   Task<Result<NodeReference>> look_up_node(const Request& request);
   void retire_replaced_directory(const Request& request, const Location& location);
   Task<Result<Attributes>> look_up_and_retain(const Request& request);
-  // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails with
-  // ENOENT if the kernel must take the target for absent.
+  // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails if the
+  // source of the rename is gone.
   Task<Result<bool>> check_rename_target(const Request& request, InodeId target);
   NodeReference add_lookup(const Request& request, const Attributes& attributes, bool needs_private_id);
   Reply make_created_entry_reply(const Request& request, const Attributes& attributes, std::string name);

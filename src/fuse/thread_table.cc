@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kMinCleanupSize = 1024;
 // Longer than a system call can last.
 constexpr Duration kMaxThreadIdleDuration = 2min;
+constexpr Duration kMaxRetryDuration = 1s;
 
 }  // namespace
 
@@ -29,6 +30,12 @@ void ThreadState::record_lookup(CompletedLookup lookup) {
   last_lookup = std::move(lookup);
 }
 
+Status ThreadState::refuse_rename_target() {
+  is_refusing_lookups |= retry_time < request_time - kMaxRetryDuration;
+  retry_time = request_time;
+  return make_error(is_refusing_lookups ? ESTALE : ENOENT);
+}
+
 void ThreadTable::begin_request(Request& request, TimePoint now) {
   if (states_.size() >= cleanup_size_) {
     for (auto entry = states_.begin(); entry != states_.end();) {
@@ -47,7 +54,9 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
       request.get_string(sizeof(fuse_getxattr_in)) == "security.capability") {
     state.capability_check = header.nodeid;
   }
-  if (header.opcode != FUSE_LOOKUP) state.adjacent_lookup_count = 0;
+  if (header.opcode == FUSE_LOOKUP) return;
+  state.adjacent_lookup_count = 0;
+  state.is_refusing_lookups = false;
 }
 
 }  // namespace gyrefs::fuse

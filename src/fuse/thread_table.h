@@ -22,6 +22,9 @@ struct ThreadState {
   // Only rename looks up two names without a permission check between them.
   const CompletedLookup* find_rename_source(const Location& target) const;
   void record_lookup(CompletedLookup lookup);
+  // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
+  // the source up again, but only once. After ENOENT it leaves the decision to the RENAME request.
+  Status refuse_rename_target();
 
   TimePoint request_time;
   CallState call;
@@ -33,6 +36,10 @@ struct ThreadState {
   CompletedLookup previous_lookup;
   // How many of these two have been followed by lookups only.
   int adjacent_lookup_count = 0;
+  // The last time at which the thread may have used up the retry of a call.
+  TimePoint retry_time = TimePoint::min();
+  // The current lookups get ESTALE. The kernel ignores the error of the first if it has a cached entry.
+  bool is_refusing_lookups = false;
   // Held after a failed lookup of a directory's entry.
   std::shared_ptr<EntryLookups> entry_lookups;
   // The last lookup has found this directory in a new parent. The event is set once its entry is there.
