@@ -1,6 +1,6 @@
 # Starting and stopping a local cluster
 
-Tests kill and pause daemons while other clusters start on the same machine, and no supervisor process stays behind.
+Tests kill and pause daemons while other clusters start on the same machine, and no launcher process stays behind.
 
 ## Addresses
 

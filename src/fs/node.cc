@@ -50,6 +50,10 @@ void Node::set_lease_listener(LeaseListener* listener) {
   if (instance_ != nullptr) instance_->get_context().membership.set_lease_listener(listener);
 }
 
+Incarnation Node::get_incarnation() const {
+  return instance_ == nullptr ? kNoIncarnation : instance_->get_context().membership.get_incarnation();
+}
+
 Task<> Node::wait_until_ready() {
   const auto get_root = [](FileSystem& file_system) { return file_system.get_attributes(kRootInode); };
   while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await environment_.runtime.sleep_for(100ms);

@@ -23,6 +23,8 @@ class Node {
 
   void set_kernel_cache_listener(KernelCacheListener* listener);
   void set_lease_listener(LeaseListener* listener);
+  // Returns kNoIncarnation while the node is no member.
+  Incarnation get_incarnation() const;
   // Waits until the node has joined and the root directory exists.
   Task<> wait_until_ready();
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.

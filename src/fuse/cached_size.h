@@ -6,6 +6,12 @@
 
 namespace gyrefs::fuse {
 
+// The cached size that the supervisor sets when the lease ends. With it, no read ends without a request.
+constexpr uint64_t kSizeMarker = (uint64_t{1} << 63) - (uint64_t{1} << 50) + 12345;
+
+// True for the marker, and for the offsets that appends derive from it.
+constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint64_t{1} << 40); }
+
 // A reply that changes the cached size when its thread runs next, whatever the kernel has learned meanwhile.
 struct UnappliedReply : ListHook {
   fuse_in_header header{};
@@ -39,7 +45,7 @@ class CachedSize {
   }
   // The kernel will raise its size to `end`, for a change that began in `generation`.
   void record_extension(uint64_t generation, uint64_t end) {
-    predates_truncation_ |= generation < generation_;
+    predates_truncation_ |= generation < generation_ || is_size_marker(end);
     if (!predates_truncation_) size_ = std::max(size_, end);
     raise_upper_bound(end);
   }
@@ -47,7 +53,7 @@ class CachedSize {
   void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
   // The kernel's size is at least `size` when the current holder of its inode lock releases it.
   void record_locked_size(uint64_t generation, uint64_t size) {
-    if (generation == generation_) locked_size_ = std::max(locked_size_, size);
+    if (generation == generation_ && !is_size_marker(size)) locked_size_ = std::max(locked_size_, size);
   }
   // The kernel's size is `size`, and no earlier reply can change it.
   void record_cached_size(uint64_t size) {

@@ -137,6 +137,7 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
           co_return offset + data.size();
         });
   }
+  if (!is_append && is_size_marker(input.offset)) co_return co_await refuse_possible_append(request);
   // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
   const WriteMode mode =
       !is_append && transfer.may_be_append ? WriteMode::kOnlyUnwritten : WriteMode::kOverwrite;
@@ -161,6 +162,7 @@ Task<Status> DirectWriter::refuse_possible_append(const Request& request) {
 }
 
 bool DirectWriter::may_be_cached_size(const Request& request, uint64_t offset) const {
+  if (is_size_marker(offset)) return true;
   // The current lower bound may have risen after the kernel chose the offset.
   const CachedSize& size = request.node->size;
   const uint64_t opening_size =

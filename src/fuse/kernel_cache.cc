@@ -85,6 +85,11 @@ void KernelCache::start_size_correction(NodeReference node) {
   if (node->reader_count > 0 && node->size.may_be_too_high()) tasks_.spawn(synchronize_size(std::move(node)));
 }
 
+void KernelCache::remove_size_marker(NodeReference node) {
+  node->size.record_extension(node->size.get_generation(), kSizeMarker);
+  tasks_.spawn(synchronize_size(std::move(node)));
+}
+
 Task<> KernelCache::synchronize_permissions(NodeReference node) {
   if (!node->has_outdated_permissions) co_return;
   const Mutex::Permit lock = co_await node->update_mutex.acquire();

@@ -28,6 +28,8 @@ class KernelCache : public KernelCacheListener {
   Task<> synchronize_size(NodeReference node);
   // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
   void start_size_correction(NodeReference node);
+  // Starts the correction of a cached size that may be kSizeMarker.
+  void remove_size_marker(NodeReference node);
   // Returns once the kernel's mode and owner of `node` are the newest known ones.
   Task<> synchronize_permissions(NodeReference node);
   // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`.

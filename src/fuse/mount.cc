@@ -50,7 +50,8 @@ struct Server {
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
         session(environment, node, device, pages, limit, mount),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
-        supervisor(environment, device, std::bind_front(&RequestReader::read_forwarded_requests, &reader)) {}
+        supervisor(environment, device, std::bind_front(&RequestReader::read_forwarded_requests, &reader),
+                   std::bind_front(&Session::remove_size_markers, &session)) {}
 
   std::unique_ptr<KernelNotifier> notifier;
   PageCacheTracker pages;

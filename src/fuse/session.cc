@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include <set>
+
 #include "cluster/lease_timing.h"
 #include "cluster/membership.h"
 #include "runtime/combinators.h"
@@ -86,6 +88,27 @@ void Session::forget_lookups(const Request& request) {
         request.get_argument<fuse_forget_one>(sizeof(fuse_batch_forget_in) + index * sizeof(fuse_forget_one));
     forget_node(entry.nodeid, entry.nlookup);
   }
+}
+
+bool Session::remove_size_markers() {
+  const std::vector<NodeId> node_ids = device_->get_shared_state()->take_marked_nodes();
+  if (node_ids.empty()) return false;
+  std::set<NodeId> readable_ids;
+  for (const auto& [number, file] : files_.get_files()) {
+    if (file.read_node != nullptr && file.handle.incarnation == context_.node.get_incarnation())
+      readable_ids.insert(file.read_node->id);
+  }
+  for (const NodeId id : node_ids) {
+    const NodeReference node = nodes_.find_node(id);
+    if (node == nullptr) continue;
+    // Files that predate an expulsion learn of no growth, so their reads must go on reaching the daemon.
+    if (node->reader_count > 0 && !readable_ids.contains(id)) {
+      node->is_superseded = true;
+    } else {
+      cache_.remove_size_marker(node);
+    }
+  }
+  return true;
 }
 
 Task<> Session::shut_down(LeaseListener& supervisor) {
@@ -176,7 +199,9 @@ Task<Reply> Session::read_pages(const Request& request) {
   while (!is_shutting_down_) {
     CO_ASSIGN_OR_RETURN(BufferList data, co_await data_.read_file(request));
     request.slot->set_replying(true);
-    if (environment_.runtime.get_time() < device_->get_shared_state()->get_lease_end()) co_return data;
+    const bool has_lease = environment_.runtime.get_time() < device_->get_shared_state()->get_lease_end();
+    // A supervisor can set a marker just after a renewal.
+    if (has_lease && !remove_size_markers()) co_return data;
     request.slot->set_replying(false);
   }
   co_return make_error(ENOTCONN);

@@ -16,6 +16,9 @@ class Session {
 
   KernelCacheListener& get_cache_listener() { return cache_; }
   void dispatch_request(Request request);
+  // Called under a valid lease. Returns false if no cached size has been set to kSizeMarker since the last
+  // call.
+  bool remove_size_markers();
   // Ends the requests in progress and closes all files, in bounded time. Later requests fail with ENOTCONN.
   Task<> shut_down(LeaseListener& supervisor);
 

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import select
+import shutil
 import signal
 import subprocess
 import sys
@@ -216,6 +217,61 @@ def test_stopping_node_leaves_no_pages_and_no_process(cluster, start_readers, me
     if method == "force_unmount" and result == "old":
         pytest.xfail("this kernel keeps the pages of an aborted connection, and refuses their invalidation")
     assert result == "SIGBUS"
+
+
+def test_stopped_daemon_gives_no_outdated_end_of_file(cluster, start_readers):
+    reader, = start_readers(cluster, 1)
+    assert reader.run("sendfile", FILE_SIZE) == "EOF"
+    with stop_process_group(cluster.pids["node-0"]):
+        with open(cluster.mounts[1] / "file", "ab") as file:
+            file.write(b"new")
+        reader.start("sendfile", FILE_SIZE)
+    assert reader.get_result() == "EIO"
+    assert (cluster.mounts[0] / "file").stat().st_size == FILE_SIZE + 3
+    with open(cluster.mounts[1] / "file", "ab") as file:
+        file.write(b"new")
+    assert reader.run("sendfile", FILE_SIZE + 3) == "EIO"
+
+
+@pytest.mark.sanitizer
+def test_size_is_exact_after_a_late_renewal(cluster, start_readers):
+    observer, reader = start_readers(cluster, 2)
+    assert observer.run("mapping", 0) == "old"
+    with open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY | os.O_APPEND) as descriptor:
+        os.write(descriptor, b"a")
+        cluster.pause(*cluster.pids)
+        wait_until(lambda: observer.run("residency", 0) == "absent")
+        # The kernel reports the end of the file without a request until the size has been raised.
+        wait_until(lambda: reader.start("sendfile", 2 * FILE_SIZE) or not reader.has_result()
+                   or reader.get_result() != "EOF")
+        appender = threading.Thread(target=os.write, args=(descriptor, b"b"))
+        appender.start()
+        wait_until(lambda: get_system_call(appender.native_id)[1:2] == [hex(descriptor)])
+        cluster.resume(*reversed(cluster.pids))
+        appender.join()
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == FILE_SIZE + 2
+    assert reader.get_result() in ("EOF", "EIO")
+    wait_until(lambda: reader.run("sendfile", FILE_SIZE) != "EIO")
+    assert reader.run("sendfile", FILE_SIZE) == "ab"
+    assert reader.run("sendfile", FILE_SIZE + 2) == "EOF"
+    assert [path.stat().st_size for path in cluster.get_paths("file")] == [FILE_SIZE + 2] * 2
+    assert cluster.get_stats(0)["expulsion_count"] == 0
+
+
+def test_small_program_survives_a_late_renewal(cluster):
+    program = cluster.mounts[0] / "cat"
+    shutil.copy(shutil.which("cat"), program)
+    with subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"first\n")
+        assert process.stdout.readline() == b"first\n"
+        servers = [name for name in cluster.pids if not name.startswith("node")]
+        cluster.pause(*servers)
+        wait_until(lambda: cluster.get_stats(0).get("lease_end_invalidation_count"))
+        process.stdin.write(b"second\n")
+        wait_until(lambda: get_system_call(process.pid)[0] == "-1")
+        cluster.resume(*servers)
+        assert process.communicate() == (b"second\n", None)
+    assert process.returncode == 0
 
 
 def test_expelled_node_leaves_no_old_pages(cluster, start_readers):

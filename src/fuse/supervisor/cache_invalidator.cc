@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "fuse/cached_size.h"
 #include "fuse/device.h"
 #include "fuse/notifications.h"
 
@@ -41,6 +42,7 @@ struct CacheInvalidator::Pass {
 
 void CacheInvalidator::start(TimePoint now, Duration margin) {
   failure_time_ = now + margin / 2;
+  state_->count_marker_step();
   start_pass(state_->list_nodes());
 }
 
@@ -67,7 +69,8 @@ void CacheInvalidator::start_pass(std::vector<uint64_t> node_ids) {
   }
 }
 
-void CacheInvalidator::run_pass(int device, const std::shared_ptr<Pass>& pass) {
+void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& state,
+                                const std::shared_ptr<Pass>& pass) {
   // A thread that has no clone must invalidate all the same.
   const int descriptor = isolate_thread(device).value_or(device);
   pass->has_cpu_clock = pthread_getcpuclockid(pthread_self(), &pass->cpu_clock) == 0;
@@ -77,6 +80,9 @@ void CacheInvalidator::run_pass(int device, const std::shared_ptr<Pass>& pass) {
     for (const Range range : is_whole ? std::vector{kWholeRange} : omitted->second.get_gaps(kWholeRange)) {
       if (!pass->is_cancelled) write_invalidation(descriptor, node_id, range);
     }
+    if (pass->is_cancelled) break;
+    write_minimum_size(descriptor, node_id, kSizeMarker);
+    state->count_marker_step();
     ++pass->finished_node_count;
   }
   pass->has_ended = true;
@@ -86,7 +92,7 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
   if (pass_ == nullptr) return Progress::kFinished;
   if (!pass_->has_thread) {
     try {
-      std::thread(run_pass, device_, pass_).detach();
+      std::thread(run_pass, device_, state_, pass_).detach();
       pass_->has_thread = true;
     } catch (const std::system_error&) {
       // The machine is out of threads. The next call tries again.

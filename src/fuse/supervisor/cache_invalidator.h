@@ -8,7 +8,8 @@
 
 namespace gyrefs::fuse {
 
-// Empties the kernel's caches of all registered node ids, without waiting for the daemon. No method blocks.
+// Drops the pages of all registered node ids, and sets their cached size to kSizeMarker, without waiting for
+// the daemon. No method blocks.
 //
 // An invalidation waits for each locked page, so it runs in a thread, and omits the pages of the READs that
 // await a lease check. If the thread blocks nevertheless, the READs in its way are failed, or a new thread
@@ -21,7 +22,7 @@ class CacheInvalidator {
   enum class Progress : uint8_t { kRunning, kBlocked, kFinished };
 
   // `device` is the descriptor from which the daemon reads, because a clone cannot answer its requests.
-  CacheInvalidator(int device, std::shared_ptr<const SharedState> state)
+  CacheInvalidator(int device, std::shared_ptr<SharedState> state)
       : device_(device), state_(std::move(state)) {}
 
   // Starts an invalidation, which replaces the previous one. It should finish within `margin`, so after
@@ -38,10 +39,11 @@ class CacheInvalidator {
   struct Pass;
 
   void start_pass(std::vector<uint64_t> node_ids);
-  static void run_pass(int device, const std::shared_ptr<Pass>& pass);
+  static void run_pass(int device, const std::shared_ptr<SharedState>& state,
+                       const std::shared_ptr<Pass>& pass);
 
   const int device_;
-  const std::shared_ptr<const SharedState> state_;
+  const std::shared_ptr<SharedState> state_;
   TimePoint failure_time_;
   std::shared_ptr<Pass> pass_;
   std::vector<std::shared_ptr<Pass>> cancelled_passes_;

@@ -36,6 +36,7 @@ struct SharedState::Layout {
 
   std::atomic<TimePoint> lease_end;
   std::atomic<int64_t> pending_change_count;
+  std::atomic<uint64_t> marker_step_count;
   std::atomic<uint64_t> backlog_begin;
   std::atomic<uint64_t> backlog_end;
   std::atomic<size_t> used_slot_count;
@@ -105,6 +106,7 @@ void SharedState::unregister_node(uint64_t node_id) {
   GYREFS_CHECK(!entry.empty());
   layout_->node_ids[entry.mapped()] = 0;
   free_node_indexes_.push_back(entry.mapped());
+  if (layout_->marker_step_count != known_marker_step_count_) unregistered_marked_nodes_.push_back(node_id);
 }
 
 std::vector<uint64_t> SharedState::list_nodes() const {
@@ -112,6 +114,16 @@ std::vector<uint64_t> SharedState::list_nodes() const {
   for (const uint64_t node_id : std::span(layout_->node_ids).first(layout_->used_node_count)) {
     if (node_id != 0) node_ids.push_back(node_id);
   }
+  return node_ids;
+}
+
+void SharedState::count_marker_step() { ++layout_->marker_step_count; }
+
+std::vector<uint64_t> SharedState::take_marked_nodes() {
+  const uint64_t count = layout_->marker_step_count;
+  if (std::exchange(known_marker_step_count_, count) == count) return {};
+  std::vector<uint64_t> node_ids = std::exchange(unregistered_marked_nodes_, {});
+  std::ranges::copy(list_nodes(), std::back_inserter(node_ids));
   return node_ids;
 }
 

@@ -81,6 +81,11 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // Returns the registered node ids.
   std::vector<uint64_t> list_nodes() const;
 
+  // Called before the node ids are listed, and after each of them has got kSizeMarker.
+  void count_marker_step();
+  // Returns the node ids that may have got kSizeMarker since the last call. The daemon's event loop only.
+  std::vector<uint64_t> take_marked_nodes();
+
   // For the daemon: reads a request from `device` into `message`, and returns its size. For a page READ,
   // `slot` receives its record, which must exist until the reply has been written.
   Result<size_t> receive_request(int device, std::span<char> message, std::shared_ptr<RequestSlot>& slot);
@@ -110,9 +115,11 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
 
   const int descriptor_;
   Layout* const layout_;
-  // These two are private to the daemon.
+  // The other members are private to the daemon.
   absl::flat_hash_map<uint64_t, size_t> node_indexes_;
   std::vector<size_t> free_node_indexes_;
+  uint64_t known_marker_step_count_ = 0;
+  std::vector<uint64_t> unregistered_marked_nodes_;
 };
 
 }  // namespace gyrefs::fuse

@@ -42,10 +42,16 @@ Result<pid_t> spawn_supervisor(const SupervisorArguments& arguments) {
   sigfillset(&signals);
   posix_spawnattr_setsigmask(&attributes, &signals);
 
+  // The allocator's background thread would double the process ids that an idle supervisor takes.
+  std::string allocator_setting = "MALLOC_CONF=background_thread:false";
+  std::vector<char*> environment{allocator_setting.data()};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  environment.push_back(nullptr);
+
   // This path names the daemon's own version even after an upgrade of the package.
   pid_t process_id = 0;
   const int error =
-      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, pointers.data(), environ);
+      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, pointers.data(), environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return make_system_error(error, "cannot start the supervisor");
@@ -70,11 +76,12 @@ Status leave_freezable_cgroups(pid_t process_id) {
 }  // namespace
 
 Supervisor::Supervisor(const Environment& environment, std::shared_ptr<Device> device,
-                       std::function<void()> read_backlog)
+                       std::function<void()> read_backlog, std::function<void()> on_renewal)
     : environment_(environment),
       device_(std::move(device)),
       state_(device_->get_shared_state()),
       read_backlog_(std::move(read_backlog)),
+      on_renewal_(std::move(on_renewal)),
       invalidator_(device_->get_descriptor(), state_),
       timer_(get_io_context(environment.runtime)),
       socket_(get_io_context(environment.runtime)),
@@ -101,6 +108,7 @@ void Supervisor::set_lease_end(TimePoint end) {
   if (end > environment_.runtime.get_time()) {
     are_caches_empty_ = false;
     ++renewal_count_;
+    on_renewal_();
   }
   state_->set_lease_end(end);
   // A time of zero would disarm the timer.

@@ -14,9 +14,10 @@ namespace gyrefs::fuse {
 // may be stopped. Event loop only. See docs/internals/supervisor.md.
 class Supervisor : public LeaseListener {
  public:
-  // `read_backlog` is called when the process has forwarded requests.
+  // `read_backlog` is called when the process has forwarded requests, and `on_renewal` before a renewed lease
+  // is used.
   Supervisor(const Environment& environment, std::shared_ptr<Device> device,
-             std::function<void()> read_backlog);
+             std::function<void()> read_backlog, std::function<void()> on_renewal);
 
   Status start();
   // Follows end_lease. Waits for the end of the process and of all invalidations, during which requests must
@@ -36,6 +37,7 @@ class Supervisor : public LeaseListener {
   const std::shared_ptr<Device> device_;
   const std::shared_ptr<SharedState> state_;
   const std::function<void()> read_backlog_;
+  const std::function<void()> on_renewal_;
   CacheInvalidator invalidator_;
   // The kernel has cached nothing since the last invalidation.
   bool are_caches_empty_ = true;

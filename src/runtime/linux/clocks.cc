@@ -22,6 +22,24 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+// The kernel may take the duration of a suspend from a clock with whole seconds. The result runs like
+// CLOCK_BOOTTIME, and gains the largest such error at each suspend.
+ReferenceClock make_suspend_clock() {
+  constexpr Duration kMaxSuspendError = 2s;
+  // A preemption between the readings can only lower the result.
+  const auto get_suspended_time = [] {
+    const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+    return boot_time - read_clock(CLOCK_MONOTONIC);
+  };
+  return {.read = [=, known_time = get_suspended_time(), error = Duration()]() mutable {
+    if (const Duration time = get_suspended_time(); time > known_time + 100ms) {
+      known_time = time;
+      error += kMaxSuspendError;
+    }
+    return read_clock(CLOCK_BOOTTIME) + error;
+  }};
+}
+
 #ifdef __x86_64__
 constexpr Duration kMaxCounterReadTime = 1ms;
 
@@ -63,7 +81,7 @@ std::optional<Duration> CalibratedCounter::convert_count(uint64_t count, TimePoi
 }
 
 std::vector<ReferenceClock> open_reference_clocks() {
-  std::vector<ReferenceClock> clocks{{.read = get_real_time}};
+  std::vector<ReferenceClock> clocks{{.read = get_real_time}, make_suspend_clock()};
 #ifdef __x86_64__
   // On hardware, the cycle counters of the CPUs may disagree, and the real-time clock takes milliseconds.
   if (!is_virtual_machine()) return clocks;

@@ -25,8 +25,8 @@ class CalibratedCounter {
   double nanoseconds_per_count_ = 0;
 };
 
-// Returns the wall clock and, in an x86 virtual machine, the cycle counter and the real-time clock.
-// docs/internals/membership.md says which pauses each of them shows.
+// Returns the wall clock, a clock that overestimates a suspend and, in an x86 virtual machine, the cycle
+// counter and the real-time clock. docs/internals/membership.md says which pauses each of them shows.
 std::vector<ReferenceClock> open_reference_clocks();
 
 }  // namespace gyrefs

@@ -37,6 +37,6 @@ print("ready", flush=True)
 for line in sys.stdin:
     operation, argument = line.split()
     try:
-        print(OPERATIONS[operation](int(argument)), flush=True)
+        print(OPERATIONS[operation](int(argument)) or "EOF", flush=True)
     except OSError as error:
         print(errno.errorcode[error.errno], flush=True)
