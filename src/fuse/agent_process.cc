@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/result.h"
+#include "fuse/child_process.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -72,6 +73,8 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
 }  // namespace
 
 void run_agent_process(const std::string& mount_path, const std::string& device) {
+  // The agent must not keep the daemon's connections open after its death.
+  close_other_descriptors({});
   for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
     AgentResult result;
     Status status = enter_mount(mount_path, device);

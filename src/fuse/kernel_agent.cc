@@ -1,11 +1,10 @@
 #include "fuse/kernel_agent.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include "runtime/linux/linux_runtime.h"
+#include "fuse/child_process.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -58,24 +57,10 @@ Task<Result<AgentResult>> KernelAgent::execute_command(AgentCommand command) {
 Status KernelAgent::start_process() {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) return make_error(errno);
-  Descriptor socket(dynamic_cast<LinuxRuntime&>(environment_.runtime).get_event_loop().get_context(),
-                    sockets[0]);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  const absl::Cleanup release_resources = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    close(sockets[1]);
-  };
-  posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
-  // The agent must not keep the daemon's connections open after its death.
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  const std::array<const char*, 5> arguments{"gyrefs", kAgentCommandName, mount_.path.c_str(),
-                                             mount_.device.c_str(), nullptr};
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, "/proc/self/exe", &actions, nullptr,
-                                const_cast<char**>(arguments.data()), environ);
-  if (error != 0) return make_error(error);
-  process_id_ = process_id;
+  Descriptor socket(get_io_context(environment_.runtime), sockets[0]);
+  const absl::Cleanup close_peer = [&] { close(sockets[1]); };
+  ASSIGN_OR_RETURN(process_id_, spawn_child_process({"gyrefs", kAgentCommandName, mount_.path, mount_.device},
+                                                    {{STDIN_FILENO, sockets[1]}}));
   socket_.emplace(std::move(socket));
   return {};
 }

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "fs/types.h"
+#include "fuse/child_process.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
@@ -55,16 +56,6 @@ Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_desc
   retained_descriptors.push_back(clone);
   close_other_descriptors(std::move(retained_descriptors));
   return clone;
-}
-
-void close_other_descriptors(std::vector<int> retained_descriptors) {
-  std::ranges::sort(retained_descriptors);
-  int first = STDERR_FILENO + 1;
-  for (const int retained : retained_descriptors) {
-    if (first < retained) close_range(first, retained - 1, 0);
-    first = std::max(first, retained + 1);
-  }
-  close_range(first, ~0U, 0);
 }
 
 }  // namespace gyrefs::fuse

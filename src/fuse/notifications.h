@@ -20,7 +20,5 @@ void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size);
 // waits for a page, its other descriptors are closed all the same. With a shared table, nobody would learn of
 // the exit.
 Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors = {});
-// Closes all descriptors except the standard streams and `retained_descriptors`.
-void close_other_descriptors(std::vector<int> retained_descriptors);
 
 }  // namespace gyrefs::fuse

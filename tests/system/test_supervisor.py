@@ -29,8 +29,8 @@ class PageReader:
     """A process that runs programs/page_reader.py."""
 
     def __init__(self, path):
-        self.process = subprocess.Popen([sys.executable, Path(__file__).parent / "programs/page_reader.py", path],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        command = [sys.executable, Path(__file__).parent / "programs/page_reader.py", path]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         assert self.get_result() == "ready"
 
     def start(self, operation, offset):
@@ -153,7 +153,8 @@ def test_daemon_stopped_within_a_page_read_installs_no_old_page(cluster, start_r
         write_remotely(cluster)
         same_page_reader.start("sendfile", OFFSETS[0])
         later_page_reader.start("mapping", OFFSETS[1])
-    assert {reader.get_result() for reader in (first_reader, same_page_reader, later_page_reader)} <= CORRECT_RESULTS
+    for reader in (first_reader, same_page_reader, later_page_reader):
+        assert reader.get_result() in CORRECT_RESULTS
 
 
 @pytest.mark.sanitizer

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <mntent.h>
-#include <spawn.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -14,6 +13,7 @@
 
 #include "base/check.h"
 #include "cluster/lease_timing.h"
+#include "fuse/child_process.h"
 #include "fuse/supervisor/supervisor_process.h"
 
 namespace gyrefs::fuse {
@@ -23,39 +23,10 @@ constexpr Duration kMinRestartInterval = 1s;
 // A process in a frozen cgroup of version 1 does not end after SIGKILL.
 constexpr Duration kReapTimeout = 5s;
 
-// The process has its own session and blocks all signals, so that only SIGKILL and SIGSTOP affect it.
 Result<pid_t> spawn_supervisor(const SupervisorArguments& arguments) {
-  std::vector<std::string> command_line = arguments.format_command_line();
-  std::vector<char*> pointers(command_line.size() + 1);
-  std::ranges::transform(command_line, pointers.begin(), [](std::string& text) { return text.data(); });
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  // Equal descriptors clear FD_CLOEXEC.
-  for (const int descriptor : arguments.list_descriptors())
-    posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor);
-  posix_spawn_file_actions_addchdir_np(&actions, "/");
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-  sigset_t signals;
-  sigfillset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-
-  // The allocator's background thread would double the process ids that an idle supervisor takes.
-  std::string allocator_setting = "MALLOC_CONF=background_thread:false";
-  std::vector<char*> environment{allocator_setting.data()};
-  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
-  environment.push_back(nullptr);
-
-  // This path names the daemon's own version even after an upgrade of the package.
-  pid_t process_id = 0;
-  const int error =
-      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, pointers.data(), environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return make_system_error(error, "cannot start the supervisor");
-  return process_id;
+  std::map<int, int> descriptors;
+  for (const int descriptor : arguments.list_descriptors()) descriptors[descriptor] = descriptor;
+  return spawn_child_process(arguments.format_command_line(), descriptors);
 }
 
 // Moves a process to the root of each cgroup hierarchy that has a freezer. A root cannot be frozen.

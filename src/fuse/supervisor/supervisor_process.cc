@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "cluster/lease_timing.h"
+#include "fuse/child_process.h"
 #include "fuse/device.h"
-#include "fuse/notifications.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/clocks.h"
 

@@ -22,7 +22,8 @@ def read_mapping(offset):
 
 def read_with_sendfile(offset):
     with open(os.memfd_create("output"), "rb", buffering=0) as output:
-        return os.pread(output.fileno(), os.sendfile(output.fileno(), descriptor, offset, READ_SIZE), 0).decode()
+        size = os.sendfile(output.fileno(), descriptor, offset, READ_SIZE)
+        return os.pread(output.fileno(), size, 0).decode()
 
 
 def get_residency(offset):
