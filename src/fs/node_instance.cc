@@ -1,5 +1,7 @@
 #include "fs/node_instance.h"
 
+#include "base/invariant.h"
+
 namespace gyrefs {
 namespace {
 
@@ -58,6 +60,7 @@ Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retaine
   // A new metanode looks for dirty writes, delegations and watchers among the holders of the open token.
   if (inode != nullptr && (key.kind == TokenKind::kData || key.kind == TokenKind::kOpen)) {
     if (GYREFS_GUARD(revoke_flush)) co_await flusher_.flush(inode);
+    GYREFS_CHECK_INVARIANT(I5, key.kind != TokenKind::kData || !inode->dirty.overlaps(range));
     if (GYREFS_GUARD(revoked_delegation)) inode->publication.drop_delegation();
     if (key.kind == TokenKind::kOpen) inode->publication.is_registered = false;
   }

@@ -14,6 +14,14 @@ void DirtyWrites::pop_front(size_t count) {
   for (size_t index = 0; index < writes_.size(); ++index) update_summary(index);
 }
 
+bool DirtyWrites::overlaps(Range range) const {
+  return std::ranges::any_of(writes_, [&](const Write& write) {
+    return std::ranges::any_of(write.record.mappings(), [&](const proto::FileMapping& mapping) {
+      return range.overlaps({mapping.offset(), mapping.offset() + mapping.length()});
+    });
+  });
+}
+
 proto::DirtyState DirtyWrites::summarize(LogPosition durable_position) const {
   const auto last = std::find_if(writes_.rbegin(), writes_.rend(), [&](const Write& write) {
     return !GYREFS_GUARD(undurable_size) || write.record.sequence() <= durable_position;

@@ -21,6 +21,8 @@ class DirtyWrites {
   void push_back(proto::WriteRecord record);
   void pop_front(size_t count);
   bool is_empty() const { return writes_.empty(); }
+  // Returns true if a write changes a byte of `range`.
+  bool overlaps(Range range) const;
   const std::deque<Write>& get_writes() const { return writes_; }
   // Writes after `durable_position` must not be visible yet (I4), so only their times are included.
   proto::DirtyState summarize(LogPosition durable_position) const;

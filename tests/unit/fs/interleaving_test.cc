@@ -170,6 +170,15 @@ TEST_F(InterleavingTest, AppendFollowsAWriteBelowTheSizeThatItSawBeforeATruncati
   EXPECT_EQ(observer_.read_file(inode_), "01wwwappended");
 }
 
+TEST_F(InterleavingTest, SizeIncludesTheUnreportedWriteOfAWriterThatDoesNotAnswer) {
+  writer_.write(inode_, 0, "reported");
+  const uint64_t report_count = simulator_.get_counter_total("size_report_count");
+  writer_.write(inode_, 8, "delegated");
+  ASSERT_EQ(simulator_.get_counter_total("size_report_count"), report_count);
+  writer_.get_process().crash();
+  EXPECT_EQ(observer_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); })->size, 17);
+}
+
 TEST_F(InterleavingTest, SizeOmitsAWriteThatIsLostWithItsWriter) {
   const auto get_attributes = [&](FileSystem& fs) { return fs.get_attributes(inode_); };
   writer_.write(inode_, 0, "kept");
