@@ -30,6 +30,14 @@ Task<Reply> DirectReader::read_file(const Request& request, FileHandle file) {
 
 Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Transfer transfer) {
   const uint32_t thread_id = request.header.pid;
+  // A small request is nearly always a whole call, so it is read during the inspection.
+  std::optional<Reply> result;
+  TaskGroup early_read(context_.session.runtime);
+  const bool reads_early = transfer.size < UserMemory::kMinCountedSize;
+  if (reads_early) {
+    early_read.spawn(internal::store_result(
+        context_.session.call(request, &FileSystem::read, file, transfer.offset, transfer.size), result));
+  }
   CO_ASSIGN_OR_RETURN(TransferCall call, co_await context_.identify_call(request, transfer));
   if (short_reads_[transfer.file_number].take_continuation(thread_id, transfer, call)) {
     context_.session.count_event("continued_short_read_count");
@@ -41,8 +49,11 @@ Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Tr
       call.may_be_split(transfer) ? shorten_read(transfer.size) : call.size.value_or(transfer.size);
   CO_ASSIGN_OR_RETURN(UserMemory::Permit permit,
                       co_await context_.memory.acquire(request.header.uid, size, request.deadline));
-  CO_ASSIGN_OR_RETURN(BufferList data, co_await context_.session.call(request, &FileSystem::read, file,
-                                                                      transfer.offset, size));
+  co_await early_read.join();
+  if (!reads_early || size != transfer.size) {
+    result = co_await context_.session.call(request, &FileSystem::read, file, transfer.offset, size);
+  }
+  CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
   if (const uint64_t result_size = get_total_size(data);
       size <= transfer.size || result_size < transfer.size) {
     short_reads_[transfer.file_number].record_result(thread_id, transfer, call, result_size);

@@ -143,7 +143,7 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
       !is_append && transfer.may_be_append ? WriteMode::kOnlyUnwritten : WriteMode::kOverwrite;
   const Status status = co_await session.call(request, &FileSystem::write, file, input.offset, data, mode);
   if (get_error_number(status) == EEXIST) co_return co_await refuse_possible_append(request);
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   co_return std::nullopt;
 }
 

@@ -321,7 +321,7 @@ Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, 
 }
 
 Result<Buffer> copy_call_data(const CallerThread& thread, const TransferCall& call) {
-  const Buffer data = Buffer::allocate(call.size.value());
+  Buffer data = Buffer::allocate(call.size.value());
   ASSIGN_OR_RETURN(const size_t size, thread.read_memory(call.buffers, {data.data(), data.size()}));
   if (size < data.size()) return make_error(EFAULT);
   return data;
