@@ -45,7 +45,7 @@ With `O_DIRECT`, the default, each write reports its own error, and nothing chan
 | A read of `/dev/fuse` needs room for two headers and `max_write`. | `fuse_dev_do_read` in `fs/fuse/dev.c` | Holds exactly. Early Linux 5.2 release candidates demanded 4 KiB more. |
 | A reply is one `writev` whose length equals its header's, with an error above -512. | `fuse_dev_do_write` in `fs/fuse/dev.c` | Holds. A reply to an aborted request gives `ENOENT`, which is ignored. |
 | `writev` takes at most 1,024 buffers. | readv(2) | Handled: a longer reply is concatenated. |
-| `fs.fuse.max_pages_limit` takes up to 65,535. | `fs/fuse/sysctl.c` | Holds. Without the file, the mount refuses an `atomic_write_size` that needs over 256 pages. |
+| `fs.fuse.max_pages_limit` takes up to 65,535. | `fs/fuse/sysctl.c` | Holds. Without the file, requests have 256 pages; see split-calls.md. |
 | `FUSE_NOTIFY_STORE` raises the size before it copies, and a failed copy leaves the page invalid. | `fuse_notify_store` in `fs/fuse/notify.c` | Holds, but it is no documented interface. Run `test_fuse_size.py` on each new kernel. |
 | The required INIT flags exist. | `linux/fuse.h`: `FUSE_HANDLE_KILLPRIV_V2` is in protocol 7.33 | An older kernel is refused with the missing flags. `FOPEN_PARALLEL_DIRECT_WRITES` (7.38) affects only speed. |
 
