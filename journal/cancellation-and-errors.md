@@ -21,7 +21,7 @@ kills a process by the same mechanism, so every simulated crash tests it.
 Costs:
 
 - An operation that timed out keeps waiting for its token. Each one checks a deadline just before it commits, or a
-  write that failed with EIO could land minutes later.
+  write that failed with EIO could land minutes later (`late-effects.md`).
 - Cancelling only part of an incarnation is unsafe, since a transaction may be half applied. Nothing does it.
 - Boost.Asio's coroutines were not used for protocol code: they are cancelled by signals and exceptions, which run more
   code in a process that is supposed to be dead. Asio drives the sockets.

@@ -1,0 +1,53 @@
+# One timeout for each system call
+
+## Problem
+
+`operation_timeout` applied to each `Node::run`. With the metanodes of a path's components killed 7.5 s apart, one `stat` took
+78 s. A process that was killed in a lock wait without a manager took 110 s to exit. A caller also waits, without any request,
+for the kernel's inode locks and rename mutex; the old remedy failed every request on an inode for 500 ms after a timeout.
+That failed the application's own retry, and missed both the rename mutex and a holder that stalls and then succeeds.
+
+FUSE does not say which requests form a call. The error must be on the side of the bound for a stalled thread, and must never
+touch a healthy one.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout for each request | The number of requests has no bound, and a recovery needs up to 15 s. |
+| Requests without a pause are one call | Fails a healthy `find` after 55 s. |
+| Compare `/proc/TID/syscall` | A loop makes the same call with the same arguments, and the file says nothing about time in a lock queue. |
+| A stall budget for each thread | Fails a rank whose writes each take 2 s on a saturated cluster. |
+| **Consecutive stalls are one call, unless the opcodes exclude it** | A thread without waits of 1 s is never affected, and neither is a loop of slow writes, reads, `mkdir` or `stat` of a file. |
+
+A request that arrives within 1 s after another thread's stall may have waited for that thread's lock. It cannot have waited since
+before its own thread's last reply, which keeps busy threads and retries out. The first request of a path resolution precedes
+every lock, which keeps new processes out. The rule ignores which lock it was: waits are transitive, and the first request under
+the rename mutex is a LOOKUP in any directory.
+
+My first version gave each request after the timeout half of the time that remained until 59 s. Any queue then drained in time,
+but 40 queued appends left nothing for the `close` that followed, on a cluster that had recovered. Now a request gets 2 s, unless one under
+the same lock has just timed out, and no call gets more than 59 s.
+
+## Results
+
+Default settings, one run each, on a busy machine.
+
+| Case | Before, s | After, s |
+|---|---|---|
+| `stat` of ten components whose metanodes die in turn | 78 | 56.5, EIO |
+| 16 renames in 32 directories, started 0.2 s apart, with all block servers paused | Not measured | 55.0 to 59.0 |
+| 16 appends to one file, likewise | Not measured | 52.0 to 55.0 |
+| Exit of a killed lock waiter without a manager | 110, with one descriptor | 59.0, with 21 descriptors |
+
+The exit first took 61.0 s, because its timeout began after the 2 s of the interrupted wait. It now begins at the interrupt.
+
+## What remains
+
+- A deadline is fixed when its request arrives. A call that stalls for 40 s, and then queues for a kernel lock whose holder began to
+  stall later, waits for that holder's whole timeout. The daemon sees no request of it that it could fail.
+- Stalls of one call count separately if more than 1 s of prompt requests lies between them, or a request that normally ends a
+  call: the WRITE of a `sendfile`, the OPEN of an `execve`, or the permission check of `link` on another user's file.
+- A thread whose `stat` calls on directories, or whose page faults, each take over 1 s without a pause gets one EIO per minute.
