@@ -25,7 +25,7 @@ void start_timeout(const Environment& environment, Request& request) {
 
 // An interrupted caller cannot be killed before it has its answer, even if the node has no lease with
 // which to confirm it. LockClient has withdrawn the request by then.
-Task<Status> fail_after_cancellation(Environment environment, std::shared_ptr<Event> cancellation,
+Task<Status> fail_after_cancellation(const Environment& environment, std::shared_ptr<Event> cancellation,
                                      Request& request) {
   co_await cancellation->wait();
   start_timeout(environment, request);
