@@ -137,7 +137,8 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
           co_return offset + data.size();
         });
   }
-  if (!is_append && is_size_marker(input.offset)) co_return co_await refuse_possible_append(request);
+  if (!is_append && is_size_marker(input.offset))
+    co_return make_error(EIO, "a write of unknown flags has taken its offset from kSizeMarker");
   // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
   const WriteMode mode =
       !is_append && transfer.may_be_append ? WriteMode::kOnlyUnwritten : WriteMode::kOverwrite;

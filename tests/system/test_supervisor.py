@@ -151,6 +151,8 @@ def test_daemon_stopped_within_a_page_read_installs_no_old_page(cluster, start_r
             run_to_device_call(pid, "writev")
         assert not first_reader.has_result()
         write_remotely(cluster)
+        # For "before_reply", this sends the old data to the kernel.
+        run_to_next_stop(pid)
         same_page_reader.start("sendfile", OFFSETS[0])
         later_page_reader.start("mapping", OFFSETS[1])
     for reader in (first_reader, same_page_reader, later_page_reader):

@@ -119,8 +119,6 @@ Status Supervisor::spawn_process() {
     environment_.logger.info("the supervisor stays in this process's cgroup: {}",
                              std::string(status.message()));
   }
-  // A predecessor may have consumed the timer's expiration.
-  set_lease_end(state_->get_lease_end());
   return {};
 }
 
@@ -143,6 +141,8 @@ Task<> Supervisor::watch_process() {
     co_await runtime.sleep_until(start_time + kMinRestartInterval);
     if (const Status status = spawn_process(); status.ok()) {
       environment_.count_event("supervisor_restart_count");
+      // The predecessor may have consumed the timer's expiration.
+      set_lease_end(state_->get_lease_end());
     } else {
       environment_.logger.error("{}", std::string(status.message()));
     }

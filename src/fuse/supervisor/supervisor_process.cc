@@ -45,7 +45,9 @@ class SupervisorProcess {
         invalidator_(arguments.device, state) {}
 
   void run() {
-    while (wait_for_lease_end()) invalidate_until_renewal();
+    while (wait_for_lease_end()) {
+      if (!has_lease()) invalidate_until_renewal();
+    }
     invalidate_after_exit();
   }
 
@@ -60,9 +62,11 @@ class SupervisorProcess {
     return entries[0].revents == 0;
   }
 
+  bool has_lease() const { return get_boot_time() < state_->get_lease_end(); }
+
   void invalidate_until_renewal() {
     invalidator_.start(get_boot_time(), timing_.cache_margin);
-    while (get_boot_time() >= state_->get_lease_end() && !is_readable(arguments_.socket)) {
+    while (!has_lease() && !is_readable(arguments_.socket)) {
       const CacheInvalidator::Progress progress = invalidator_.advance(get_boot_time());
       if (progress == CacheInvalidator::Progress::kFinished) break;
       if (progress == CacheInvalidator::Progress::kBlocked) forward_requests();

@@ -1,0 +1,57 @@
+# The supervisor process
+
+## Problem
+
+Node A mapped a file and read it, A's daemon got SIGSTOP, and node B overwrote the file. After B's write had returned, the mapping and `sendfile`
+on A still gave the old bytes. The same held for a daemon that was cut off or killed. `sendfile` at the old end of a file that had grown returned 0.
+None of these sends a request, so only a notification helps, and a stopped daemon sends none.
+
+## Getting past locked pages
+
+`invalidate_inode_pages2_range` sleeps uninterruptibly on each locked page, and leaves the pages after it. A stopped daemon nearly always has such a page:
+any program that faults during the pause locks one. Each row was built, and run against `tests/system/test_supervisor.py`.
+
+| Design | Result |
+|---|---|
+| Handle only the READs that the daemon has read | Both tests with a stopped daemon read old data, because the blocking READ is still in the kernel's queue. |
+| Also read the queue, and fail every READ in the way | Exact, but after a late renewal three of four programs had died of SIGBUS. `filemap_fault` tries three times, and takes the page lock again before the invalidation wakes. |
+| Omit the pages of all unanswered READs | No program dies, but a daemon that was stopped just before its `writev` installs old data. |
+| Omit them only before the daemon's last lease check, and fail the others | Chosen. One failure is harmless, since the kernel tries again. |
+
+These were rejected by reading the source.
+
+| Option | Reason |
+|---|---|
+| Fail the queued requests that are no page READs | A lost RELEASE keeps a lock for ever if the lease is renewed after all. Hence the backlog. |
+| Record a READ after `read` returns | A stop takes effect exactly when a system call returns, so that gap is a likely place to stop. With `readv`, the kernel writes the record. |
+| `FUSE_NOTIFY_RESEND` | It needs Linux 6.9, and repeats writes too. |
+| `posix_fadvise(DONTNEED)`, which skips locked pages | It also skips mapped pages, and needs a descriptor of the file. |
+| Abort the connection | The pages stay. On Linux 7.3 a mapping still read its old data after `umount -f`, and notifications then fail with EINVAL. `gyrefs cluster start` therefore no longer uses `MNT_FORCE`. |
+
+## The cached size
+
+| Option | Verdict |
+|---|---|
+| Leave it | `sendfile` reports a false end of file. |
+| Raise it by one byte | Helps only a read at exactly the old end. |
+| Raise it, and then always give up the lease | Simple and exact, but a slow failover would expel every node. |
+| Raise it to a marker, and correct it like a truncation after a renewal | Chosen. Until the correction, the last page fails, because the kernel ignores a short READ that overlaps a notification, and would show zeros. |
+
+The marker is set only on node ids that are open for reading. An append can take its offset from it, which the correction of the file position repairs.
+
+A first version armed the timer once with a lease that had not begun. The supervisor sometimes woke for it, and the daemon then took every size for marked: a program
+that was started at that moment died on its last page.
+
+## The process
+
+| Option | Verdict |
+|---|---|
+| A thread | Stops with the daemon. |
+| The supervisor as the parent | Launchers, systemd and `gyrefs cluster status` would all see the wrong pid. |
+| `fork` without `exec` | Possible only before the first thread, so it could not be restarted. |
+| A child that executes the same binary | Chosen. With 100 mounts, each supervisor had a proportional set size of 1.0 MiB, and none woke in 12 s. It has one thread, once jemalloc's background thread is off. |
+
+A heartbeat would find a stopped supervisor, but it would kill a slow one in the middle of its work. The daemon runs the same invalidation instead, which also
+lets it give up a lease without a handshake. That handshake was a second hole: a node confirmed a requested expulsion first, and invalidated afterwards.
+
+The node's usable lease ends at the margin for all answers, not only for pages. Otherwise an attribute reply within the margin would remove the marker again.
