@@ -25,7 +25,7 @@ remained in the product's `Config`.
 An assertion that needs only the path beats one that needs the race. Three attempts show the difference.
 
 - The first I3 assertion kept the sectors that undurable changes had vacated, and compared them with each copy target.
-  That is the exact hazard, but it needs a free in the milliseconds before the copy. The final one records the selection
+  That is the exact hazard, but it would need a free in the milliseconds before the copy. The final one records the selection
   of the target as if it were a change, and requires that to be durable. It fires on the first copy.
 - The first I13 assertion read the shard's set of unreported members, and stayed silent without `rebuild_gate`: the same
   faulty decision also cleared the set. Members now leave the set only by their state in the view.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/invariant.h"
 #include "fs/node_instance.h"
 
 namespace gyrefs {
@@ -122,7 +123,10 @@ Task<> Node::wait_for_request_leases(TimePoint deadline) {
 FileSystem& Node::get_file_system() { return *instance_; }
 
 Task<> Node::confirm_lease() {
-  if (GYREFS_GUARD(node_lease)) co_await instance_->get_context().membership.wait_for_lease();
+  Membership& membership = instance_->get_context().membership;
+  const TimePoint answer_time = environment_.runtime.get_time();
+  if (GYREFS_GUARD(node_lease)) co_await membership.wait_for_lease();
+  GYREFS_CHECK_INVARIANT(I7, answer_time < membership.get_lease_end());
 }
 
 }  // namespace gyrefs
