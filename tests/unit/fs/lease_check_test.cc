@@ -32,10 +32,11 @@ class LeaseCheckTest : public FileSystemFixture {
 };
 
 TEST_F(LeaseCheckTest, NodeDoesNotReadFromItsCache) {
-  expelled_.write(inode_, 0, "old");
+  observer_.write(inode_, 0, "old");
   ASSERT_EQ(expelled_.read_file(inode_), "old");
   const FileHandle file = expelled_.get_handle(inode_);
-  partition_from_managers(expelled_.get_host());
+  // No message may make the node drop a part of its cache.
+  simulator_.get_network().isolate(expelled_.get_host());
   observer_.write(inode_, 0, "new");
   EXPECT_ERROR(EIO, expelled_.run([=](FileSystem& fs) { return fs.read(file, 0, 3); }));
 }
