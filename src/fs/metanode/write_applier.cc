@@ -24,7 +24,7 @@ Task<Status> WriteApplier::apply(Incarnation caller, const proto::WriteBatchRequ
   const auto update = std::make_shared<Update>(Update{.caller = caller, .request = &request});
   const Status status = co_await batcher_.submit(request.inode(), update);
   GYREFS_CHECK_INVARIANT(I11, get_error_number(status) != ENOSPC);
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   context_.count_event("metanode_batch_count");
   co_return update->status;
 }
