@@ -71,9 +71,20 @@ bandwidth meanwhile. Small records lose about a third, and no schedule recovers 
 plus an announcement. `O_WRONLY`, or an `ftruncate` to the final size, avoids the announcements.
 
 The barrier does batch well. In `simulate --forecast-nodes 700`, 2,800 extending writes and 2,800 appends, with a
-metanode failure, took 17 announcements: 284 calls from the metanode, 13,937 from relays, and 4,205 reports.
+metanode failure, took 17 announcements: 284 calls from the metanode, 13,937 from relays, and 4,205 reports. With 2,000
+nodes, 8,000 of each took 18 announcements: 736 calls from the metanode, 41,937 from relays, and 10,467 reports.
 
-## What the checks and reviews found
+Real mounts on one machine, all with `O_RDWR`, two runs each, not alternating. The load average was 40 to 105, so the CPUs were
+the limit, and the second column also has the other changes since `d6dd66b`. 8,500 writes per second from 700 mounts were not
+reached there.
+
+| Per second | `d6dd66b` | With announcements |
+|---|---|---|
+| Extending writes of 250 bytes, 300 mounts | 12,500, 12,900 | 9,100, 8,300 |
+| The same, 700 mounts | 12,400, 9,200 | 7,000, 6,300 |
+| Appends without a watcher, 700 mounts | 40,800, 41,100 | 35,700, 35,000 |
+
+## What the checks found
 
 | Finding | Fix |
 |---|---|

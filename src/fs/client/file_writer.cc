@@ -29,7 +29,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   pin->reset();
   context_.count_event("write_count");
   co_await inodes_.invalidate_pages(inode->id, range);
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   co_return co_await publisher_.publish_size(inode, range.end);
 }
 
