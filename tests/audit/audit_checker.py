@@ -5,15 +5,18 @@ import graphlib
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import INITIAL_VALUE, Call, Fault
+from audit_history import CORRUPT_VALUE, INITIAL_VALUE, Call, Fault
 
 STALL_LIMIT = 60
 # A node may learn of its expulsion, and rejoin, this long after its fault has ended.
 REJOIN_TIME = 30
 # The errors of a node that is dead, is unmounting or has been expelled.
 FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+# These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
+NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", "mapping", "getcwd"}
+PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
 
 
 def select_calls(calls: Iterable[Call], *kinds: str) -> list[Call]:
@@ -22,12 +25,6 @@ def select_calls(calls: Iterable[Call], *kinds: str) -> list[Call]:
 
 def select_acknowledged(calls: Iterable[Call], *kinds: str) -> list[Call]:
     return [call for call in select_calls(calls, *kinds) if call.is_acknowledged]
-
-
-def get_effect_deadline(write: Call) -> float:
-    """Returns the time after which `write` must not take effect. Only an aborted append has none (P4)."""
-    is_fenced = write.kind == "write" or write.error == "EIO"
-    return write.end if write.is_acknowledged or is_fenced else math.inf
 
 
 class RunningMaximum:
@@ -40,6 +37,12 @@ class RunningMaximum:
 
     def get_before(self, time: float) -> float:
         return self._maxima[bisect.bisect_left(self._times, time)]
+
+
+def make_overlap_test(changes: list[Call]) -> Callable[[Call], bool]:
+    """Returns a function that tells whether a call is concurrent with one of `changes`."""
+    latest_ends = RunningMaximum((change.start, change.end) for change in changes)
+    return lambda call: latest_ends.get_before(call.end) > call.start
 
 
 def check_register(label: str, writes: list[Call], reads: list[tuple[Call, int]]) -> Iterator[str]:
@@ -56,7 +59,7 @@ def check_register(label: str, writes: list[Call], reads: list[tuple[Call, int]]
             yield f"P3 {label}: no earlier write produced the value {value} of {read}"
         else:
             groups.setdefault(value, [writes_by_value[value]]).append(read)
-    zones = sorted((min([get_effect_deadline(write), *(read.end for read in others)]),
+    zones = sorted((min([write.end, *(read.end for read in others)]),
                     max(call.start for call in (write, *others)), write.value)
                    for write, *others in groups.values())
     first_ends = [zone[0] for zone in zones]
@@ -75,7 +78,7 @@ def check_sizes(file: str, calls: list[Call], write_ends: list[tuple[Call, int]]
     observations = [(call, call.size) for call in select_acknowledged(calls, "stat", "read", "tail")
                     if call.size is not None]
     lower_bounds = RunningMaximum((call.end, size) for call, size in observations + write_ends
-                                  if call.is_acknowledged)
+                                  if call.is_acknowledged or call.kind == "append")
     first_starts = {0: -math.inf}
     for write, size in write_ends:
         first_starts[size] = min(write.start, first_starts.get(size, math.inf))
@@ -84,6 +87,27 @@ def check_sizes(file: str, calls: list[Call], write_ends: list[tuple[Call, int]]
             yield f"P3 {file}: the size was {lower_bounds.get_before(call.start)} before {call}"
         if first_starts.get(size, math.inf) > call.end:
             yield f"P3 {file}: no earlier write ends at the size of {call}"
+        elif size < lower_bounds.get_before(first_starts[size]):
+            yield f"B2 {file}: the file was larger before the write that ends at the size of {call}"
+
+
+def check_times(file: str, calls: list[Call]) -> Iterator[str]:
+    changes = select_calls(calls, "write", "append", "set")
+    stats = [(call, call.mtime) for call in calls if call.mtime is not None]
+    shown_times = RunningMaximum((call.end, mtime) for call, mtime in stats)
+    outdated_times = RunningMaximum((change.end, shown_times.get_before(change.start))
+                                    for change in changes if change.is_acknowledged)
+    is_concurrent, starts = make_overlap_test(changes), [change.start for change in changes]
+    stats_by_change_count: dict[int, Call] = {}
+    for call, mtime in stats:
+        if mtime < shown_times.get_before(call.start):
+            yield f"B3 {file}: the mtime was {shown_times.get_before(call.start)} before {call}"
+        elif mtime <= outdated_times.get_before(call.start):
+            yield f"B3 {file}: a returned change did not raise the mtime of {call}"
+        elif not is_concurrent(call):
+            previous = stats_by_change_count.setdefault(bisect.bisect(starts, call.start), call)
+            if previous.mtime != mtime:
+                yield f"B3 {file}: the mtime changed without a write between {previous} and {call}"
 
 
 def check_atomicity(file: str, writes: list[Call], reads: list[Call]) -> Iterator[str]:
@@ -111,12 +135,15 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
         for index, value in enumerate(read.values, read.first):
             segment_reads[index].append((read, value))
     for index, observations in segment_reads.items():
-        yield from check_register(f"{file} segment {index}", segment_writes[index], observations)
-    yield from check_atomicity(file, writes, reads)
+        is_concurrent = make_overlap_test(segment_writes[index])
+        yield from check_register(f"{file} segment {index}", segment_writes[index], [
+            (read, value) for read, value in observations
+            if not (value == CORRUPT_VALUE and read.method in PAGE_CACHE_METHODS and is_concurrent(read))])
+    yield from check_atomicity(file, writes, [read for read in reads if read.method not in NON_ATOMIC_METHODS])
     yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
 
 
-def check_log(file: str, calls: list[Call]) -> Iterator[str]:
+def check_log(file: str, calls: list[Call], checks_positions: bool) -> Iterator[str]:
     appends = {append.value: append for append in select_calls(calls, "append")}
     records: dict[int, int] = {}
     for tail in select_acknowledged(calls, "tail"):
@@ -131,10 +158,12 @@ def check_log(file: str, calls: list[Call]) -> Iterator[str]:
         if counts[value] > 1 or (append.is_acknowledged and counts[value] == 0):
             yield f"{'A2' if counts[value] else 'P1/P2'} {file}: {append} occurs {counts[value]} times"
     write_ends = [(appends[value], offset + (appends[value].size or 0)) for offset, value in records.items()]
-    earlier_ends = RunningMaximum((append.end, end) for append, end in write_ends if append.is_acknowledged)
+    earlier_ends = RunningMaximum((append.end, end) for append, end in write_ends)
     for append, end in write_ends:
         if end < earlier_ends.get_before(append.start):
-            yield f"A2 {file}: {append} precedes a record that was acknowledged before it began"
+            yield f"A2 {file}: {append} precedes a record that had returned before it began"
+        if checks_positions and append.position not in (None, end):
+            yield f"B7 {file}: the record of {append} ends at {end}"
     yield from check_sizes(file, calls, write_ends)
 
 
@@ -186,17 +215,69 @@ def check_removed_directories(calls: list[Call]) -> Iterator[str]:
             yield f"A9 the removed directory of {call} has links or entries"
 
 
+def check_state_file(file: str, calls: list[Call]) -> Iterator[str]:
+    """A read that is not atomic may mix the states around a concurrent change, but shows no earlier one."""
+    changes = select_calls(calls, "set")
+    is_concurrent, ends = make_overlap_test(changes), {change.value: change.end for change in changes}
+    replacements = RunningMaximum((change.end, change.start) for change in changes if change.is_acknowledged)
+    reads = []
+    for call in select_acknowledged(calls, "get"):
+        if call.method not in NON_ATOMIC_METHODS or call.value == CORRUPT_VALUE or not is_concurrent(call):
+            reads.append((call, call.value))
+        if call.method in NON_ATOMIC_METHODS and (ends.get(call.value, math.inf)
+                                                  < replacements.get_before(call.start)):
+            yield f"{'B5' if call.method == 'getcwd' else 'B1'} {file}: {call} shows a replaced state"
+    yield from check_register(file, changes, reads)
+
+
+def check_claims(calls: list[Call]) -> Iterator[str]:
+    claims_by_task = defaultdict(list)
+    for call in select_calls(calls, "claim"):
+        claims_by_task[call.value].append(call)
+    for task, claims in claims_by_task.items():
+        winners = select_acknowledged(claims, "claim")
+        first_refusal = min((claim.end for claim in claims if claim.error == "ENOENT"), default=math.inf)
+        if len(winners) > 1:
+            yield f"B4 {len(winners)} renames of the task {task} succeeded"
+        if not any(claim.start < first_refusal for claim in winners or claims if claim.error != "ENOENT"):
+            yield f"B4 the task {task} was absent before any rename could have moved it"
+
+
+def check_permissions(file: str, calls: list[Call]) -> Iterator[str]:
+    """A probe needs a change with its result, which no other change has replaced before the probe."""
+    changes = [Call("", "permit", file, -math.inf, -math.inf), *select_calls(calls, "permit")]
+    replacements = RunningMaximum((change.end, change.start) for change in changes if change.is_acknowledged)
+    latest_ends = [RunningMaximum((change.start, change.end) for change in changes if change.value == value)
+                   for value in (False, True)]
+    for probe in select_acknowledged(calls, "probe"):
+        latest_end = latest_ends[probe.value].get_before(probe.end)
+        # The kernel refuses fchmod from its cached owner, which is a documented limit.
+        if probe.method == "fchmod" and not probe.value:
+            continue
+        if latest_end < replacements.get_before(probe.start) or (probe.value and latest_end == -math.inf):
+            yield f"B6 {file}: no current permission explains {probe}"
+
+
 def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
     return [fault for fault in faults
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
 
 
 def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bool) -> Iterator[str]:
-    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT")}
+    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT")}
+    truncations = defaultdict(list)
+    for call in calls:
+        if call.method == "ftruncate":
+            truncations[call.file].append(call)
+    races_truncation = {file: make_overlap_test(file_calls) for file, file_calls in truncations.items()}
     if allows_enospc:
         expected_errors |= {("write", "ENOSPC"), ("prepare", "ENOSPC")}
     for call in calls:
         has_error = call.error is not None and (call.kind, call.error) not in expected_errors
+        # EFAULT stands for SIGBUS. getcwd gives ENOENT in a dead mount that has been detached.
+        error = "EIO" if (call.method, call.error) in {("mapping", "EFAULT"), ("getcwd", "ENOENT")} else call.error
+        if error == "EIO" and call.method in PAGE_CACHE_METHODS and call.file in races_truncation:
+            has_error = not races_truncation[call.file](call)
         if call.end - call.start > STALL_LIMIT:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)
@@ -205,7 +286,7 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
                 yield f"P5 {call} took more than {STALL_LIMIT} s"
         if has_error and not list_node_faults(call, faults):
             yield f"A6 {call} failed on a node without a fault"
-        elif has_error and call.error not in FAULT_ERRORS and call.kind != "attach":
+        elif has_error and error not in FAULT_ERRORS and call.kind != "attach":
             yield f"P5 {call} failed with an error that is a wrong answer"
     last_change = max((call.start for call in select_calls(calls, "write", "append", "set")), default=0)
     final_nodes = {call.node for call in select_calls(calls, "final_pass") if call.start > last_change}
@@ -213,15 +294,16 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
         yield f"P1 {node} could not read all files after the last change"
 
 
-def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False) -> list[str]:
+def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False,
+                  has_congested_appends: bool = False) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
     for call in calls:
         files[call.file].append(call)
-    violations = [*check_entries(files["entries"]), *check_counter(files["counter"])]
+    violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
     for file, file_calls in files.items():
         violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
-        violations += check_log(file, file_calls) if file.startswith("log") else []
-        violations += check_register(file, select_calls(file_calls, "set"),
-                                     [(call, call.value) for call in select_acknowledged(file_calls, "get")])
+        violations += check_log(file, file_calls, not has_congested_appends) if file.startswith("log") else []
+        violations += [*check_state_file(file, file_calls), *check_times(file, file_calls),
+                       *check_permissions(file, file_calls)]
     return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, allows_enospc)]

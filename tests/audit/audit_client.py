@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import functools
 import itertools
 import os
 import random
@@ -10,10 +11,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
                            make_record)
 from audit_history import CORRUPT_VALUE, Recorder
+from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, read_with_copy
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
 GENERATION_COUNT = 24
@@ -28,16 +31,21 @@ class Schedule:
     seed: int
     start: float
     duration: float
+    node_count: int
 
     def get_progress(self) -> float:
         """Returns the generation number plus the elapsed fraction of that generation."""
         return min((time.monotonic() - self.start) / self.duration, 0.9999) * GENERATION_COUNT
 
 
+def list_resized_files(node_count: int) -> list[str]:
+    return [f"resized-{kind}-{index}" for kind in ("busy", "idle") for index in range(node_count)]
+
+
 def list_files() -> list[str]:
     growing = [f"{kind}-{number}" for kind in ("checkpoint", "log") for number in range(GENERATION_COUNT)]
     return [*OVERWRITTEN_FILES, *PUBLISHED_FILES, *ARCHIVE_FILES, *growing, "fragmented", "truncated",
-            "counter"]
+            "counter", "huge", "log-idle"]
 
 
 class Client:
@@ -50,8 +58,18 @@ class Client:
         self._descriptors: dict[str, int] = {}
         self._log_offsets: dict[str, int] = {}
         self._created_entries: list[int] = []
+        self._used_values: set[int] = set()
+        self._node_index = int(node.rsplit("-", 1)[1])
+        self._write_method = "pwrite"
+        self._copy_file = f"temporary/copy-{index}"
 
-    def run_workload(self, workload: Callable[["Client"], None]) -> None:
+    def create_files(self) -> None:
+        for name in ("temporary", "entries"):
+            (self._directory / name).mkdir(parents=True)
+        for name in list_files() + list_resized_files(self._schedule.node_count):
+            (self._directory / name).touch()
+
+    def run_workload(self, workload: Callable[[Self], None]) -> None:
         while time.monotonic() < self._schedule.start + self._schedule.duration:
             try:
                 workload(self)
@@ -95,6 +113,11 @@ class Client:
         """Builds a block map of many pages, whose extents are partly overwritten long after their write."""
         self._access_segments("fragmented", self._random.randrange(len(get_boundaries("fragmented")) - 1), 16)
 
+    def overwrite_huge_range(self) -> None:
+        """Most calls exceed the largest FUSE request."""
+        segment_count = len(get_boundaries("huge")) - 1
+        self._access_segments("huge", self._random.randrange(20), segment_count, segment_count // 2)
+
     def read_hot_segments(self) -> None:
         """Repeats the same large reads, so that block servers send their cache entries without a copy."""
         first = 4 * self._random.randrange(10)
@@ -113,11 +136,7 @@ class Client:
         file = f"log-{int(self._schedule.get_progress())}"
         choice = self._random.random()
         if choice < 0.6:
-            size = draw_size(self._random, 300_000 if choice < 0.03 else 1000)
-            descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
-            with self._record("append", file, value=write_id, size=size):
-                assert os.write(descriptor, make_record(file, 0, write_id, size)) == size
-            self._sync_randomly(file)
+            self._append_to_log(file, draw_size(self._random, 300_000 if choice < 0.03 else 1000))
         elif choice < 0.8:
             self._read_log(file)
         else:
@@ -206,6 +225,13 @@ class Client:
         with self._record("unlock", "counter"):
             fcntl.lockf(descriptor, fcntl.LOCK_UN)
 
+    def _append_to_log(self, file: str, size: int) -> None:
+        descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
+        with self._record("append", file, value=write_id, size=size) as call:
+            assert os.write(descriptor, make_record(file, 0, write_id, size)) == size
+            call.position = os.lseek(descriptor, 0, os.SEEK_CUR)
+        self._sync_randomly(file)
+
     def _write_archive(self, file: str, path: str, pieces: list[bytes]) -> None:
         """Records each system call by itself, because the limit of P5 applies to each."""
         def write_piece(piece: bytes, offset: int) -> None:
@@ -225,9 +251,9 @@ class Client:
             with self._record("close", path):
                 os.close(descriptor)
 
-    def _access_segments(self, file: str, first: int, maximum_count: int) -> None:
+    def _access_segments(self, file: str, first: int, maximum_count: int, minimum_count: int = 1) -> None:
         boundaries = get_boundaries(file)
-        count = self._random.randint(1, self._random.randint(1, maximum_count))
+        count = self._random.randint(minimum_count, self._random.randint(minimum_count, maximum_count))
         end = min(first + count, len(boundaries) - 1)
         choice = self._random.random()
         if choice < 0.4:
@@ -235,30 +261,32 @@ class Client:
             data = b"".join(make_record(file, index, write_id, boundaries[index + 1] - boundaries[index])
                             for index in range(first, end))
             with self._record("write", file, value=write_id, first=first, values=[write_id] * (end - first),
-                              size=boundaries[end]):
-                assert os.pwrite(descriptor, data, boundaries[first]) == len(data)
+                              size=boundaries[end], method=self._write_method):
+                assert WRITE_FUNCTIONS[self._write_method](descriptor, data, boundaries[first]) == len(data)
             self._sync_randomly(file)
         elif choice < 0.85:
             self._read_segments(file, first, end)
         else:
             self._read_size(file)
 
-    def _read_segments(self, file: str, first: int, end: int) -> None:
+    def _read_segments(self, file: str, first: int, end: int, method: str = "pread") -> None:
         descriptor, boundaries = self._open_file(file), get_boundaries(file)
         offset, length = boundaries[first], boundaries[end] - boundaries[first]
-        with self._record("read", file, first=first) as call:
-            data = os.pread(descriptor, length, offset)
+        read = self._get_read_function(method)
+        with self._record("read", file, first=first, method=method) as call:
+            data = read(descriptor, length, offset)
             call.verified_size = len(data)
             call.size = offset + len(data) if 0 < len(data) < length else None
             call.values = [
                 decode_record(file, index, data[boundaries[index] - offset:boundaries[index + 1] - offset])
                 for index in range(first, end)]
 
-    def _read_log(self, file: str) -> bool:
+    def _read_log(self, file: str, method: str = "pread") -> bool:
         """Reads on from the previous read. Returns whether more records may follow."""
         descriptor, offset = self._open_file(file, os.O_APPEND), self._log_offsets.get(file, 0)
-        with self._record("tail", file, first=offset) as call:
-            data = os.pread(descriptor, LOG_READ_SIZE, offset)
+        read = self._get_read_function(method)
+        with self._record("tail", file, first=offset, method=method) as call:
+            data = read(descriptor, LOG_READ_SIZE, offset)
             call.values, call.verified_size = decode_log(file, data), len(data)
             if len(data) < LOG_READ_SIZE:
                 call.size = offset + len(data)
@@ -270,6 +298,11 @@ class Client:
         self._log_offsets[file] = offset + consumed_size
         return call.size is None and consumed_size > 0
 
+    def _get_read_function(self, method: str) -> Callable[[int, int, int], bytes]:
+        if method == "copy_file_range":
+            return functools.partial(read_with_copy, self._open_file(self._copy_file, os.O_CREAT))
+        return READ_FUNCTIONS[method]
+
     def _read_counter(self) -> None:
         """Records the result that an increment would have, without a write, which could get ENOSPC."""
         descriptor = self._open_file("counter")
@@ -279,7 +312,9 @@ class Client:
     def _read_size(self, file: str) -> None:
         descriptor = self._open_file(file, os.O_APPEND if file.startswith("log") else 0)
         with self._record("get" if file == "truncated" else "stat", file) as call:
-            call.size = call.value = os.fstat(descriptor).st_size
+            status = os.fstat(descriptor)
+            call.size = call.value = status.st_size
+            call.mtime = status.st_mtime_ns
 
     def _read_published_file(self, file: str) -> None:
         self._open_file(".")

@@ -13,7 +13,7 @@ POOL = random.Random(0).randbytes(4 * MIB)
 HEADER = struct.Struct("<QII")
 # The segment count and the largest segment size, by the prefix of the file name.
 LAYOUTS = {"small": (48, 3000), "large": (40, 2 * MIB), "checkpoint": (96, 300_000),
-           "fragmented": (12_000, 20_000)}
+           "fragmented": (12_000, 20_000), "huge": (200, 2 * MIB)}
 ARCHIVE_PIECE_COUNT = 8
 # File data that starts like the filler of a widened region must be returned unchanged.
 FILLER_PREFIX = b"GyreFS filler 01"

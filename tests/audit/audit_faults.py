@@ -2,14 +2,17 @@
 
 import contextlib
 import json
+import os
 import random
 import shutil
+import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from audit_history import Fault
+from audit_system import harness
 
 FAULT_TOLERANCE = 2
 SECTOR_SIZE = 4096
@@ -20,12 +23,18 @@ NETWORK_FAULTS = ["isolate", "partition"]
 DISK_FAULTS = ["wipe", "roll_back", "corrupt"]
 REPAIR_TIMEOUT = 120
 COMMAND_TIMEOUT = 20
+REFUSAL_TIMEOUT = 60
+# Each rule changes one packet in this many.
+CORRUPTION_INTERVAL = 1000
 ROLES = ["node", "manager", "block-server"]
 MIXES = {
     "nodes": (["node"], [*PROCESS_FAULTS, "isolate"]),
     "processes": (ROLES, [*PROCESS_FAULTS, "kill", "pause", "kill_role"]),
     "network": (ROLES, NETWORK_FAULTS),
     "disks": (["block-server"], [*DISK_FAULTS, "kill", "pause"]),
+    "supervisors": (["node"], ["kill", "pause", "pause", "isolate", "kill_supervisor", "pause_supervisor"]),
+    "messages": (ROLES, ["corrupt_packets", "corrupt_packets", "corrupt_packets", "kill", "misconfigure"]),
+    "stalls": (["manager", "block-server"], ["pause_role", "kill_role"]),
     "outages": (["block-server"], ["kill_role"]),
     "rotation": (["block-server"], ["slow", "slow", "wipe", "wipe", "kill", "kill_leader", "scrub"]),
     "all": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS]),
@@ -44,6 +53,7 @@ class FaultInjector:
         self._random = random.Random(seed)
         self._nodes: list[str] = cluster.get_names("node")
         self._faulty_names: set[str] = set()
+        self._paused_supervisors: list[int] = []
         # These disks count as failed for the whole run, or in the mix "rotation" until their repair ends.
         self._damaged_names = self._draw_damaged_names() if "wipe" in self._kinds else []
 
@@ -76,6 +86,21 @@ class FaultInjector:
                 raise RuntimeError(f"status reports {problems} after {REPAIR_TIMEOUT} s without a fault")
             time.sleep(0.2)
 
+    def check_loss_report(self) -> Iterator[str]:
+        """Corrupts one disk too many, and requires the same report from each later leader."""
+        self._cluster.kill_all()
+        for name in self._cluster.get_names("block-server")[:FAULT_TOLERANCE + 1]:
+            harness.corrupt_data_area(self._cluster.get_disk_path(name))
+        self.end_faults()
+        self._run_json_command("scrub")
+        if not (lost_size := self._wait_for_lost_size()):
+            yield "B10 status reports no loss after a scrub"
+        for inject in (self._inject_kill_leader, self._inject_kill_role, self._inject_kill_leader):
+            inject("manager-0")
+            self.end_faults()
+            if (size := self._wait_for_lost_size()) != lost_size:
+                yield f"B10 status reports {size} lost bytes after a leader change, and {lost_size} before"
+
     def restart_all_processes(self) -> None:
         self._add_fault("kill", list(self._cluster.pids))
         self._cluster.kill_all()
@@ -83,6 +108,9 @@ class FaultInjector:
 
     def end_faults(self) -> None:
         self._cluster.heal()
+        while self._paused_supervisors:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self._paused_supervisors.pop(), signal.SIGCONT)
         self._cluster.resume(*self._cluster.pids)
         dead_names = [name for name in self._cluster.addresses if name not in self._cluster.pids]
         if dead_names:
@@ -90,6 +118,14 @@ class FaultInjector:
         self._faulty_names.clear()
         for fault in self.faults:
             fault.end = min(fault.end, time.monotonic())
+
+    def _wait_for_lost_size(self) -> int:
+        deadline = time.monotonic() + REPAIR_TIMEOUT
+        while not (repair := self._run_json_command("status").get("repair")):
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"status has no repair section after {REPAIR_TIMEOUT} s without a fault")
+            time.sleep(0.2)
+        return int(repair["lost_bytes"])
 
     def _draw_damaged_names(self) -> list[str]:
         return self._random.sample(self._cluster.get_names("block-server"), FAULT_TOLERANCE)
@@ -126,6 +162,47 @@ class FaultInjector:
         names = [other for other in self._cluster.pids if other.startswith(name.rsplit("-", 1)[0])]
         self._add_fault("kill", names, self._nodes)
         self._cluster.kill(*names)
+
+    def _inject_pause_role(self, name: str) -> None:
+        names = [other for other in self._cluster.pids if other.startswith(name.rsplit("-", 1)[0])]
+        self._add_fault("pause_role", names, self._nodes)
+        self._cluster.pause(*names)
+
+    def _inject_kill_supervisor(self, name: str) -> None:
+        """The daemon replaces it, so no call may fail, and a later fault may select the same node."""
+        if pid := self._cluster.find_supervisor(name):
+            self._add_fault(f"kill_supervisor {name}", [])
+            os.kill(pid, signal.SIGKILL)
+
+    def _inject_pause_supervisor(self, name: str) -> None:
+        """No other fault selects the node meanwhile, because nothing could then empty its page cache."""
+        if pid := self._cluster.find_supervisor(name):
+            self._add_fault(f"pause_supervisor {name}", [])
+            self._faulty_names.add(name)
+            self._paused_supervisors.append(pid)
+            os.kill(pid, signal.SIGSTOP)
+
+    def _inject_corrupt_packets(self, name: str) -> None:
+        self._add_fault(f"corrupt_packets {name}", [])
+        for offset in self._random.sample(range(40, 250), 4):
+            self._cluster.corrupt_packets(name, offset, CORRUPTION_INTERVAL)
+
+    def _inject_misconfigure(self, name: str) -> None:
+        """Restarts the process with another lease duration or without a block server. It must exit."""
+        self.end_faults()
+        self._inject_kill(name, "misconfigure")
+        text = self._cluster.config_path.read_text()
+        key, text = self._random.choice([("lease_duration", f'lease_duration = "2s"\n{text}'),
+                                         ("block_server", text.rpartition("[[block_server]]")[0])])
+        config_path = self._cluster.config_path.with_name("misconfigured.toml")
+        config_path.write_text(text)
+        try:
+            result = subprocess.run(self._cluster.make_daemon_command(name, config_path), text=True,
+                                    capture_output=True, timeout=REFUSAL_TIMEOUT)
+        except subprocess.TimeoutExpired as error:
+            raise RuntimeError(f"{name} runs with another {key}") from error
+        if result.returncode not in (1, 2):
+            raise RuntimeError(f"{name} exited with {result.returncode} for another {key}: {result.stderr}")
 
     def _inject_kill_leader(self, _: str) -> None:
         for manager in self._run_json_command("status").get("managers", []):

@@ -36,6 +36,15 @@ class Call:
     size: int | None = None
     # The number of bytes that a read returned, all of which are compared.
     verified_size: int = 0
+    # The system call, where a kind has several.
+    method: str = ""
+    # The modification time that a stat revealed, in nanoseconds.
+    mtime: int | None = None
+    # The file position after an append.
+    position: int | None = None
+
+    def __repr__(self) -> str:
+        return f"Call({', '.join(f'{name}={value}' for name, value in vars(self).items() if value)})"
 
     @property
     def is_acknowledged(self) -> bool:

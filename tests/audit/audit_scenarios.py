@@ -4,32 +4,52 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from audit_client import Client
+from audit_kernel_client import KernelClient
 
 
 @dataclass
 class Scenario:
     # Each runs in its own process on each mount.
-    workloads: list[Callable[[Client], None]]
+    workloads: list[Callable[[KernelClient], None]]
     node_count: int = 4
     disk_size: str = "256MiB"
     settings: dict[str, int | str] = field(default_factory=dict)
     # Whether the workloads may need more than the capacity, so that a write may fail with ENOSPC.
     allows_enospc: bool = False
+    # Whether the logs are congested, so that the position after an append is not corrected.
+    has_congested_appends: bool = False
 
 
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
 # Reads reach the block servers, with the layouts and block maps that the node has cached.
 SMALL_DATA_CACHE: dict[str, int | str] = {"data_cache_size": "4MiB"}
+DEFAULT_WORKLOADS = [Client.overwrite_segments, Client.overwrite_segments, Client.write_checkpoint,
+                     Client.append_record, Client.truncate_file, Client.publish_file, Client.change_entries,
+                     Client.increment_counter, Client.remove_open_directory]
+KERNEL_DATA_WORKLOADS = [KernelClient.overwrite_asynchronously, Client.append_record,
+                         KernelClient.read_with_kernel_size, KernelClient.resize_file,
+                         KernelClient.observe_busy_file, KernelClient.observe_idle_file,
+                         KernelClient.observe_idle_file, KernelClient.append_slowly,
+                         KernelClient.follow_idle_log]
+KERNEL_NAME_WORKLOADS = [KernelClient.claim_task, KernelClient.move_directory,
+                         KernelClient.observe_working_directory, KernelClient.change_permission,
+                         KernelClient.probe_permission, KernelClient.probe_permission]
 
 SCENARIOS = {
-    "default": Scenario([Client.overwrite_segments, Client.overwrite_segments, Client.write_checkpoint,
-                         Client.append_record, Client.truncate_file, Client.publish_file,
-                         Client.change_entries, Client.increment_counter, Client.remove_open_directory]),
+    "default": Scenario(DEFAULT_WORKLOADS),
+    "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
+    "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
+    "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],
+                            settings={"fuse_request_size": "128KiB"}),
+    "huge-calls": Scenario([Client.overwrite_huge_range], disk_size="512MiB"),
+    "timeouts": Scenario([*DEFAULT_WORKLOADS[1:7], KernelClient.resize_file, KernelClient.claim_task],
+                         settings={"lease_duration": "3s", "operation_timeout": "12s"}),
     "long-lived": Scenario(LONG_LIVED_DATA_WORKLOADS, disk_size="384MiB", settings=SMALL_DATA_CACHE),
     "full": Scenario(LONG_LIVED_DATA_WORKLOADS, disk_size="88MiB", settings=SMALL_DATA_CACHE,
                      allows_enospc=True),
     "relays": Scenario([Client.append_record] * 2, node_count=7,
-                       settings={"append_relay_threshold": 1, "append_group_size": 3}),
+                       settings={"append_relay_threshold": 1, "append_group_size": 3},
+                       has_congested_appends=True),
     "hot-reads": Scenario([Client.read_hot_segments] * 2, node_count=6,
                           settings={"data_cache_size": 0, "block_server_cache_size": "2MiB"}),
 }

@@ -15,32 +15,34 @@ import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
-from importlib import import_module
 from pathlib import Path
 from statistics import median
 from typing import Any
 
 import audit_counters
 from audit_checker import STALL_LIMIT, check_history, list_node_faults
-from audit_client import Client, Schedule, list_files
+from audit_client import Schedule
 from audit_faults import MIXES, FaultInjector
 from audit_history import Call, Fault, load_calls, load_faults, save_faults
+from audit_kernel_client import KernelClient
 from audit_scenarios import SCENARIOS
+from audit_system import namespace_cluster
 
 PRINTED_VIOLATION_COUNT = 5
 # Open regions of the nodes count as used space.
 LEAK_LIMIT = 64 << 20
 # Writes of 1 MiB occupy 1.01 times their size, and the manager may refuse the last 1/256 of the capacity.
 MINIMUM_FILL_FRACTION = 0.97
+LOST_FILE_SIZE = 16 << 20
 
 
 def start_clients(cluster: Any, output_directory: Path, schedule: Schedule, first_index: int,
-                  functions: list[Callable[[Client], None]]) -> list[multiprocessing.Process]:
+                  functions: list[Callable[[KernelClient], None]]) -> list[multiprocessing.Process]:
     """Calls each of `functions` on each mount, each in its own process."""
     processes = []
     mounts = zip(cluster.get_names("node"), cluster.mounts)
     for index, ((node, mount), function) in enumerate(itertools.product(mounts, functions), first_index):
-        client = Client(index, node, mount / "audit", output_directory, schedule)
+        client = KernelClient(index, node, mount / "audit", output_directory, schedule)
         processes.append(multiprocessing.Process(target=function, args=[client], daemon=True))
         processes[-1].start()
     return processes
@@ -95,21 +97,20 @@ def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
     """Returns the violations that the history does not show."""
     workloads = SCENARIOS[arguments.scenario].workloads
     directory = cluster.mounts[0] / "audit"
-    for name in ("temporary", "entries"):
-        (directory / name).mkdir(parents=True)
-    for name in list_files():
-        (directory / name).touch()
-    schedule = Schedule(arguments.seed, time.monotonic(), arguments.duration)
+    schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts))
+    KernelClient(0, "node-0", directory, arguments.output_directory, schedule).create_files()
+    schedule.start = time.monotonic()
     injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
     try:
         clients = start_clients(cluster, arguments.output_directory, schedule, 0,
-                                [partial(Client.run_workload, workload=workload) for workload in workloads])
+                                [partial(KernelClient.run_workload, workload=workload)
+                                 for workload in workloads])
         while time.monotonic() < schedule.start + schedule.duration:
             injector.run_round(schedule.start + schedule.duration)
         join_clients(clients)
         injector.restart_all_processes()
         join_clients(start_clients(cluster, arguments.output_directory, schedule, len(clients),
-                                   [Client.read_all_files]))
+                                   [KernelClient.read_all_files]))
     finally:
         save_faults(arguments.output_directory, injector.faults)
 
@@ -122,13 +123,18 @@ def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
         time.sleep(0.5)
     if used_size > LEAK_LIMIT:
         violations.append(f"A7 {used_size} bytes are in use after the removal of all files")
-    return [*violations, *check_capacity(cluster.mounts[0]), *check_fsck(cluster)]
+    violations += [*check_capacity(cluster.mounts[0]), *check_fsck(cluster)]
+    if arguments.lose_data:
+        injector.end_faults()
+        (cluster.mounts[0] / "lost").write_bytes(os.urandom(LOST_FILE_SIZE))
+        cluster.terminate("node-0")
+        violations += injector.check_loss_report()
+    return violations
 
 
 def run_cluster(arguments: argparse.Namespace) -> list[str]:
-    sys.path.append(str(Path(__file__).parents[1] / "system"))
     arguments.output_directory.mkdir(parents=True)
-    cluster = import_module("namespace_cluster").NamespaceCluster(arguments.output_directory / "cluster")
+    cluster = namespace_cluster.NamespaceCluster(arguments.output_directory / "cluster")
     scenario = SCENARIOS[arguments.scenario]
     try:
         cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
@@ -147,7 +153,8 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
 def print_summary(calls: list[Call], faults: list[Fault]) -> None:
     print(f"{len(faults)} faults, {len(calls)} calls, "
           f"{sum(call.verified_size for call in calls)} bytes read and verified")
-    print("Calls:", dict(Counter(call.kind for call in calls if call.is_acknowledged)))
+    print("Calls:", dict(Counter(f"{call.kind} {call.method}".strip() for call in calls
+                                 if call.is_acknowledged)))
     print("Errors:", dict(Counter(call.error for call in calls if call.error)))
     if free_sizes := [call.value for call in calls if call.kind == "free_space" and call.is_acknowledged]:
         print(f"Free bytes after ENOSPC: median {median(free_sizes)}, maximum {max(free_sizes)}")
@@ -169,6 +176,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--time-scale", type=float, default=1,
                         help="multiplies the duration of the faults and of the intervals between them")
     parser.add_argument("--scenario", choices=SCENARIOS, default="default")
+    parser.add_argument("--lose-data", action="store_true",
+                        help="finally exceed the fault tolerance, and check the report of the loss")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
     return parser.parse_args()
 
@@ -177,7 +186,9 @@ def main() -> int:
     arguments = parse_arguments()
     violations = [] if arguments.check_only else run_cluster(arguments)
     calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
-    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].allows_enospc)
+    scenario = SCENARIOS[arguments.scenario]
+    violations += check_history(calls, faults, scenario.allows_enospc, scenario.has_congested_appends)
+    (arguments.output_directory / "violations.txt").write_text("".join(f"{text}\n" for text in violations))
     print_summary(calls, faults)
     for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):
         lines = list(group)

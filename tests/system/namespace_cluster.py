@@ -11,12 +11,15 @@ from pathlib import Path
 from harness import Cluster, list_mount_points, make_command, run_gyrefs, wait_until
 
 PORT = 7000
+# The leader delays a node that keeps failing by up to 80 s after its expulsion.
+MOUNT_TIMEOUT = 60 + 80
 # The namespace with the bridge. It also runs fsck.
 SWITCH = "switch"
 FIREWALL = """
 table ip faults {
     set blocked { type ipv4_addr; }
     chain input { type filter hook input priority 0; ip saddr @blocked drop; }
+    chain corruption { type filter hook input priority 1; }
 }
 """
 
@@ -66,9 +69,16 @@ class NamespaceCluster(Cluster):
     def isolate(self, name):
         self.partition([name], [other for other in self.addresses if other != name])
 
+    def corrupt_packets(self, receiver, offset, interval):
+        """Overwrites byte `offset` of one TCP segment in `interval`. A veth link verifies no checksum."""
+        self._run_in_namespace(receiver, "nft", "add rule ip faults corruption meta l4proto tcp "
+                               f"numgen random mod {interval} 0 @th,{8 * offset},8 set 0x55")
+        self._receivers_with_faults.add(receiver)
+
     def heal(self):
         while self._receivers_with_faults:
-            self._run_in_namespace(self._receivers_with_faults.pop(), "nft", "flush set ip faults blocked")
+            self._run_in_namespace(self._receivers_with_faults.pop(), "nft",
+                                   "flush set ip faults blocked; flush chain ip faults corruption")
 
     def get_unacknowledged_size(self, name):
         """Returns the number of bytes in the TCP send queues of a process."""
@@ -81,6 +91,12 @@ class NamespaceCluster(Cluster):
 
     def make_administration_command(self, subcommand, *options):
         return self.make_switch_command(*make_command(subcommand, self.config_path, *options))
+
+    def make_daemon_command(self, name, config_path):
+        role, index = name.rsplit("-", 1)
+        arguments = (["mount", config_path, self.mounts[int(index)], "--name", name]
+                     if role == "node" else [role, config_path, name])
+        return self._make_namespace_command(name, *make_command(*arguments))
 
     def run_command(self, subcommand, *arguments, check=True):
         """Does what `gyrefs cluster SUBCOMMAND` does for a local cluster. `down` is final."""
@@ -126,15 +142,13 @@ class NamespaceCluster(Cluster):
         """Returns when the nodes among `names` are mounted."""
         mount_counts = {name: self._count_mounts(name) for name in names if name.startswith("node")}
         for name in names:
-            role, index = name.rsplit("-", 1)
-            arguments = (["mount", self.config_path, self.mounts[int(index)], "--name", name]
-                         if role == "node" else [role, self.config_path, name])
-            command = self._make_namespace_command(name, *make_command(*arguments))
+            command = self.make_daemon_command(name, self.config_path)
             log_path = self.directory / "log" / f"{name}.log"
             self.pids[name] = os.posix_spawnp(command[0], command, os.environ, file_actions=[
                 (os.POSIX_SPAWN_OPEN, 2, log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644),
                 (os.POSIX_SPAWN_DUP2, 2, 1)])
-        wait_until(lambda: all(self._count_mounts(name) > count for name, count in mount_counts.items()))
+        wait_until(lambda: all(self._count_mounts(name) > count for name, count in mount_counts.items()),
+                   MOUNT_TIMEOUT)
 
     def _count_mounts(self, name):
         return self.read_logs().get(name, "").count("Mounted at")

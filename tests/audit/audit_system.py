@@ -1,0 +1,12 @@
+"""The modules that the audit shares with the system tests."""
+
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1] / "system"))
+
+import harness  # noqa: E402
+import namespace_cluster  # noqa: E402
+import system_calls  # noqa: E402
+
+__all__ = ["harness", "namespace_cluster", "system_calls"]

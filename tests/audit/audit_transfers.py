@@ -1,0 +1,96 @@
+"""The system calls that read a file. Each function takes a descriptor, a length and an offset, like pread."""
+
+import contextlib
+import ctypes
+import errno
+import functools
+import mmap
+import os
+from collections.abc import Callable
+
+from audit_system import system_calls
+
+PIPE_SIZE = 64 << 10
+MAPPING_SIZE = 1 << 20
+LIBC = ctypes.CDLL(None, use_errno=True)
+LIBC.mmap.restype = ctypes.c_void_p
+
+
+def get_count(result: int) -> int:
+    """`result` is a byte count or a negated errno value."""
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return result
+
+
+def read_asynchronously(submit: Callable[..., int], descriptor: int, length: int, offset: int) -> bytes:
+    buffer = ctypes.create_string_buffer(length)
+    return ctypes.string_at(buffer, get_count(submit(False, descriptor, buffer, length, offset)))
+
+
+def write_asynchronously(submit: Callable[..., int], descriptor: int, data: bytes, offset: int) -> int:
+    return get_count(submit(True, descriptor, ctypes.create_string_buffer(data, len(data)), len(data), offset))
+
+
+def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:
+    with open(os.memfd_create("output"), "rb", buffering=0) as output:
+        size = 0
+        while size < length and (count := os.sendfile(output.fileno(), descriptor, offset + size,
+                                                      length - size)):
+            size += count
+        return os.pread(output.fileno(), size, 0)
+
+
+def read_with_splice(descriptor: int, length: int, offset: int) -> bytes:
+    reader, writer = os.pipe()
+    with open(reader, "rb", buffering=0), open(writer, "wb", buffering=0):
+        data = bytearray()
+        while len(data) < length and (count := os.splice(
+                descriptor, writer, min(length - len(data), PIPE_SIZE), offset + len(data))):
+            data += os.read(reader, count)
+        return bytes(data)
+
+
+def read_with_copy(output: int, descriptor: int, length: int, offset: int) -> bytes:
+    """`output` is a private file of the same mount."""
+    size = 0
+    while size < length and (count := os.copy_file_range(descriptor, output, length - size, offset + size,
+                                                         size)):
+        size += count
+    return os.pread(output, size, 0)
+
+
+class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):
+    """Unlike mmap.mmap, it calls no fstat, and extends beyond the end of the file."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._address = LIBC.mmap(None, ctypes.c_size_t(MAPPING_SIZE), mmap.PROT_READ, mmap.MAP_PRIVATE,
+                                  descriptor, ctypes.c_long(0))
+        if self._address == ctypes.c_void_p(-1).value:
+            get_count(-ctypes.get_errno())
+        self._reader, self._writer = os.pipe()
+
+    def __exit__(self, *_: object) -> None:
+        LIBC.munmap(ctypes.c_void_p(self._address), ctypes.c_size_t(MAPPING_SIZE))
+        os.close(self._reader)
+        os.close(self._writer)
+
+    def read_file(self, *_: int) -> bytes:
+        """Returns a file that has no zero byte, and ends within a page. EFAULT stands for SIGBUS."""
+        data = bytearray()
+        while not data.endswith(b"\0"):
+            # The kernel copies the page, so a failed page fault sends no signal.
+            page = (ctypes.c_char * mmap.PAGESIZE).from_address(self._address + len(data))
+            data += os.read(self._reader, os.write(self._writer, page))
+            if len(data) % mmap.PAGESIZE != 0:
+                get_count(-errno.EFAULT)
+        return bytes(data.rstrip(b"\0"))
+
+
+ASYNCHRONOUS_CALLS = {"libaio": system_calls.submit_libaio, "io_uring": system_calls.submit_io_uring}
+READ_FUNCTIONS: dict[str, Callable[[int, int, int], bytes]] = {
+    "pread": os.pread, "sendfile": read_with_sendfile, "splice": read_with_splice,
+    **{name: functools.partial(read_asynchronously, submit) for name, submit in ASYNCHRONOUS_CALLS.items()}}
+WRITE_FUNCTIONS: dict[str, Callable[[int, bytes, int], int]] = {
+    "pwrite": os.pwrite,
+    **{name: functools.partial(write_asynchronously, submit) for name, submit in ASYNCHRONOUS_CALLS.items()}}
