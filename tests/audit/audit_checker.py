@@ -14,6 +14,8 @@ STALL_LIMIT = 60
 REJOIN_TIME = 30
 # The errors of a node that is dead, is unmounting or has been expelled.
 FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+# By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
+EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
 NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", "mapping", "getcwd"}
 PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
@@ -139,7 +141,8 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
         yield from check_register(f"{file} segment {index}", segment_writes[index], [
             (read, value) for read, value in observations
             if not (value == CORRUPT_VALUE and read.method in PAGE_CACHE_METHODS and is_concurrent(read))])
-    yield from check_atomicity(file, writes, [read for read in reads if read.method not in NON_ATOMIC_METHODS])
+    atomic_reads = [read for read in reads if read.method not in NON_ATOMIC_METHODS]
+    yield from check_atomicity(file, writes, atomic_reads)
     yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
 
 
@@ -274,8 +277,7 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
         expected_errors |= {("write", "ENOSPC"), ("prepare", "ENOSPC")}
     for call in calls:
         has_error = call.error is not None and (call.kind, call.error) not in expected_errors
-        # EFAULT stands for SIGBUS. getcwd gives ENOENT in a dead mount that has been detached.
-        error = "EIO" if (call.method, call.error) in {("mapping", "EFAULT"), ("getcwd", "ENOENT")} else call.error
+        error = "EIO" if (call.method, call.error) in EQUIVALENTS_OF_EIO else call.error
         if error == "EIO" and call.method in PAGE_CACHE_METHODS and call.file in races_truncation:
             has_error = not races_truncation[call.file](call)
         if call.end - call.start > STALL_LIMIT:

@@ -64,7 +64,8 @@ class KernelClient(Client):
     def read_with_kernel_size(self) -> None:
         """Reads the files of the other workloads."""
         method, generation = self._random.choice(READ_METHODS), int(self._schedule.get_progress())
-        file = self._random.choice([*OVERWRITTEN_FILES, *[f"checkpoint-{generation}", f"log-{generation}"] * 3])
+        growing_files = [f"checkpoint-{generation}", f"log-{generation}"]
+        file = self._random.choice(OVERWRITTEN_FILES + 3 * growing_files)
         if file.startswith("log"):
             self._read_log(file, method)
             return
@@ -121,7 +122,8 @@ class KernelClient(Client):
         time.sleep(max(0, self._schedule.start + task * interval - time.monotonic()))
         if task < CLAIM_COUNT:
             with contextlib.suppress(FileNotFoundError), self._record("claim", "tasks", value=task):
-                os.rename(f"tasks/{task}", f"tasks/{task}.claimed", src_dir_fd=directory, dst_dir_fd=directory)
+                os.rename(f"tasks/{task}", f"tasks/{task}.claimed", src_dir_fd=directory,
+                          dst_dir_fd=directory)
 
     def move_directory(self) -> None:
         """Each directory has one renamer and unique names, which makes its path a register."""

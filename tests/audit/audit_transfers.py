@@ -29,7 +29,8 @@ def read_asynchronously(submit: Callable[..., int], descriptor: int, length: int
 
 
 def write_asynchronously(submit: Callable[..., int], descriptor: int, data: bytes, offset: int) -> int:
-    return get_count(submit(True, descriptor, ctypes.create_string_buffer(data, len(data)), len(data), offset))
+    buffer = ctypes.create_string_buffer(data, len(data))
+    return get_count(submit(True, descriptor, buffer, len(data), offset))
 
 
 def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:

@@ -22,9 +22,9 @@ VALID_HISTORY = {
     "failed_write": Call("b", "write", "small", 19, 21, "EIO", value=3, first=2, values=[3], size=30),
     "third_write": Call("a", "write", "small", 22, 23, value=4, first=2, values=[4], size=30),
     "last_read": Call("a", "read", "small", 24, 25, first=2, values=[4]),
-    "stat": Call("a", "stat", "small", 26, 27, size=30),
+    "stat": Call("a", "stat", "small", 26, 27, size=30, mtime=200),
     "first_append": Call("a", "append", "log", 1, 2, value=1, size=16),
-    "second_append": Call("b", "append", "log", 3, 4, value=2, size=20),
+    "second_append": Call("b", "append", "log", 3, 4, value=2, size=20, position=36),
     "tail": Call("a", "tail", "log", 5, 6, values=[1, 2], size=36),
     "first_rename": Call("a", "set", "published", 1, 2, value=1),
     "second_rename": Call("a", "set", "published", 3, 9, value=2),
@@ -39,6 +39,29 @@ VALID_HISTORY = {
     "second_increment": Call("b", "increment", "counter", 3, 4, value=2),
     "final_increment": Call("a", "final_increment", "counter", 99, 100, value=3),
     "removed_directory": Call("a", "use_directory", "directory", 1, 2),
+    "old_stat": Call("a", "stat", "small", 7, 8, size=20, mtime=100),
+    "repeated_stat": Call("b", "stat", "small", 9, 10, size=20, mtime=100),
+    "torn_sendfile": Call("b", "read", "small", 3, 4, values=[CORRUPT_VALUE, 2], method="sendfile"),
+    "failed_append": Call("b", "append", "log", 19, 21, "ENOTCONN", value=3, size=16),
+    "late_tail": Call("a", "tail", "log", 22, 23, first=36, size=36, method="splice"),
+    "last_tail": Call("a", "tail", "log", 24, 25, first=36, size=36),
+    "long_extension": Call("a", "write", "grown", 1, 3, value=1, first=1, values=[1], size=20),
+    "short_extension": Call("b", "write", "grown", 2, 5, value=2, values=[2], size=10),
+    "racing_stat": Call("a", "stat", "grown", 2, 6, size=10),
+    "grown_read": Call("a", "read", "grown", 7, 8, values=[2, 1]),
+    "extension": Call("a", "set", "resized", 1, 2, value=1, method="pwrite"),
+    "overwrite": Call("a", "set", "resized", 3, 4, value=2, method="pwrite"),
+    "truncation": Call("a", "set", "resized", 5, 8, value=3, method="ftruncate"),
+    "racing_copy": Call("b", "get", "resized", 6, 7, value=99, method="sendfile"),
+    "racing_page_fault": Call("b", "get", "resized", 6, 7, "EFAULT", method="mapping"),
+    "mapping": Call("b", "get", "resized", 9, 10, value=3, method="mapping"),
+    "getcwd": Call("b", "get", "published", 4, 5, value=1, method="getcwd"),
+    "claim": Call("a", "claim", "tasks", 1, 2, value=1),
+    "refused_claim": Call("b", "claim", "tasks", 1, 2, "ENOENT", value=1),
+    "grant": Call("a", "permit", "mode", 1, 2, value=True),
+    "granted_probe": Call("b", "probe", "mode", 3, 4, value=True),
+    "denial": Call("a", "permit", "mode", 5, 6),
+    "denied_probe": Call("b", "probe", "mode", 7, 8),
     "final_pass_a": Call("a", "final_pass", "", 100, 100),
     "final_pass_b": Call("b", "final_pass", "", 100, 100),
 }
@@ -81,6 +104,24 @@ def test_checker_accepts_valid_history():
     ("stat", {"error": "EIO"}, "A6"),
     ("first_write", {"error": "ENOSPC"}, "A6"),
     ("removed_directory", {"value": 2}, "A9"),
+    ("torn_sendfile", {"start": 5, "end": 6}, "P3"),
+    ("torn_sendfile", {"method": "pread"}, "P3"),
+    ("last_tail", {"values": [3], "size": 52}, "P3"),
+    ("mapping", {"value": 99}, "P3"),
+    ("racing_copy", {"value": CORRUPT_VALUE}, "P3"),
+    ("racing_page_fault", {"start": 9, "end": 10}, "A6"),
+    ("racing_copy", {"value": 1}, "B1"),
+    ("mapping", {"value": 2}, "B1"),
+    ("short_extension", {"start": 4}, "B2"),
+    ("stat", {"mtime": 99}, "B3"),
+    ("stat", {"mtime": 100}, "B3"),
+    ("repeated_stat", {"mtime": 101}, "B3"),
+    ("refused_claim", {"error": None}, "B4"),
+    ("claim", {"start": 3, "end": 4}, "B4"),
+    ("getcwd", {"start": 10, "end": 11}, "B5"),
+    ("denied_probe", {"value": True}, "B6"),
+    ("granted_probe", {"value": False}, "B6"),
+    ("second_append", {"position": 20}, "B7"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):
     history = copy.deepcopy(VALID_HISTORY)
@@ -102,6 +143,8 @@ def test_decoder_rejects_foreign_and_truncated_archives():
     assert decode_archive("archive-0", b"".join(pieces[:-1])) == CORRUPT_VALUE
 
 
-def test_short_audit_passes(tmp_path):
-    subprocess.run([sys.executable, AUDIT_DIRECTORY / "run_audit.py", tmp_path / "audit", "--duration=40"],
+@pytest.mark.parametrize("options", [["--duration=40"],
+                                     ["--duration=20", "--scenario=kernel", "--mix=supervisors"]])
+def test_short_audit_passes(tmp_path, options):
+    subprocess.run([sys.executable, AUDIT_DIRECTORY / "run_audit.py", tmp_path / "audit", *options],
                    check=True)
