@@ -1,0 +1,61 @@
+# The differential test
+
+## Problem
+
+Four kinds of wrong result came from the kernel, which decides copies, renames and permissions from its cached inode. No test
+saw them. The simulator has no kernel, the model test makes one call at a time on each tree, and the audit has one user and
+only `read` and `write`. Each of the four needs a race, and most need a second process on the same mount.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One targeted test for each known fault | Kept, but it finds only what is known. |
+| A long history and a hand-written model | Not built. The model would repeat our own reading of the permission rules, and one wrong result spoils the rest of a history. |
+| Short rounds, replayed on a local directory in every order of whole calls | Not built. A local disk resolves a path and then acts on it, so correct histories would be refused. |
+| Short rounds, with each call split into its atomic steps, and the steps executed on a local directory | Chosen. The kernel supplies every rule, and `differential_oracle.py` states only what may be interleaved. |
+
+A round has 3 to 5 processes with 2 to 5 calls each, and a call has up to eight steps. Searching all orders of some 50 steps,
+with a rebuild of the tree for each, is too slow. Most steps change nothing, so the search orders only the changes. Between two
+changes every call takes all the observations that it can, and keeps the set of result sequences that it may have seen. A whole
+round on tmpfs, with its check, takes about 30 ms on a busy machine.
+
+Each round draws up to six operations from one theme, and one or two files, so that calls conflict.
+
+## Validation
+
+| Subject | Rounds | Refused |
+|---|---|---|
+| Three "mounts" that are one local directory, first version | 11,206 on tmpfs and ext4 | 7 |
+| The same, with the two corrections below | 38,999 | 0 |
+| `d6dd66b` | 1,153 | 79 |
+
+On `d6dd66b` it finds short copies, invented zeros, renames that succeed twice, ESTALE, stale sizes, changes by a former owner,
+and opens after a `chmod`. The last needed two attempts. Writes among the racing calls were too few to make the kernel drop a
+reply, and background writers that shared one byte spent their time waiting for its token; each mount now has its own byte. The
+race in a sticky directory did not appear in these rounds, and has a test of its own.
+
+The seven refusals were our wrong guesses about a local disk. In six, `stat` saw a truncated size together with the setuid bit
+that the truncation then cleared. In one, a mapping showed old bytes after `splice` had seen the size 0. Truncation now has two
+steps, and a read of a mapping may take effect as early as the start of a truncation that overlaps it.
+
+The oracle is looser than ext4 in two places. It lets `chmod` run between a write's clearing of set-id bits and its data, which
+a local disk allows only for asynchronous direct writes. And it treats `pread` like a page-cache read, as a size followed by the
+bytes; the audit checks that reads are atomic.
+
+## What it found
+
+Besides the known faults, during the work on node ids and sizes:
+
+- `fstat` missed a finished write of another node while a truncation on its own node extended the file.
+- A separate node id for the target of a rename made the kernel check permissions on a rename between two links of one file,
+  which must succeed without any.
+- `RENAME_NOREPLACE` gave EEXIST for ENOENT, because the kernel looked up the source before a remote rename and the target
+  after it.
+- After two nodes had renamed a directory in opposite directions, one of them found no entry in it any more.
+- A `link` failed with EPERM for EEXIST: the kernel found the name absent, other nodes created it and made the source setuid,
+  and the kernel then checked the source.
+
+The last one is a limit, like the kernel's refusal of `fchmod` to a new owner ([authorization.md](authorization.md)), and EIO or
+SIGBUS from a page that a truncation has removed. A round that fails is checked again without the calls that match one of these
+three, and is counted separately.
