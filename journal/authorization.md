@@ -49,6 +49,10 @@ another PID namespace have the id 0.
 
 ## Wrong guesses and surprises
 
+- The reply to SETATTR is never dropped, so at first it restored the node's approvals. We judged the time until the kernel
+  applies it negligible. It is not: with a loop of truncations on the same mount, an open after a remote `chmod 600` succeeded
+  within the first 100 attempts. The reply now restores them only if the request itself has made the only change. A version
+  number cannot tell that from the identical change made by another node at the same moment.
 - We expected the kernel to send a mode computed from its stale copy on chown, write and truncate. With `HANDLE_KILLPRIV_V2`
   it removes the mode from the request. It also skips the ownership check that a local disk makes when chown clears a bit,
   so an approval does not cover that rule.

@@ -20,6 +20,12 @@ Status check_attribute_namespace(std::string_view name) {
   return name.starts_with("user.") ? Status() : make_error(EOPNOTSUPP);
 }
 
+bool changes_permissions(const AttributeChanges& changes, const Attributes& attributes) {
+  return (changes.mode && *changes.mode != (attributes.mode & ALLPERMS)) ||
+         (changes.user_id && *changes.user_id != attributes.user_id) ||
+         (changes.group_id && *changes.group_id != attributes.group_id);
+}
+
 bool is_chown_call(int64_t number) {
 #ifdef SYS_chown
   if (number == SYS_chown || number == SYS_lchown) return true;
@@ -85,8 +91,15 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   }
   KernelNode& node = *request.node;
   ++node.pending_change_count;
+  // The kernel sends one SETATTR for a node at a time.
+  node.has_pending_permission_change = changes_permissions(changes, node.attributes);
+  const bool had_current_permissions =
+      !node.has_outdated_permissions && node.approval_time <= context_.runtime.get_time();
+  const uint64_t expected_version =
+      node.attributes.permission_version + (node.has_pending_permission_change ? 1 : 0);
   const absl::Cleanup end_change = [&] {
     --node.pending_change_count;
+    node.has_pending_permission_change = false;
     context_.cache.start_size_correction(request.node);
   };
   const auto change_attributes = [&](Credentials caller) {
@@ -105,8 +118,12 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   co_await context_.cache.synchronize_readers(inode, node.id);
   // The kernel holds the inode lock, so no earlier write can still raise the size.
   node.size.record_cached_size(node.size.get_size());
-  node.has_outdated_permissions = false;
-  node.approval_time = TimePoint::min();
+  // Until the kernel applies this reply, it checks against the old permissions. That is right only if this
+  // call, which has not returned yet, is what changes them.
+  if (had_current_permissions && node.attributes.permission_version <= expected_version) {
+    node.has_outdated_permissions = false;
+    node.approval_time = TimePoint::min();
+  }
   co_return make_reply(encode_attributes(context_.cache.begin_unconditional_reply(request, node)));
 }
 

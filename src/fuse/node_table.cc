@@ -8,8 +8,9 @@ namespace gyrefs::fuse {
 
 bool KernelNode::needs_new_id() const {
   const uint32_t mode = attributes.mode;
-  if (S_ISDIR(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) || pending_change_count > 0) return false;
-  return has_outdated_permissions || size.may_be_too_high();
+  if (S_ISDIR(mode) || S_ISFIFO(mode) || S_ISSOCK(mode)) return false;
+  return (has_outdated_permissions && !has_pending_permission_change) ||
+         (size.may_be_too_high() && pending_change_count == 0);
 }
 
 void KernelNode::record_attributes(const Attributes& latest) {

@@ -64,6 +64,8 @@ struct KernelNode {
   TimePoint approval_time = TimePoint::min();
   // The number of SETATTR requests in progress. Their replies replace all that the kernel has.
   size_t pending_change_count = 0;
+  // One of them changes the mode or the owner, so a new permission_version is taken to be its result.
+  bool has_pending_permission_change = false;
   // The number of open files that permit reading.
   size_t reader_count = 0;
   // Held while the kernel's copy of the attributes is corrected.

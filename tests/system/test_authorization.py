@@ -183,6 +183,21 @@ def test_open_follows_a_remote_chmod_during_local_writes(cluster, roots, is_reop
         run_concurrently([change_and_open], background=[lambda: os.pwrite(writer, b"x" * 100, 0)] * 2)
 
 
+def test_open_follows_a_remote_chmod_during_local_truncations(cluster, roots):
+    """The kernel drops the attributes in every reply while it waits for a truncation."""
+    local, remote, _ = cluster.get_paths("file")
+    remote.touch()
+
+    def change_and_open():
+        for _ in range(100):
+            for mode, expectation in ((0o600, expect_error(errno.EACCES)), (0o644, contextlib.nullcontext())):
+                remote.chmod(mode)
+                with drop_privileges(), expectation:
+                    os.close(os.open("file", os.O_RDONLY, dir_fd=roots[0]))
+
+    run_concurrently([change_and_open], background=[lambda: os.truncate(local, 0)])
+
+
 @pytest.mark.parametrize("remove", [
     lambda root: os.unlink("file", dir_fd=root),
     lambda root: os.rename("file", "moved", src_dir_fd=root, dst_dir_fd=root),
