@@ -14,7 +14,7 @@ constexpr Duration kApprovalDelay = 5s;
 // The kernel fetches the attributes before each check but that of SETATTR, and no write makes it drop those
 // of a directory.
 bool has_received_permissions(const Request& request, const KernelNode& node) {
-  return !node.has_outdated_permissions ||
+  return !(node.has_outdated_permissions || node.has_failed_permission_refresh) ||
          (S_ISDIR(node.attributes.mode) && request.header.opcode != FUSE_SETATTR);
 }
 

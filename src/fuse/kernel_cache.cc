@@ -113,7 +113,7 @@ Task<> KernelCache::refresh_attributes(NodeReference node) {
       // the truncated end.
       environment_.count_event("attribute_refresh_failure_count");
       node->is_superseded |= node->needs_new_id();
-      node->has_outdated_permissions = false;
+      node->has_failed_permission_refresh |= std::exchange(node->has_outdated_permissions, false);
       co_return;
     }
     node->size.finish_refresh(cached->size);
@@ -121,6 +121,7 @@ Task<> KernelCache::refresh_attributes(NodeReference node) {
     node->has_outdated_permissions = cached->mode != attributes.mode ||
                                      cached->user_id != attributes.user_id ||
                                      cached->group_id != attributes.group_id;
+    node->has_failed_permission_refresh = false;
   }
 }
 

@@ -59,6 +59,8 @@ struct KernelNode {
   bool is_superseded = false;
   // The kernel may still have a mode or an owner that precedes `attributes`.
   bool has_outdated_permissions = false;
+  // The same, after the agent has failed to correct them. No further attempt is made.
+  bool has_failed_permission_refresh = false;
   // Before this time, a request may follow a check of the previous permissions. Authorizer replaces the
   // maximum.
   TimePoint approval_time = TimePoint::min();
