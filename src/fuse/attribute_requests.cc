@@ -116,6 +116,14 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
   co_await context_.cache.synchronize_readers(inode, node.id);
+  // The kernel checks fchmod and fchown against the owner that it has cached for the id of the descriptor.
+  if (changes.user_id || changes.group_id) {
+    for (const NodeReference& other : context_.nodes.get_nodes(inode)) {
+      if (other == request.node) continue;
+      other->record_attributes(attributes);
+      co_await context_.cache.synchronize_permissions(other);
+    }
+  }
   // The kernel holds the inode lock, so no earlier write can still raise the size.
   node.size.record_cached_size(node.size.get_size());
   // Until the kernel applies this reply, it checks against the old permissions. That is right only if this

@@ -96,6 +96,18 @@ def test_new_owner_is_refused_by_the_kernel_until_fstat(cluster):
     assert get_permissions(remote) == (0o600, USER_ID, USER_ID)
 
 
+def test_chown_reaches_the_descriptors_of_its_own_node(cluster):
+    """After the remote chmod, the path and the descriptor have different node ids."""
+    local, remote, _ = cluster.get_paths("file")
+    create_inode(remote, stat.S_IFREG | 0o644)
+    with open_descriptor(local) as descriptor:
+        remote.chmod(0o640)
+        os.chown(local, USER_ID, USER_ID)
+        with drop_privileges(USER_ID):
+            os.fchmod(descriptor, 0o600)
+    assert get_permissions(remote) == (0o600, USER_ID, USER_ID)
+
+
 def test_permitted_calls_succeed_after_remote_permission_changes(cluster, caller):
     mount, prefix = caller
     directory = cluster.mounts[0] / "directory"
