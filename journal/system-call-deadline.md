@@ -31,6 +31,12 @@ My first version gave each request after the timeout half of the time that remai
 but 40 queued appends left nothing for the `close` that followed, on a cluster that had recovered. Now a request gets 2 s, unless one under
 the same lock has just timed out, and no call gets more than 59 s.
 
+A deadline is fixed when its request arrives. So a call that stalled for 40 s, and then queued for a kernel lock whose holder had begun to
+stall later, waited for that holder's whole timeout, with no request that the daemon could fail. Shortening the holder's deadline would
+fail a call that has time left, and its request lease is already granted. Failing the first call at once would be needless whenever
+one recovery ends both stalls. Now a stalled LOOKUP or GETATTR is held back, within its own timeout, until the possible lock holders with a
+later deadline have ended.
+
 ## Results
 
 Default settings, one run each, on a busy machine.
@@ -46,8 +52,7 @@ The exit first took 61.0 s, because its timeout began after the 2 s of the inter
 
 ## What remains
 
-- A deadline is fixed when its request arrives. A call that stalls for 40 s, and then queues for a kernel lock whose holder began to
-  stall later, waits for that holder's whole timeout. The daemon sees no request of it that it could fail.
+- A lock holder whose stall begins between such a reply and the kernel's attempt to take the lock is not seen.
 - Stalls of one call count separately if more than 1 s of prompt requests lies between them, or a request that normally ends a
   call: the WRITE of a `sendfile`, the OPEN of an `execve`, or the permission check of `link` on another user's file.
 - A thread whose `stat` calls on directories, or whose page faults, each take over 1 s without a pause gets one EIO per minute.

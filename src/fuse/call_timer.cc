@@ -16,6 +16,12 @@ constexpr OpcodeSet make_opcode_set(uint32_t opcode) { return opcode < 64 ? Opco
 
 constexpr OpcodeSet kAllOpcodes = ~OpcodeSet{0};
 constexpr OpcodeSet kPathOpcodes = make_opcode_set(FUSE_GETATTR) | make_opcode_set(FUSE_LOOKUP);
+// The callers of these hold no inode lock.
+constexpr OpcodeSet kUnlockedOpcodes = make_opcode_set(FUSE_READ) | make_opcode_set(FUSE_OPEN) |
+                                       make_opcode_set(FUSE_OPENDIR) | make_opcode_set(FUSE_FLUSH) |
+                                       make_opcode_set(FUSE_RELEASE) | make_opcode_set(FUSE_RELEASEDIR) |
+                                       make_opcode_set(FUSE_GETLK) | make_opcode_set(FUSE_SETLK) |
+                                       make_opcode_set(FUSE_SETLKW) | make_opcode_set(FUSE_STATFS);
 
 // Requests of the kernel itself have no thread. The check of security.capability is answered at once, and
 // belongs to the call of the next request.
@@ -114,6 +120,25 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   // A stall that ended earlier and started later tells nothing more.
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return stall.call_start >= call.start_time; });
   recent_stalls_.push_back({call.start_time, now});
+}
+
+void CallTimer::add_pending_request(const Request& request, PendingRequest& pending) {
+  if ((make_opcode_set(request.header.opcode) & kUnlockedOpcodes) != 0) return;
+  pending.deadline = request.deadline;
+  pending_requests_.push_back(pending);
+}
+
+std::vector<std::shared_ptr<Event>> CallTimer::find_later_lock_holders(const Request& request,
+                                                                       TimePoint begin, TimePoint now) {
+  std::vector<std::shared_ptr<Event>> events;
+  if ((make_opcode_set(request.header.opcode) & kPathOpcodes) == 0 || now - begin < kStallDuration)
+    return events;
+  for (PendingRequest& pending : pending_requests_) {
+    if (pending.deadline <= request.deadline + grace_period_) continue;
+    if (pending.finished == nullptr) pending.finished = std::make_shared<Event>();
+    events.push_back(pending.finished);
+  }
+  return events;
 }
 
 TimePoint CallTimer::find_lock_holder_start(TimePoint now) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fuse/request.h"
+#include "runtime/synchronization.h"
 
 namespace gyrefs::fuse {
 
@@ -20,6 +21,17 @@ struct CallState {
   TimePoint reply_time = TimePoint::min();
   // The requests that can follow that reply in the same system call.
   OpcodeSet continuing_opcodes = 0;
+};
+
+// A request in progress, whose caller may hold a kernel lock.
+struct PendingRequest : ListHook {
+  ~PendingRequest() {
+    if (finished != nullptr) finished->set();
+  }
+
+  TimePoint deadline;
+  // Created when another request waits for this one.
+  std::shared_ptr<Event> finished;
 };
 
 // Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
@@ -43,6 +55,14 @@ class CallTimer {
   void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
                    TimePoint now);
 
+  // Lists `pending` until its destruction, if the caller of `request` may hold a kernel lock.
+  void add_pending_request(const Request& request, PendingRequest& pending);
+  // The daemon cannot fail a call that waits for a kernel lock. So if `request` resolves a path and has
+  // stalled since `begin`, it must not be answered while a possible lock holder can outlast the timeout of
+  // its call. Returns an event for the end of each such request.
+  std::vector<std::shared_ptr<Event>> find_later_lock_holders(const Request& request, TimePoint begin,
+                                                              TimePoint now);
+
  private:
   struct Stall {
     TimePoint call_start;
@@ -57,6 +77,7 @@ class CallTimer {
   const Duration timeout_;
   // The least time for a request of a call that has used up timeout_, unless the request is bound to stall.
   const Duration grace_period_;
+  IntrusiveList<PendingRequest> pending_requests_;
   // Both members ascend.
   std::vector<Stall> recent_stalls_;
   // The time of the last timeout under each kernel lock, by inode.

@@ -15,6 +15,8 @@ fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes);
 std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size);
 fuse_lk_out encode_lock(const std::optional<FileLock>& lock);
 
+// `reply` holds the result of encode_entry.
+uint64_t decode_entry_node_id(const BufferList& reply);
 AttributeChanges decode_attribute_changes(const fuse_setattr_in& input);
 FileLock decode_lock(InodeId inode, const fuse_lk_in& input);
 

@@ -7,6 +7,7 @@
 
 #include "cluster/lease_timing.h"
 #include "cluster/membership.h"
+#include "fuse/conversions.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -75,11 +76,12 @@ void Session::dispatch_request(Request request) {
   request_tasks_.spawn(serve_request(std::move(request)));
 }
 
+void Session::forget_node(NodeId id, uint64_t count) {
+  if (const NodeReference node = nodes_.forget_lookups(id, count))
+    directories_.release_watch(node->attributes.inode);
+}
+
 void Session::forget_lookups(const Request& request) {
-  const auto forget_node = [this](NodeId id, uint64_t count) {
-    if (const NodeReference node = nodes_.forget_lookups(id, count))
-      directories_.release_watch(node->attributes.inode);
-  };
   if (request.header.opcode == FUSE_FORGET) {
     return forget_node(request.header.nodeid, request.get_argument<fuse_forget_in>().nlookup);
   }
@@ -143,7 +145,7 @@ Task<> Session::serve_request(Request request) {
   const int change_count = is_change(header.opcode) ? 1 : 0;
   shared_state.add_pending_changes(change_count);
   const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };
-  Reply reply = co_await handle_request(request);
+  Reply reply = co_await handle_timed_request(request);
   std::move(fail_request).Cancel();
   // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
   const bool ignores_handle = header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR ||
@@ -205,6 +207,24 @@ Task<Reply> Session::read_pages(const Request& request) {
     request.slot->set_replying(false);
   }
   co_return make_error(ENOTCONN);
+}
+
+Task<Reply> Session::handle_timed_request(Request& request) {
+  PendingRequest pending;
+  call_timer_.add_pending_request(request, pending);
+  while (true) {
+    const TimePoint begin = environment_.runtime.get_time();
+    Reply reply = co_await handle_request(request);
+    const auto lock_holders =
+        call_timer_.find_later_lock_holders(request, begin, environment_.runtime.get_time());
+    if (lock_holders.empty() || context_.is_agent_request(request)) co_return reply;
+    // The reply would be outdated after the wait, so the request is handled again.
+    if (request.header.opcode == FUSE_LOOKUP && reply.ok()) forget_node(decode_entry_node_id(*reply), 1);
+    environment_.count_event("probe_wait_for_later_lock_holder");
+    for (const std::shared_ptr<Event>& finished : lock_holders) {
+      if (!co_await finished->wait_until(request.deadline)) co_return make_error(EIO, "the call timed out");
+    }
+  }
 }
 
 Task<Reply> Session::handle_request(Request& request) {

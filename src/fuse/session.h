@@ -24,8 +24,10 @@ class Session {
 
  private:
   void forget_lookups(const Request& request);
+  void forget_node(NodeId id, uint64_t count);
   Task<> serve_request(Request request);
   Task<Reply> read_pages(const Request& request);
+  Task<Reply> handle_timed_request(Request& request);
   Task<Reply> handle_request(Request& request);
   NodeReference get_changed_node(const Request& request) const;
   Task<> refresh_cached_size(NodeReference node);

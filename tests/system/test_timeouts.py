@@ -59,6 +59,41 @@ def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
     assert cluster.mounts[0].joinpath(*["directory"] * depth).is_dir()
 
 
+def test_stalled_call_does_not_queue_behind_a_later_stall(make_cluster):
+    """The daemon sees no request of a call that waits for a kernel lock, so it cannot fail it there."""
+    cluster = make_cluster(nodes=3, operation_timeout="8s", lease_duration="60s")
+    root = cluster.mounts[0]
+    (root / "first").mkdir()
+    (root / "second").mkdir()
+    with open_descriptor(root / "second", os.O_PATH) as second:
+        (root / "first/link").symlink_to("../second")
+        (root / "second/file").touch()
+        (cluster.mounts[1] / "first").chmod(0o750)
+        # Removing this file needs node-2, and holds the kernel's lock of its directory.
+        (cluster.mounts[2] / "second/file").chmod(0o600)
+
+        def create_after_stalled_lookup():
+            with expect_error(errno.EIO):
+                (root / "first/link/new").mkdir()
+            cluster.resume("node-2")
+
+        def remove_later():
+            time.sleep(4)
+            # This succeeds only if mkdir has failed within its own timeout, which ends 4 s earlier.
+            os.unlink("file", dir_fd=second)
+
+        def end_first_stall():
+            time.sleep(5)
+            cluster.resume("node-1")
+
+        cluster.pause("node-1", "node-2")
+        try:
+            run_concurrently([create_after_stalled_lookup, remove_later, end_first_stall])
+        finally:
+            cluster.resume("node-1", "node-2")
+    assert os.listdir(root / "second") == []
+
+
 def test_signal_ends_a_lock_wait_without_a_manager_and_leaves_no_lock(make_cluster):
     cluster = make_cluster(nodes=2, operation_timeout="1h")
     managers = [name for name in cluster.pids if name.startswith("manager")]

@@ -67,6 +67,23 @@ TEST_F(CallTimerTest, PathResolutionSharesOneTimeout) {
   }
 }
 
+TEST_F(CallTimerTest, StalledLookupWaitsForLockHoldersThatCanOutlastItsCall) {
+  const Request lookup{.header = {.opcode = FUSE_LOOKUP, .pid = 1}, .deadline = now_ + kTimeout};
+  std::array<std::optional<PendingRequest>, 3> pending;
+  timer_.add_pending_request({.header = {.opcode = FUSE_MKDIR}, .deadline = lookup.deadline + 1s},
+                             pending[0].emplace());
+  timer_.add_pending_request({.header = {.opcode = FUSE_READ}, .deadline = lookup.deadline + 9s},
+                             pending[1].emplace());
+  timer_.add_pending_request({.header = {.opcode = FUSE_MKDIR}, .deadline = lookup.deadline + 9s},
+                             pending[2].emplace());
+  EXPECT_TRUE(timer_.find_later_lock_holders(lookup, now_, now_ + kPromptLatency).empty());
+  const auto holders = timer_.find_later_lock_holders(lookup, now_, now_ + 10s);
+  ASSERT_EQ(holders.size(), 1);
+  EXPECT_FALSE(holders[0]->is_set());
+  pending[2].reset();
+  EXPECT_TRUE(holders[0]->is_set());
+}
+
 TEST_F(CallTimerTest, RetryAfterEstaleAndTruncationBelongToTheOpen) {
   EXPECT_FALSE(
       serve_call(1, {{FUSE_LOOKUP, kDirectory, 10s},
