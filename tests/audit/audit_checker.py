@@ -266,20 +266,22 @@ def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
 
 
+def explains_page_error(change: Call, read: Call) -> bool:
+    """A page may be gone during a truncation, or not exist yet during an extension, as on a local disk."""
+    return (change.file == read.file and change.start < read.end and read.start < change.end
+            and (change.method == "ftruncate" or (read.method == "mapping" and change.first <= read.first)))
+
+
 def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bool) -> Iterator[str]:
     expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT")}
-    truncations = defaultdict(list)
-    for call in calls:
-        if call.method == "ftruncate":
-            truncations[call.file].append(call)
-    races_truncation = {file: make_overlap_test(file_calls) for file, file_calls in truncations.items()}
+    changes = select_calls(calls, "set")
     if allows_enospc:
         expected_errors |= {("write", "ENOSPC"), ("prepare", "ENOSPC")}
     for call in calls:
         has_error = call.error is not None and (call.kind, call.error) not in expected_errors
         error = "EIO" if (call.method, call.error) in EQUIVALENTS_OF_EIO else call.error
-        if error == "EIO" and call.method in PAGE_CACHE_METHODS and call.file in races_truncation:
-            has_error = not races_truncation[call.file](call)
+        if error == "EIO" and call.method in PAGE_CACHE_METHODS:
+            has_error = not any(explains_page_error(change, call) for change in changes)
         if call.end - call.start > STALL_LIMIT:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)

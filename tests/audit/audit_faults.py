@@ -88,10 +88,9 @@ class FaultInjector:
 
     def check_loss_report(self) -> Iterator[str]:
         """Corrupts one disk too many, and requires the same report from each later leader."""
-        self._cluster.kill_all()
+        self.wait_for_repair()
         for name in self._cluster.get_names("block-server")[:FAULT_TOLERANCE + 1]:
             harness.corrupt_data_area(self._cluster.get_disk_path(name))
-        self.end_faults()
         self._run_json_command("scrub")
         if not (lost_size := self._wait_for_lost_size()):
             yield "B10 status reports no loss after a scrub"

@@ -28,7 +28,7 @@ class Call:
     error: str | None = None
     # The id of the write, or the number that was written or read.
     value: int = 0
-    # The index of the first segment, or the offset in a log.
+    # The index of the first segment, the offset in a log or a mapping, or the size before a resizing.
     first: int = 0
     # The write id for each segment or log record.
     values: list[int] = field(default_factory=list)

@@ -1,7 +1,6 @@
 """The workloads for the calls that the kernel decides from its cached pages, sizes, owners and names."""
 
 import contextlib
-import errno
 import mmap
 import os
 import time
@@ -57,7 +56,7 @@ class KernelClient(Client):
     def read_all_files(self) -> None:
         with contextlib.suppress(OSError):
             for file in list_resized_files(self._schedule.node_count):
-                self._read_state(file, "pread", os.pread)
+                self._read_state(file)
                 self._read_size(file)
             super().read_all_files()
 
@@ -83,7 +82,7 @@ class KernelClient(Client):
         is_idle = self._random.random() < 0.03
         file = f"resized-{'idle' if is_idle else 'busy'}-{self._node_index}"
         descriptor = self._open_file(file)
-        old_data = self._read_state(file, "pread", os.pread)
+        old_data = self._read_state(file)
         offset = self._random.choice([len(old_data), self._random.randint(0, len(old_data))])
         data = self._random.randbytes(draw_size(self._random, 100_000)).translate(NONZERO_BYTES)
         is_truncation = self._random.random() < 0.3 or offset + len(data) > MAXIMUM_RESIZED_SIZE
@@ -91,7 +90,7 @@ class KernelClient(Client):
         if len(new_data) % mmap.PAGESIZE == 0 or compute_state_id(new_data) in self._used_values:
             return
         self._used_values.add(compute_state_id(new_data))
-        with self._record("set", file, value=compute_state_id(new_data),
+        with self._record("set", file, value=compute_state_id(new_data), first=len(old_data),
                           method="ftruncate" if is_truncation else "pwrite"):
             if is_truncation:
                 os.ftruncate(descriptor, offset)
@@ -188,25 +187,33 @@ class KernelClient(Client):
                                     if kind in file])
         method = self._random.choice([*READ_METHODS, "mapping", "mapping"])
         descriptor = self._open_file(file)
-        if not self._read_state(file, "pread", os.pread):
+        if not self._read_state(file):
             return
-        with contextlib.ExitStack() as stack:
+        if method == "mapping":
             with self._record("map", file):
-                read = (stack.enter_context(PrivateMapping(descriptor)).read_file if method == "mapping"
-                        else None)
-            read = read or self._get_read_function(method)
+                mapping = PrivateMapping(descriptor)
+            with mapping:
+                for _ in self._repeat_observation(duration):
+                    self._read_mapping(file, mapping)
+        else:
             for _ in self._repeat_observation(duration):
-                try:
-                    self._read_state(file, method, read)
-                except OSError as error:
-                    if error.errno != errno.EFAULT:
-                        raise
-                    # After a fault of the node, every page fault fails, and so does this call.
-                    self._read_state(file, "pread", os.pread)
+                self._read_state(file, method)
         self._read_size(file)
 
-    def _read_state(self, file: str, method: str, read: Callable[[int, int, int], bytes]) -> bytes:
-        descriptor = self._open_file(file)
+    def _read_mapping(self, file: str, mapping: PrivateMapping) -> None:
+        try:
+            with self._record("get", file, method="mapping") as call:
+                try:
+                    data = mapping.read_file()
+                finally:
+                    call.first = mapping.offset
+                call.value, call.verified_size = compute_state_id(data), len(data)
+        except OSError:
+            # This fails too if the cause is a fault of the node.
+            self._read_state(file)
+
+    def _read_state(self, file: str, method: str = "pread") -> bytes:
+        descriptor, read = self._open_file(file), self._get_read_function(method)
         with self._record("get", file, method=method) as call:
             data = read(descriptor, MAPPING_SIZE, 0)
             call.value, call.verified_size = compute_state_id(data), len(data)

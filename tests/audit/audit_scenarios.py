@@ -37,7 +37,6 @@ KERNEL_NAME_WORKLOADS = [KernelClient.claim_task, KernelClient.move_directory,
 
 SCENARIOS = {
     "default": Scenario(DEFAULT_WORKLOADS),
-    "kernel": Scenario(KERNEL_DATA_WORKLOADS + KERNEL_NAME_WORKLOADS, node_count=3),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],

@@ -70,18 +70,21 @@ class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):
         if self._address == ctypes.c_void_p(-1).value:
             get_count(-ctypes.get_errno())
         self._reader, self._writer = os.pipe()
+        # The offset of the last page that read_file has accessed.
+        self.offset = 0
 
     def __exit__(self, *_: object) -> None:
         LIBC.munmap(ctypes.c_void_p(self._address), ctypes.c_size_t(MAPPING_SIZE))
         os.close(self._reader)
         os.close(self._writer)
 
-    def read_file(self, *_: int) -> bytes:
+    def read_file(self) -> bytes:
         """Returns a file that has no zero byte, and ends within a page. EFAULT stands for SIGBUS."""
         data = bytearray()
         while not data.endswith(b"\0"):
+            self.offset = len(data)
             # The kernel copies the page, so a failed page fault sends no signal.
-            page = (ctypes.c_char * mmap.PAGESIZE).from_address(self._address + len(data))
+            page = (ctypes.c_char * mmap.PAGESIZE).from_address(self._address + self.offset)
             data += os.read(self._reader, os.write(self._writer, page))
             if len(data) % mmap.PAGESIZE != 0:
                 get_count(-errno.EFAULT)

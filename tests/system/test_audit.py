@@ -50,7 +50,8 @@ VALID_HISTORY = {
     "racing_stat": Call("a", "stat", "grown", 2, 6, size=10),
     "grown_read": Call("a", "read", "grown", 7, 8, values=[2, 1]),
     "extension": Call("a", "set", "resized", 1, 2, value=1, method="pwrite"),
-    "overwrite": Call("a", "set", "resized", 3, 4, value=2, method="pwrite"),
+    "second_extension": Call("a", "set", "resized", 3, 4, value=2, first=5000, method="pwrite"),
+    "early_page_fault": Call("b", "get", "resized", 3, 4, "EFAULT", first=8192, method="mapping"),
     "truncation": Call("a", "set", "resized", 5, 8, value=3, method="ftruncate"),
     "racing_copy": Call("b", "get", "resized", 6, 7, value=99, method="sendfile"),
     "racing_page_fault": Call("b", "get", "resized", 6, 7, "EFAULT", method="mapping"),
@@ -110,6 +111,7 @@ def test_checker_accepts_valid_history():
     ("mapping", {"value": 99}, "P3"),
     ("racing_copy", {"value": CORRUPT_VALUE}, "P3"),
     ("racing_page_fault", {"start": 9, "end": 10}, "A6"),
+    ("early_page_fault", {"first": 4096}, "A6"),
     ("racing_copy", {"value": 1}, "B1"),
     ("mapping", {"value": 2}, "B1"),
     ("short_extension", {"start": 4}, "B2"),
@@ -144,7 +146,7 @@ def test_decoder_rejects_foreign_and_truncated_archives():
 
 
 @pytest.mark.parametrize("options", [["--duration=40"],
-                                     ["--duration=20", "--scenario=kernel", "--mix=supervisors"]])
+                                     ["--duration=20", "--scenario=kernel-data", "--mix=supervisors"]])
 def test_short_audit_passes(tmp_path, options):
     subprocess.run([sys.executable, AUDIT_DIRECTORY / "run_audit.py", tmp_path / "audit", *options],
                    check=True)
