@@ -59,3 +59,8 @@ Besides the known faults, during the work on node ids and sizes:
 The last one is a limit, like the kernel's refusal of `fchmod` to a new owner ([authorization.md](authorization.md)), and EIO or
 SIGBUS from a page that a truncation has removed. A round that fails is checked again without the calls that match one of these
 three, and is counted separately.
+
+Later runs found three more faults, since fixed: an open that was refused after a remote `chmod`
+while a local truncation was pending, `fchmod` refused after a `chown` on the same mount, and EPERM for a `RENAME_NOREPLACE`
+whose source had vanished. When the test was added to CI, 2 of 3,539 rounds still failed. In both, a copy returned correct bytes
+but stopped at a cached size that a remote truncation had made obsolete, while a local truncation was extending the file.
