@@ -1,4 +1,5 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
+pkg_check_modules(bpf REQUIRED IMPORTED_TARGET GLOBAL libbpf)
 add_gyrefs_library(fuse gyrefs_fs absl::flat_hash_map absl::flat_hash_set absl::cleanup absl::strings
-                   nlohmann_json::nlohmann_json PkgConfig::fuse3)
+                   nlohmann_json::nlohmann_json PkgConfig::bpf PkgConfig::fuse3)

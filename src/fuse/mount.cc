@@ -4,6 +4,7 @@
 
 #include "fuse/kernel_limits.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/local_lock_filter.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_reader.h"
 #include "fuse/session.h"
@@ -63,8 +64,12 @@ struct Server {
 class KernelMount : public Mount {
  public:
   KernelMount(Runtime& runtime, Node& node, std::unique_ptr<MountPoint> mount_point,
-              std::unique_ptr<Server> server)
-      : runtime_(runtime), node_(node), mount_point_(std::move(mount_point)), server_(std::move(server)) {
+              std::unique_ptr<Server> server, std::unique_ptr<LocalLockFilter> lock_filter)
+      : runtime_(runtime),
+        node_(node),
+        lock_filter_(std::move(lock_filter)),
+        mount_point_(std::move(mount_point)),
+        server_(std::move(server)) {
     node_.set_kernel_cache_listener(&server_->session.get_cache_listener());
     node_.set_lease_listener(&server_->supervisor);
   }
@@ -95,6 +100,8 @@ class KernelMount : public Mount {
  private:
   Runtime& runtime_;
   Node& node_;
+  // Null if the kernel has refused it.
+  std::unique_ptr<LocalLockFilter> lock_filter_;
   std::unique_ptr<MountPoint> mount_point_;
   std::unique_ptr<Server> server_;
 };
@@ -107,6 +114,11 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Nod
   const Config& config = environment.config;
   const fuse::RequestLimit limit = fuse::choose_request_limit(config.fuse_request_size, environment.logger);
   const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
+  auto lock_filter = fuse::LocalLockFilter::create();
+  if (!lock_filter.ok()) {
+    environment.logger.warn("file leases and locks on directories may be local to this node: {}",
+                            std::string(lock_filter.status().message()));
+  }
   ASSIGN_OR_RETURN(auto kernel_mount, fuse::MountPoint::create(mount_point, source, environment.logger));
 
   ASSIGN_OR_RETURN(auto shared_state, fuse::SharedState::create());
@@ -121,7 +133,7 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Nod
       std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit, identity);
   RETURN_IF_ERROR(server->supervisor.start());
   return std::make_unique<fuse::KernelMount>(environment.runtime, node, std::move(kernel_mount),
-                                             std::move(server));
+                                             std::move(server), std::move(lock_filter).value_or(nullptr));
 }
 
 }  // namespace gyrefs

@@ -1,0 +1,202 @@
+"""Calls that the kernel decides without a FUSE request.
+
+The tests of LocalLockFilter are skipped on a kernel that refuses it. scripts/test-in-guest runs them.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import re
+import stat
+import struct
+import subprocess
+import threading
+from itertools import takewhile
+from pathlib import Path
+
+import pytest
+from harness import make_command, open_descriptor
+from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
+
+F_SETDELEG = 1040
+FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_INIT, FUSE_OPENDIR = 1, 3, 14, 26, 27
+FUSE_POSIX_LOCKS, FUSE_FLOCK_LOCKS = 1 << 1, 1 << 10
+USER_ID = 1001
+# The errors that come from the kernel's configuration. A faulty program gives EACCES or EINVAL.
+FILTER_REFUSAL = re.compile("may be local to this node: .*(Operation not permitted|lacks bpf|btf/vmlinux.*)")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1)
+
+
+@pytest.fixture
+def filtered_cluster(cluster):
+    if refusal := FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
+        pytest.skip(f"the kernel refuses LocalLockFilter: {refusal[1]}")
+    return cluster
+
+
+def encode_attributes(node_id):
+    """A struct fuse_attr. The root is a directory, and any other node is a file."""
+    mode = (stat.S_IFDIR if node_id == 1 else stat.S_IFREG) | 0o755
+    return struct.pack("Q52xII20x", node_id, mode, 1)
+
+
+def serve_requests(device, opcodes):
+    """Appends the opcode of each request to `opcodes`, until the unmount."""
+    with device, contextlib.suppress(OSError):
+        while True:
+            _, opcode, unique, node_id = struct.unpack_from("IIQQ", device.read(1 << 20))
+            opcodes.append(opcode)
+            body = {FUSE_INIT: struct.pack("IIII48x", 7, 31, 0, FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS),
+                    FUSE_LOOKUP: struct.pack("Q32x", 2) + encode_attributes(2),
+                    FUSE_GETATTR: bytes(16) + encode_attributes(node_id),
+                    FUSE_OPEN: bytes(16), FUSE_OPENDIR: bytes(16)}.get(opcode, b"")
+            # The kernel refuses a reply to FORGET.
+            with contextlib.suppress(FileNotFoundError):
+                device.write(struct.pack("IiQ", 16 + len(body), 0, unique) + body)
+
+
+@contextlib.contextmanager
+def mount_recording_server(mount_point, subtype):
+    """Mounts a minimal FUSE server that asks for all locks. Yields the opcodes of its requests."""
+    device = open("/dev/fuse", "r+b", buffering=0)
+    options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions"
+    raise_if_failed(LIBC.mount(b"test", bytes(mount_point), f"fuse.{subtype}".encode(), 0, options.encode()))
+    opcodes = []
+    server = threading.Thread(target=serve_requests, args=(device, opcodes))
+    server.start()
+    try:
+        yield opcodes
+    finally:
+        raise_if_failed(LIBC.umount(bytes(mount_point)))
+        server.join()
+
+
+def read_descriptor_information(path):
+    """Returns an empty string if the descriptor has been closed."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_text()
+    return ""
+
+
+def assert_leases_are_refused(descriptor):
+    for lease_type in (fcntl.F_RDLCK, fcntl.F_WRLCK):
+        with expect_error(errno.EINVAL):
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, lease_type)
+    with expect_error(errno.EINVAL):
+        fcntl.fcntl(descriptor, F_SETDELEG, struct.pack("IHH", 0, fcntl.F_RDLCK, 0))
+    assert fcntl.fcntl(descriptor, fcntl.F_GETLEASE) == fcntl.F_UNLCK
+
+
+def assert_locks_are_refused(descriptor):
+    for operation in (fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        with expect_error(errno.ENOLCK):
+            fcntl.flock(descriptor, operation)
+    for command in (fcntl.F_SETLK, fcntl.F_SETLKW, fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW):
+        with expect_error(errno.ENOLCK):
+            call_fcntl_lock(descriptor, command, fcntl.F_RDLCK)
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+def acquire_local_locks(directory, file):
+    fcntl.flock(directory, fcntl.LOCK_EX)
+    call_fcntl_lock(directory, fcntl.F_SETLK, fcntl.F_RDLCK)
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+
+
+@contextlib.contextmanager
+def open_directory_and_file(path):
+    with open_descriptor(path, os.O_RDONLY) as directory, open_descriptor(path / "file", os.O_RDONLY) as file:
+        yield directory, file
+
+
+def test_leases_are_refused(filtered_cluster):
+    local, remote = filtered_cluster.get_paths("file")
+    remote.touch()
+    with open_descriptor(local, os.O_RDONLY) as descriptor:
+        assert_leases_are_refused(descriptor)
+
+
+@pytest.mark.parametrize("create_inode", [os.mkdir, os.mkfifo])
+def test_locks_on_other_types_than_regular_files_are_refused(filtered_cluster, create_inode):
+    local, remote = filtered_cluster.get_paths("inode")
+    create_inode(remote)
+    with open_descriptor(local, os.O_RDONLY | os.O_NONBLOCK) as descriptor:
+        assert_locks_are_refused(descriptor)
+
+
+def test_refusals_need_neither_the_first_mount_nor_a_running_daemon(filtered_cluster):
+    (filtered_cluster.mounts[1] / "file").touch()
+    with open_directory_and_file(filtered_cluster.mounts[1]) as (directory, file):
+        filtered_cluster.kill("node-0")
+        filtered_cluster.pause("node-1")
+        try:
+            assert_locks_are_refused(directory)
+            assert_leases_are_refused(file)
+        finally:
+            filtered_cluster.resume("node-1")
+    filtered_cluster.start("node-0")
+
+
+def test_mounts_share_one_program_for_each_hook(filtered_cluster):
+    link_ids = [{match for path in Path(f"/proc/{filtered_cluster.pids[name]}/fdinfo").iterdir()
+                 for match in re.findall(r"link_id:\s*(\d+)", read_descriptor_information(path))}
+                for name in ("node-0", "node-1")]
+    assert len(link_ids[0]) == 2
+    assert link_ids[0] == link_ids[1]
+
+
+def test_locks_are_local_to_a_node_if_the_kernel_refuses_the_filter(cluster):
+    if not FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
+        pytest.skip("the kernel accepts LocalLockFilter")
+    os.mknod(cluster.mounts[0] / "file")
+    with open_directory_and_file(cluster.mounts[0]) as first_descriptors:
+        acquire_local_locks(*first_descriptors)
+        with open_directory_and_file(cluster.mounts[1]) as second_descriptors:
+            acquire_local_locks(*second_descriptors)
+
+
+@pytest.mark.usefixtures("cluster")
+def test_local_file_systems_keep_their_locks(tmp_path):
+    (tmp_path / "file").touch()
+    with open_directory_and_file(tmp_path) as (directory, file):
+        acquire_local_locks(directory, file)
+
+
+@pytest.mark.usefixtures("cluster")
+@pytest.mark.parametrize("subtype", ["gyre", "gyrefs2"])
+def test_kernel_grants_locks_without_a_request_where_the_filter_does_not_apply(tmp_path, subtype):
+    """This is also what GyreFS gets from a kernel without the BPF security module."""
+    with mount_recording_server(tmp_path, subtype) as opcodes:
+        with open_directory_and_file(tmp_path) as (directory, file):
+            opcodes.clear()
+            acquire_local_locks(directory, file)
+            assert opcodes == []
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert len(opcodes) == 1
+
+
+def test_node_without_privileges_for_the_filter_mounts_with_a_warning(cluster, tmp_path):
+    """Root of a user namespace can mount FUSE, but has no access to BPF."""
+    command = ["unshare", "--map-root-user", "--mount", *make_command("mount", cluster.config_path, tmp_path)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
+        log = "".join(takewhile(lambda line: "Mounted at" not in line, node.stderr))
+        node.terminate()
+        node.communicate()
+    assert FILTER_REFUSAL.search(log)
+    assert node.returncode == 0
+
+
+def test_kernel_checks_fchmod_against_the_cached_owner_without_a_request(tmp_path):
+    """test_authorization.py shows the effect on the new owner after a chown by another node."""
+    with mount_recording_server(tmp_path, "test") as opcodes:
+        with open_descriptor(tmp_path / "file", os.O_RDONLY) as file:
+            opcodes.clear()
+            with drop_privileges(USER_ID), expect_error(errno.EPERM):
+                os.fchmod(file, 0o600)
+            assert opcodes == []
