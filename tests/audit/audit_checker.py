@@ -12,6 +12,8 @@ from audit_history import CORRUPT_VALUE, INITIAL_VALUE, Call, Fault
 STALL_LIMIT = 60
 # A node may learn of its expulsion, and rejoin, this long after its fault has ended.
 REJOIN_TIME = 30
+# A node that has rejoined needs this long to correct the kernel's directory entries.
+PATH_UPDATE_TIME = 1
 # The errors of a node that is dead, is unmounting or has been expelled.
 FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 # By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
@@ -266,6 +268,18 @@ def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
 
 
+def remove_unleased_paths(calls: list[Call], faults: list[Fault]) -> list[Call]:
+    """Removes the results of getcwd from a node's fault until 1 s after the node has answered again."""
+    intervals = defaultdict(list)
+    for fault in faults:
+        for node in fault.nodes:
+            rejoin_time = min((call.end for call in calls if call.node == node and call.start > fault.end
+                               and call.is_acknowledged and call.method != "getcwd"), default=math.inf)
+            intervals[node].append((fault.start, rejoin_time + PATH_UPDATE_TIME))
+    return [call for call in calls if call.method != "getcwd"
+            or not any(start < call.end and call.start < end for start, end in intervals[call.node])]
+
+
 def explains_page_error(change: Call, read: Call) -> bool:
     """A page may be gone during a truncation, or not exist yet during an extension, as on a local disk."""
     return (change.file == read.file and change.start < read.end and read.start < change.end
@@ -302,7 +316,7 @@ def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = 
                   has_congested_appends: bool = False) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
-    for call in calls:
+    for call in remove_unleased_paths(calls, faults):
         files[call.file].append(call)
     violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
     for file, file_calls in files.items():
