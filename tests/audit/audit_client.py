@@ -16,7 +16,7 @@ from typing import Self
 from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
                            make_record)
 from audit_history import CORRUPT_VALUE, Recorder
-from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, read_with_copy
+from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, check_count, read_with_copy
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
 GENERATION_COUNT = 24
@@ -227,8 +227,9 @@ class Client:
 
     def _append_to_log(self, file: str, size: int) -> None:
         descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
+        data = make_record(file, 0, write_id, size)
         with self._record("append", file, value=write_id, size=size) as call:
-            assert os.write(descriptor, make_record(file, 0, write_id, size)) == size
+            check_count(os.write(descriptor, data), data)
             call.position = os.lseek(descriptor, 0, os.SEEK_CUR)
         self._sync_randomly(file)
 
@@ -262,7 +263,7 @@ class Client:
                             for index in range(first, end))
             with self._record("write", file, value=write_id, first=first, values=[write_id] * (end - first),
                               size=boundaries[end], method=self._write_method):
-                assert WRITE_FUNCTIONS[self._write_method](descriptor, data, boundaries[first]) == len(data)
+                check_count(WRITE_FUNCTIONS[self._write_method](descriptor, data, boundaries[first]), data)
             self._sync_randomly(file)
         elif choice < 0.85:
             self._read_segments(file, first, end)

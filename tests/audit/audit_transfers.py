@@ -12,6 +12,8 @@ from audit_system import system_calls
 
 PIPE_SIZE = 64 << 10
 MAPPING_SIZE = 1 << 20
+# Of a full FUSE request in the scenario "split-calls", with an unaligned buffer.
+MINIMUM_REQUEST_SIZE = 120 << 10
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
 
@@ -21,6 +23,20 @@ def get_count(result: int) -> int:
     if result < 0:
         raise OSError(-result, os.strerror(-result))
     return result
+
+
+def check_count(count: int, data: bytes) -> None:
+    """The kernel hides the error of a split write's later request. The audit treats the call as failed."""
+    if count != len(data):
+        raise OSError(errno.EIO, f"wrote {count} of {len(data)} bytes")
+
+
+def read_directly(read: Callable[[int, int, int], bytes], descriptor: int, length: int, offset: int) -> bytes:
+    """The kernel hides the error of a split read's later request, so another call must reveal it."""
+    data = read(descriptor, length, offset)
+    if MINIMUM_REQUEST_SIZE <= len(data) < length:
+        os.pread(descriptor, 1, offset + len(data))
+    return data
 
 
 def read_asynchronously(submit: Callable[..., int], descriptor: int, length: int, offset: int) -> bytes:
@@ -93,8 +109,10 @@ class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):
 
 ASYNCHRONOUS_CALLS = {"libaio": system_calls.submit_libaio, "io_uring": system_calls.submit_io_uring}
 READ_FUNCTIONS: dict[str, Callable[[int, int, int], bytes]] = {
-    "pread": os.pread, "sendfile": read_with_sendfile, "splice": read_with_splice,
-    **{name: functools.partial(read_asynchronously, submit) for name, submit in ASYNCHRONOUS_CALLS.items()}}
+    "pread": functools.partial(read_directly, os.pread), "sendfile": read_with_sendfile,
+    "splice": read_with_splice,
+    **{name: functools.partial(read_directly, functools.partial(read_asynchronously, submit))
+       for name, submit in ASYNCHRONOUS_CALLS.items()}}
 WRITE_FUNCTIONS: dict[str, Callable[[int, bytes, int], int]] = {
     "pwrite": os.pwrite,
     **{name: functools.partial(write_asynchronously, submit) for name, submit in ASYNCHRONOUS_CALLS.items()}}
