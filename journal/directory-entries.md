@@ -34,9 +34,19 @@ any order, and the same code catches up after an expulsion.
 
 ## Two nodes that wait for each other
 
-A kernel holds its rename mutex until its RENAME is answered, and the other node's notice needs that mutex. When two nodes
-move directories at once, one call must therefore return before the other kernel is corrected, or be refused. The node with
-the lower incarnation answers after 20 ms, and finishes the update once its own call has returned.
+A kernel holds its rename mutex until its RENAME is answered, and the other node's notice needs that mutex.
+
+The first version let the node with the lower incarnation answer after 20 ms, in the belief that one of two such calls must return
+before the other kernel is corrected. The audit counted 641 stale results of `getcwd` in 150 s, for as long as 7 s when the local
+rename waited for a dead node. The belief was wrong: a rename can be refused *before* its commit, and the kernel repeats it.
+
+Renames of directories that other nodes watch now take a cluster-wide permit. A RENAME that finds it in use fails with ESTALE, and the
+retry waits for the permit at its first request, when the kernel holds no lock. A directory that no other node has looked up needs no
+permit. The early answer remains for notices without one:
+
+- `rmdir`, which would otherwise be serialized across 700 nodes. The kernel drops the entry before it needs a lock, so only a further
+  notice behind that one is late.
+- A rename whose one retry is used up, or whose thread has no id. `unserialized_rename_count` counts those.
 
 ## Found by tests
 

@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "fs/credentials.h"
+#include "fs/move_permit.h"
 #include "fs/types.h"
 #include "space/extent_store.h"
 #include "token/lock_client.h"
@@ -64,6 +65,12 @@ class FileSystem {
   // KernelCacheListener::start_directory_update.
   virtual Task<Result<FileHandle>> watch_directory(InodeId directory) = 0;
   virtual Task<Status> unwatch_directory(FileHandle watch) = 0;
+  // The watchers of a directory that is renamed without the permit may be updated only after the call, if
+  // they are renaming or removing a directory themselves.
+  virtual Task<Result<std::shared_ptr<MovePermit>>> get_move_permit() = 0;
+  // Returns null if no other node watches one of `directories`. Fails with EAGAIN if the permit is in use.
+  virtual Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(
+      std::vector<InodeId> directories) = 0;
 
   virtual Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) = 0;
   virtual Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) = 0;

@@ -138,6 +138,15 @@ Task<Status> NodeInstance::unwatch_directory(FileHandle watch) {
   co_return Status();
 }
 
+Task<Result<std::shared_ptr<MovePermit>>> NodeInstance::get_move_permit() {
+  return watches_.get_move_permit();
+}
+
+Task<Result<std::shared_ptr<MovePermit>>> NodeInstance::try_to_get_move_permit(
+    std::vector<InodeId> directories) {
+  return watches_.try_to_get_move_permit(std::move(directories));
+}
+
 Task<Result<std::string>> NodeInstance::get_extended_attribute(InodeId inode, std::string name) {
   return metadata_.get_extended_attribute(inode, std::move(name));
 }

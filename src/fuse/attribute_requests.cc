@@ -14,8 +14,6 @@
 namespace gyrefs::fuse {
 namespace {
 
-constexpr Duration kDirectoryUpdateTimeout = 1s;
-
 Status check_attribute_namespace(std::string_view name) {
   return name.starts_with("user.") ? Status() : make_error(EOPNOTSUPP);
 }
@@ -42,7 +40,6 @@ Task<Status> check_handle(FileSystem& file_system, FileHandle file) {
 
 Task<Reply> AttributeRequests::get_attributes(const Request& request) {
   const auto input = request.get_argument<fuse_getattr_in>();
-  co_await wait_for_directory_update(request);
   std::optional<FileHandle> file;
   if ((input.getattr_flags & FUSE_GETATTR_FH) != 0) {
     CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
@@ -59,22 +56,14 @@ Task<Reply> AttributeRequests::get_attributes(const Request& request) {
        is_current = !node.is_newer_than(attributes)) {
     CO_ASSIGN_OR_RETURN(attributes, co_await context_.run(request, fetch_attributes));
     node.record_attributes(attributes);
+    // This request precedes the resolution of "..".
+    if (S_ISDIR(attributes.mode)) co_await context_.directories.wait_for_renewal();
     co_await context_.cache.synchronize_permissions(request.node);
     // lseek(SEEK_END) uses the cached size, and the kernel drops this reply if another one overlaps it.
     if (file) co_await context_.cache.synchronize_size(request.node);
   }
   node.size.record_reply(attributes.size);
   co_return make_reply(encode_attributes(attributes));
-}
-
-// If the kernel could not move a directory for the thread's last lookup, it resolves the path once more, and
-// this is the first request of that attempt. The timeout covers a thread that holds a lock which the move
-// needs.
-Task<> AttributeRequests::wait_for_directory_update(const Request& request) {
-  ThreadState& thread = context_.threads.get_state(request);
-  const std::shared_ptr<Event> update = std::exchange(thread.directory_update, nullptr);
-  if (update == nullptr || thread.moved_directory == request.header.nodeid) co_return;
-  co_await update->wait_until(context_.runtime.get_time() + kDirectoryUpdateTimeout);
 }
 
 Task<Reply> AttributeRequests::set_attributes(const Request& request) {

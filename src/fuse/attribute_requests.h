@@ -18,7 +18,6 @@ class AttributeRequests {
   Task<Reply> get_space_usage(const Request& request);
 
  private:
-  Task<> wait_for_directory_update(const Request& request);
   Task<AttributeChanges> get_requested_changes(const Request& request);
   Task<bool> is_requested_truncation(const Request& request, uint64_t size);
 

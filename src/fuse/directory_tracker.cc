@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kScanBatchSize = 4096;
 constexpr Duration kEntryLookupTimeout = 200ms;
+constexpr Duration kRenewalTimeout = 2s;
 
 }  // namespace
 
@@ -58,7 +59,17 @@ Task<> DirectoryTracker::close_watch(FileHandle handle) {
 
 void DirectoryTracker::renew_watches() {
   watches_.clear();
-  tasks_.spawn(renew_each_watch(nodes_.list_directories()));
+  renewal_ = std::make_shared<Event>();
+  renewal_deadline_.reset();
+  tasks_.spawn(set_event_after(renew_each_watch(nodes_.list_directories()), renewal_));
+}
+
+// The timeout covers a caller that holds a kernel lock which the renewal needs.
+Task<> DirectoryTracker::wait_for_renewal() {
+  const std::shared_ptr<Event> renewal = renewal_;
+  if (renewal == nullptr) co_return;
+  if (!renewal_deadline_) renewal_deadline_ = environment_.runtime.get_time() + kRenewalTimeout;
+  if (environment_.runtime.get_time() < *renewal_deadline_) co_await renewal->wait_until(*renewal_deadline_);
 }
 
 Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {

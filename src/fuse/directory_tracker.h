@@ -21,6 +21,8 @@ class DirectoryTracker {
   void release_watch(InodeId inode);
   // For the end of an incarnation, during which notices may have been missed.
   void renew_watches();
+  // Returns once the entries are up to date again, or a short time after the node has rejoined.
+  Task<> wait_for_renewal();
 
   // Moves or drops the entry of `inode` in the background. `names` are candidates for its new name. The event
   // is set afterwards.
@@ -60,6 +62,9 @@ class DirectoryTracker {
   KernelAgent agent_;
   absl::flat_hash_map<InodeId, Watch> watches_;
   uint64_t sequence_ = 0;
+  // Of the last renew_watches call, or null.
+  std::shared_ptr<Event> renewal_;
+  std::optional<TimePoint> renewal_deadline_;
   // Held during an update.
   Mutex update_mutex_;
   // The rename call that the agent is making.

@@ -219,15 +219,17 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
                                                      : RenameMode::kReplace;
   const std::string source_name = request.get_string(argument_size);
   const std::string target_name = request.get_string(argument_size + source_name.size() + 1);
+  const Location source{request.header.nodeid, source_name};
+  const Location target{input.newdir, target_name};
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await renames_.begin_rename(request, {source, target}));
   const NodeReference target_node = context_.nodes.find_node(input.newdir);
   const InodeId target_directory = target_node->attributes.inode;
   const AuthorizationScope scope{.other_node = target_node,
                                  .entries = {{request.inode, source_name}, {target_directory, target_name}}};
   CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, &FileSystem::rename, request.inode,
                                                       source_name, target_directory, target_name, mode));
-  if (mode != RenameMode::kExchange) retire_replaced_directory(request, {input.newdir, target_name});
-  context_.nodes.move_entry({request.header.nodeid, source_name}, {input.newdir, target_name},
-                            mode == RenameMode::kExchange);
+  if (mode != RenameMode::kExchange) retire_replaced_directory(request, target);
+  context_.nodes.move_entry(source, target, mode == RenameMode::kExchange);
   co_return make_reply();
 }
 

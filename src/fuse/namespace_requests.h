@@ -1,13 +1,15 @@
 #pragma once
 
 #include "fuse/open_requests.h"
+#include "fuse/rename_serializer.h"
 
 namespace gyrefs::fuse {
 
 // Serves the requests that read or change directories and symbolic links.
 class NamespaceRequests {
  public:
-  NamespaceRequests(const SessionContext& context, OpenRequests& opens) : context_(context), opens_(opens) {}
+  NamespaceRequests(const SessionContext& context, OpenRequests& opens, RenameSerializer& renames)
+      : context_(context), opens_(opens), renames_(renames) {}
 
   Task<Reply> look_up_entry(const Request& request);
   // MKNOD, MKDIR and SYMLINK.
@@ -32,6 +34,7 @@ class NamespaceRequests {
 
   SessionContext context_;
   OpenRequests& opens_;
+  RenameSerializer& renames_;
 };
 
 }  // namespace gyrefs::fuse

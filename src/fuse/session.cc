@@ -52,7 +52,8 @@ Session::Session(const Environment& environment, Node& node, std::shared_ptr<Dev
                authorizer_},
       locks_(context_),
       opens_(context_, locks_),
-      names_(context_, opens_),
+      renames_(context_),
+      names_(context_, opens_, renames_),
       attributes_(context_),
       data_(context_, limit),
       request_tasks_(environment.tasks) {}
@@ -164,7 +165,9 @@ Task<> Session::serve_request(Request request) {
     if (is_change(header.opcode)) background_tasks_.spawn(refresh_cached_size(get_changed_node(request)));
   }
   if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
-    threads_.get_state(request).retained_lookup_count = kRetainedLookupCount;
+    ThreadState& thread = threads_.get_state(request);
+    thread.retained_lookup_count = kRetainedLookupCount;
+    thread.retry_time = environment_.runtime.get_time();
   }
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
     environment_.runtime.post_to_worker(
@@ -210,6 +213,7 @@ Task<Reply> Session::read_pages(const Request& request) {
 }
 
 Task<Reply> Session::handle_timed_request(Request& request) {
+  if (request.header.opcode == FUSE_GETATTR) co_await renames_.wait_before_retry(request);
   PendingRequest pending;
   call_timer_.add_pending_request(request, pending);
   while (true) {

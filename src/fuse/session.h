@@ -48,6 +48,7 @@ class Session {
 
   LockRequests locks_;
   OpenRequests opens_;
+  RenameSerializer renames_;
   NamespaceRequests names_;
   AttributeRequests attributes_;
   DataRequests data_;

@@ -23,6 +23,11 @@ const CompletedLookup* ThreadState::find_rename_source(const Location& target) c
 }
 
 void ThreadState::record_lookup(CompletedLookup lookup) {
+  // A retry that finds no source ends without a RENAME.
+  if (lookup.result == 0 && find_rename_source(lookup.location) == nullptr && move_permit != nullptr) {
+    move_permit.reset();
+    retry_time = TimePoint::min();
+  }
   if (adjacent_lookup_count == 0 || lookup.location != last_lookup.location) {
     previous_lookup = std::move(last_lookup);
     adjacent_lookup_count = std::min(adjacent_lookup_count + 1, 2);
@@ -30,9 +35,12 @@ void ThreadState::record_lookup(CompletedLookup lookup) {
   last_lookup = std::move(lookup);
 }
 
+bool ThreadState::use_retry() {
+  return std::exchange(retry_time, request_time) < request_time - kMaxRetryDuration && move_permit == nullptr;
+}
+
 Status ThreadState::refuse_rename_target() {
-  is_refusing_lookups |= retry_time < request_time - kMaxRetryDuration;
-  retry_time = request_time;
+  is_refusing_lookups |= use_retry();
   return make_error(is_refusing_lookups ? ESTALE : ENOENT);
 }
 
@@ -57,6 +65,10 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
   if (header.opcode == FUSE_LOOKUP) return;
   state.adjacent_lookup_count = 0;
   state.is_refusing_lookups = false;
+  if (header.opcode != FUSE_GETATTR && header.opcode != FUSE_READLINK && header.opcode != FUSE_RENAME &&
+      header.opcode != FUSE_RENAME2) {
+    state.move_permit.reset();
+  }
 }
 
 }  // namespace gyrefs::fuse

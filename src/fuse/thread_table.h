@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "fs/move_permit.h"
 #include "fuse/call_timer.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
@@ -22,6 +23,8 @@ struct ThreadState {
   // Only rename looks up two names without a permission check between them.
   const CompletedLookup* find_rename_source(const Location& target) const;
   void record_lookup(CompletedLookup lookup);
+  // Returns true if the kernel will repeat the current call after ESTALE, which it does only once.
+  bool use_retry();
   // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
   // the source up again, but only once. After ENOENT it leaves the decision to the RENAME request.
   Status refuse_rename_target();
@@ -45,6 +48,9 @@ struct ThreadState {
   // The last lookup has found this directory in a new parent. The event is set once its entry is there.
   NodeId moved_directory = 0;
   std::shared_ptr<Event> directory_update;
+  // A RENAME has failed for want of the permit. The retry then holds it until its own RENAME.
+  bool needs_move_permit = false;
+  std::shared_ptr<MovePermit> move_permit;
   UnappliedReply unapplied_reply;
 };
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import os
 import signal
 import subprocess
@@ -95,21 +96,34 @@ def test_moves_arrive_while_local_renames_hold_the_kernel_locks(cluster):
     assert cluster.get_stats(0)["probe_directory_moved_by_rename"] > 0
 
 
-def test_nodes_that_move_directories_for_each_other_do_not_deadlock(cluster):
+def test_concurrent_moves_reach_every_node_before_they_return(cluster):
     for index in range(3):
         (cluster.mounts[0] / "0" / str(index)).mkdir(parents=True)
     (cluster.mounts[0] / "1").mkdir()
 
-    def move_directory(index):
-        for step in range(41):
-            root = cluster.mounts[index]
-            (root / str(step % 2) / str(index)).rename(root / str(1 - step % 2) / str(index))
+    def move_and_check(index, descriptors):
+        root = cluster.mounts[index]
+        for step in range(60):
+            target = f"{1 - step % 2}/{index}"
+            (root / f"{step % 2}/{index}").rename(root / target)
+            assert list(map(get_cached_path, descriptors)) == [str(mount / target) for mount in cluster.mounts]
 
     with contextlib.ExitStack() as stack:
-        descriptors = {str(mount / "1" / name): stack.enter_context(open_descriptor(mount / "0" / name, os.O_PATH))
-                       for mount in cluster.mounts for name in "012"}
-        run_concurrently([lambda index=index: move_directory(index) for index in range(3)])
-        wait_until(lambda: all(get_cached_path(descriptor) == path for path, descriptor in descriptors.items()))
+        run_concurrently([
+            functools.partial(move_and_check, index, [
+                stack.enter_context(open_descriptor(mount / f"0/{index}", os.O_PATH)) for mount in cluster.mounts])
+            for index in range(3)])
+    assert any("probe_rename_waits_for_permit" in cluster.get_stats(index) for index in range(3))
+
+
+def test_nodes_that_remove_directories_of_one_parent_do_not_deadlock(cluster):
+    names = [str(index) for index in range(60)]
+    for name in names:
+        (cluster.mounts[0] / name).mkdir()
+        assert all((mount / name).is_dir() for mount in cluster.mounts)
+    run_concurrently([lambda index=index: [(cluster.mounts[index] / name).rmdir() for name in names[index::3]]
+                      for index in range(3)])
+    assert os.listdir(cluster.mounts[0]) == []
     assert all(cluster.get_stats(index)["expulsion_count"] == 0 for index in range(3))
 
 

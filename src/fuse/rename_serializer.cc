@@ -1,0 +1,54 @@
+#include "fuse/rename_serializer.h"
+
+#include <sys/stat.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+// Covers a thread that did not need a retry, and holds a lock which the update needs.
+constexpr Duration kDirectoryUpdateTimeout = 1s;
+
+}  // namespace
+
+Task<Result<std::shared_ptr<MovePermit>>> RenameSerializer::begin_rename(const Request& request,
+                                                                         std::vector<Location> entries) {
+  std::vector<InodeId> directories;
+  for (const Location& location : entries) {
+    const NodeReference node = context_.nodes.find_entry(location);
+    if (node != nullptr && S_ISDIR(node->attributes.mode)) directories.push_back(node->attributes.inode);
+  }
+  std::shared_ptr<MovePermit> permit = std::move(context_.threads.get_state(request).move_permit);
+  if (permit == nullptr && !directories.empty()) {
+    auto result = co_await context_.call(request, &FileSystem::try_to_get_move_permit, directories);
+    ThreadState& thread = context_.threads.get_state(request);
+    if (get_error_number(result.status()) != EAGAIN) {
+      CO_ASSIGN_OR_RETURN(permit, std::move(result));
+    } else if (request.header.pid != 0 && thread.use_retry()) {
+      context_.count_event("probe_rename_waits_for_permit");
+      thread.needs_move_permit = true;
+      co_return make_error(ESTALE);
+    } else {
+      context_.count_event("unserialized_rename_count");
+    }
+  }
+  // The thread's next call has a retry again.
+  context_.threads.get_state(request).retry_time = TimePoint::min();
+  if (permit != nullptr) permit->expiry_time = TimePoint::max();
+  co_return permit;
+}
+
+Task<> RenameSerializer::wait_before_retry(const Request& request) {
+  ThreadState& thread = context_.threads.get_state(request);
+  const std::shared_ptr<Event> update = std::exchange(thread.directory_update, nullptr);
+  if (std::exchange(thread.needs_move_permit, false)) {
+    const auto permit = co_await context_.call(request, &FileSystem::get_move_permit);
+    context_.threads.get_state(request).move_permit = permit.value_or(nullptr);
+  } else if (update != nullptr && thread.moved_directory != request.header.nodeid) {
+    // The kernel could not move a directory for the thread's last lookup.
+    co_await update->wait_until(context_.runtime.get_time() + kDirectoryUpdateTimeout);
+  } else if (update != nullptr) {
+    thread.retry_time = TimePoint::min();
+  }
+}
+
+}  // namespace gyrefs::fuse
