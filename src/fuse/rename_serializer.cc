@@ -5,8 +5,8 @@
 namespace gyrefs::fuse {
 namespace {
 
-// Covers a thread that did not need a retry, and holds a lock which the update needs.
-constexpr Duration kDirectoryUpdateTimeout = 1s;
+// For a thread that may have needed no retry, and then holds a lock which the update needs.
+constexpr Duration kLockedUpdateTimeout = 200ms;
 
 }  // namespace
 
@@ -45,7 +45,13 @@ Task<> RenameSerializer::wait_before_retry(const Request& request) {
     context_.threads.get_state(request).move_permit = permit.value_or(nullptr);
   } else if (update != nullptr && thread.moved_directory != request.header.nodeid) {
     // The kernel could not move a directory for the thread's last lookup.
-    co_await update->wait_until(context_.runtime.get_time() + kDirectoryUpdateTimeout);
+    // After a successful lookup under a lock, it checks the permissions of a parent next.
+    const NodeId id = request.header.nodeid;
+    const bool may_hold_lock = id == thread.last_lookup.location.parent ||
+                               (thread.was_rename_target && id == thread.previous_lookup.location.parent);
+    const bool is_updated = co_await update->wait_until(
+        may_hold_lock ? context_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
+    if (!is_updated) context_.count_event("directory_update_timeout_count");
   } else if (update != nullptr) {
     thread.retry_time = TimePoint::min();
   }

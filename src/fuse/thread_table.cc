@@ -33,6 +33,7 @@ void ThreadState::record_lookup(CompletedLookup lookup) {
     adjacent_lookup_count = std::min(adjacent_lookup_count + 1, 2);
   }
   last_lookup = std::move(lookup);
+  was_rename_target = adjacent_lookup_count > 1;
 }
 
 bool ThreadState::use_retry() {
@@ -62,6 +63,8 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
       request.get_string(sizeof(fuse_getxattr_in)) == "security.capability") {
     state.capability_check = header.nodeid;
   }
+  // A retry begins with a GETATTR, so the kernel has moved the directory.
+  if (header.opcode != FUSE_GETATTR) state.directory_update.reset();
   if (header.opcode == FUSE_LOOKUP) return;
   state.adjacent_lookup_count = 0;
   state.is_refusing_lookups = false;

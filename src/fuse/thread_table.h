@@ -39,6 +39,8 @@ struct ThreadState {
   CompletedLookup previous_lookup;
   // How many of these two have been followed by lookups only.
   int adjacent_lookup_count = 0;
+  // These two were the lookups of one rename.
+  bool was_rename_target = false;
   // The last time at which the thread may have used up the retry of a call.
   TimePoint retry_time = TimePoint::min();
   // The current lookups get ESTALE. The kernel ignores the error of the first if it has a cached entry.

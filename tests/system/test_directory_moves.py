@@ -106,12 +106,14 @@ def test_concurrent_moves_reach_every_node_before_they_return(cluster):
         for step in range(60):
             target = f"{1 - step % 2}/{index}"
             (root / f"{step % 2}/{index}").rename(root / target)
-            assert list(map(get_cached_path, descriptors)) == [str(mount / target) for mount in cluster.mounts]
+            for mount, descriptor in zip(cluster.mounts, descriptors):
+                assert get_cached_path(descriptor) == str(mount / target)
 
     with contextlib.ExitStack() as stack:
         run_concurrently([
             functools.partial(move_and_check, index, [
-                stack.enter_context(open_descriptor(mount / f"0/{index}", os.O_PATH)) for mount in cluster.mounts])
+                stack.enter_context(open_descriptor(mount / f"0/{index}", os.O_PATH))
+                for mount in cluster.mounts])
             for index in range(3)])
     assert any("probe_rename_waits_for_permit" in cluster.get_stats(index) for index in range(3))
 

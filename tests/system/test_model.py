@@ -127,7 +127,7 @@ class ModelRun:
             (1, "fsync directory", lambda root: sync_directory(root / directory)),
         ])
         self.compare_outcomes(f"{name} with {file} {other_file} {directory} {other_directory}", function,
-                                   self.choose_roots())
+                              self.choose_roots())
 
     def choose_operation(self, operations):
         return self.generator.choices(operations, weights=[weight for weight, *_ in operations])[0][1:]

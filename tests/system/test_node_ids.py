@@ -22,7 +22,7 @@ def cluster(make_cluster):
 
 @contextlib.contextmanager
 def overwrite_continuously(path):
-    """Two other processes overwrite the first byte. The end of each write invalidates the replies in flight."""
+    """Two other processes overwrite the first byte, so that the kernel drops the replies in flight."""
     program = "import os\nos.write(1, b'.')\nwhile True: os.pwrite(0, b'x', 0)"
     with contextlib.ExitStack() as stack:
         descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY))
