@@ -155,6 +155,8 @@ Task<> Session::serve_request(Request request) {
                               header.opcode == FUSE_REMOVEXATTR;
   if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(request.inode))
     reply = make_error(EIO);
+  // A shutdown closes the files of the requests that outlast its first timeout.
+  if (is_shutting_down_ && get_error_number(reply.status()) == EBADF) reply = make_error(ENOTCONN);
   call_timer_.end_request(request, reply, threads_.get_state(request).call, start_time,
                           environment_.runtime.get_time());
 
