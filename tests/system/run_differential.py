@@ -4,6 +4,7 @@ outcomes. Needs root. Prints each round that it does not allow, and then exits w
 
 import argparse
 import collections
+import dataclasses
 import contextlib
 import functools
 import itertools
@@ -52,6 +53,17 @@ def is_documented_failure(record, records):
         return any(call.changes_entry() for call in calls) and any(
             call.operation in ("chmod", "fchmod", "chown", "fchown") for call in calls)
     return False
+
+
+def permit_short_copy(record, records):
+    """During a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
+    which these calls permit, and the bytes must be right."""
+    is_copy = record.call.operation in ("copy_file_range", "sendfile", "splice")
+    if is_copy and isinstance(record.outcome, bytes) and record.outcome and any(
+            other.call.is_truncation() and other.start_time < record.end_time
+            and other.end_time > record.start_time for other in records):
+        return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
+    return record
 
 
 def exchange_messages(connections, message):
@@ -133,7 +145,8 @@ def run_rounds(options, directories, connections, oracle_root):
         checker = Checker(oracle_root, test_round, records, final_tree)
         if checker.find_interleaving():
             continue
-        required_records = [record for record in records if not is_documented_failure(record, records)]
+        required_records = [permit_short_copy(record, records) for record in records
+                            if not is_documented_failure(record, records)]
         if required_records != records:
             checker = Checker(oracle_root, test_round, required_records, final_tree)
             if checker.find_interleaving():
