@@ -81,4 +81,4 @@ there renamed an unrelated file between two directories. `7d461c1` got 0 and 4.
 | Delay the answer while a rename is in progress | The same cycle, and a rename takes the mutex before the daemon hears of it |
 | A new node id after each move | Not built: the daemon would have to track each directory's parent as the kernel knows it |
 
-It is a documented limit. The test repeats a path operation only if it got ESTALE during another thread's rename on that mount.
+It was a documented limit until [the entries followed remote renames](directory-entries.md). The test repeated a path operation only if it got ESTALE during another thread's rename on that mount.

@@ -1,5 +1,7 @@
 # The kernel's cached file size
 
+[Node ids](node-ids.md), [exact sizes](exact-sizes.md) and [io_uring requests](io-uring-requests.md) record what came after this.
+
 ## Problem
 
 The kernel keeps a size per inode and acts on it as if no other node existed. Each correction below was removed
