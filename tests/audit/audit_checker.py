@@ -81,14 +81,20 @@ def check_register(label: str, writes: list[Call], reads: list[tuple[Call, int]]
 def check_sizes(file: str, calls: list[Call], write_ends: list[tuple[Call, int]]) -> Iterator[str]:
     observations = [(call, call.size) for call in select_acknowledged(calls, "stat", "read", "tail")
                     if call.size is not None]
-    lower_bounds = RunningMaximum((call.end, size) for call, size in observations + write_ends
-                                  if call.is_acknowledged or call.kind == "append")
+    bounds = [(call, size) for call, size in observations + write_ends
+              if call.is_acknowledged or call.kind == "append"]
+    lower_bounds = RunningMaximum((call.end, size) for call, size in bounds)
+    # Another node's page cache may show an extension that has not returned before this kernel knows the size.
+    cached_bounds = {node: RunningMaximum((call.end, size) for call, size in bounds
+                                          if call.node == node or call.method not in PAGE_CACHE_METHODS)
+                     for node in {call.node for call in calls}}
     first_starts = {0: -math.inf}
     for write, size in write_ends:
         first_starts[size] = min(write.start, first_starts.get(size, math.inf))
     for call, size in observations:
-        if size < lower_bounds.get_before(call.start):
-            yield f"P3 {file}: the size was {lower_bounds.get_before(call.start)} before {call}"
+        applicable_bounds = cached_bounds[call.node] if call.method in NON_ATOMIC_METHODS else lower_bounds
+        if size < applicable_bounds.get_before(call.start):
+            yield f"P3 {file}: the size was {applicable_bounds.get_before(call.start)} before {call}"
         if first_starts.get(size, math.inf) > call.end:
             yield f"P3 {file}: no earlier write ends at the size of {call}"
         elif size < lower_bounds.get_before(first_starts[size]):
@@ -129,6 +135,21 @@ def check_atomicity(file: str, writes: list[Call], reads: list[Call]) -> Iterato
         yield f"A1 {file}: reads show no consistent order of the writes {error.args[1]}"
 
 
+def check_segment(label: str, writes: list[Call], reads: list[tuple[Call, int]]) -> Iterator[str]:
+    """While a write runs, page-cache reads may be torn, and are not ordered with a cached end of the file."""
+    is_concurrent = make_overlap_test(writes)
+    page_reads, end_reads, other_reads = [], [], []
+    for read, value in reads:
+        if value != INITIAL_VALUE and read.method in PAGE_CACHE_METHODS and is_concurrent(read):
+            page_reads += [(read, value)] if value != CORRUPT_VALUE else []
+        elif value == INITIAL_VALUE and read.method in NON_ATOMIC_METHODS and is_concurrent(read):
+            end_reads.append((read, value))
+        else:
+            other_reads.append((read, value))
+    yield from sorted({*check_register(label, writes, other_reads + page_reads),
+                       *check_register(label, writes, other_reads + end_reads)})
+
+
 def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
     writes, reads = select_calls(calls, "write"), select_acknowledged(calls, "read")
     segment_writes, segment_reads = defaultdict(list), defaultdict(list)
@@ -139,10 +160,7 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
         for index, value in enumerate(read.values, read.first):
             segment_reads[index].append((read, value))
     for index, observations in segment_reads.items():
-        is_concurrent = make_overlap_test(segment_writes[index])
-        yield from check_register(f"{file} segment {index}", segment_writes[index], [
-            (read, value) for read, value in observations
-            if not (value == CORRUPT_VALUE and read.method in PAGE_CACHE_METHODS and is_concurrent(read))])
+        yield from check_segment(f"{file} segment {index}", segment_writes[index], observations)
     atomic_reads = [read for read in reads if read.method not in NON_ATOMIC_METHODS]
     yield from check_atomicity(file, writes, atomic_reads)
     yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
