@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <filesystem>
 
 #include "cli/command.h"
 #include "cli/config_file.h"
@@ -24,6 +25,7 @@ struct MountOptions {
   std::string mount_point;
   std::string name = boost::asio::ip::host_name();
   std::string listen_address;
+  std::optional<uint64_t> startup_timeout_microseconds;
 };
 
 Result<Address> select_listen_address(const MountOptions& options, const Config& config) {
@@ -48,12 +50,57 @@ Task<> wait_for_cluster(Environment environment, Node& node) {
   co_await node.wait_until_ready();
 }
 
+// With a startup timeout, covers the mount point until the node has joined, so that applications get errors
+// and not the local directory.
+class MountStartup {
+ public:
+  MountStartup(ProcessContext& context, std::string mount_point)
+      : context_(context), mount_point_(std::move(mount_point)), tasks_(context.get_runtime()) {}
+
+  Status cover_mount_point(Duration startup_timeout) {
+    // From here on, SIGTERM must unmount.
+    context_.get_termination_event();
+    tasks_.spawn(notify_readiness_after(startup_timeout));
+    // A dead mount covers the directory already, and stays if this process fails too.
+    if (std::error_code error; !std::filesystem::is_directory(mount_point_, error)) return {};
+    ASSIGN_OR_RETURN(connection_, fuse::Connection::create(context_.get_environment(), mount_point_));
+    tasks_.spawn(terminate_after_unmount());
+    return {};
+  }
+
+  Result<fuse::Connection> take_connection() {
+    tasks_.cancel();
+    if (connection_) return *std::move(connection_);
+    return fuse::Connection::create(context_.get_environment(), mount_point_);
+  }
+
+ private:
+  Task<> notify_readiness_after(Duration timeout) {
+    co_await context_.get_runtime().sleep_for(timeout);
+    context_.get_environment().logger.warn("Not joined after {}; calls on {} fail until the node has joined",
+                                           format_duration(timeout), mount_point_);
+    notify_readiness();
+  }
+
+  Task<> terminate_after_unmount() {
+    co_await connection_->reject_requests(context_.get_environment());
+    context_.get_termination_event().set();
+  }
+
+  ProcessContext& context_;
+  const std::string mount_point_;
+  std::optional<fuse::Connection> connection_;
+  TaskGroup tasks_;
+};
+
 // Returns after a termination signal or an unmount.
-Status serve_mount(ProcessContext& context, Node& node, const std::string& mount_point) {
+Status serve_mount(ProcessContext& context, Node& node, MountStartup& startup,
+                   const std::string& mount_point) {
   const Environment& environment = context.get_environment();
   context.run_until_terminated(wait_for_cluster(environment, node));
   if (context.get_termination_event().is_set()) return {};
-  ASSIGN_OR_RETURN(const auto mount, Mount::create(environment, node, mount_point));
+  ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
+  ASSIGN_OR_RETURN(const auto mount, Mount::create(environment, node, std::move(connection)));
   environment.logger.info("Mounted at {}", mount_point);
   notify_readiness();
   context.run_until_terminated(mount->wait_until_unmounted());
@@ -63,17 +110,27 @@ Status serve_mount(ProcessContext& context, Node& node, const std::string& mount
 
 Status run_node(const MountOptions& options) {
   ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
-  ASSIGN_OR_RETURN(const Address address, select_listen_address(options, config));
+  // At boot, the names of the managers and the routes to them may appear later.
+  if (!options.startup_timeout_microseconds || !options.listen_address.empty())
+    RETURN_IF_ERROR(select_listen_address(options, config).status());
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
+  MountStartup startup(context, options.mount_point);
+  if (const auto timeout = options.startup_timeout_microseconds)
+    RETURN_IF_ERROR(startup.cover_mount_point(std::chrono::microseconds(*timeout)));
   RETURN_IF_ERROR(context.run_until_terminated(SettingsCheck(environment).wait_for_acceptance()));
+  if (context.get_termination_event().is_set()) {
+    environment.logger.info("Stopped");
+    return {};
+  }
+  ASSIGN_OR_RETURN(const Address address, select_listen_address(options, config));
   ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "node"));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   Node node(environment, *server, options.name);
   const absl::Cleanup cancel_tasks = [&] { context.cancel_tasks(); };
-  Status status = serve_mount(context, node, options.mount_point);
+  Status status = serve_mount(context, node, startup, options.mount_point);
   context.get_runtime().run(node.shut_down());
   if (status.ok()) environment.logger.info("Stopped");
   return status;
@@ -102,6 +159,12 @@ void add_mount_command(CLI::App& parent) {
                   "The address that other nodes connect to; by default a free port on the interface that "
                   "routes to the managers")
       ->type_name("HOST[:PORT]");
+  command
+      .add_option("--startup-timeout", options->startup_timeout_microseconds,
+                  "For mounts at boot: mount at once, fail calls with EIO until the node has joined, and "
+                  "notify systemd after this time at the latest")
+      ->transform(make_microseconds_transform())
+      ->type_name("DURATION");
   set_action(command, [options] { return run_node(*options); });
 }
 

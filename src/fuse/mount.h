@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "fs/node.h"
+#include "fuse/connection.h"
 
 namespace gyrefs {
 
@@ -13,11 +13,9 @@ namespace gyrefs {
 // The process must not access its own mount.
 class Mount {
  public:
-  // Mounts `node`, which must be ready, at the directory `mount_point`. A mount that a dead daemon left there
-  // is first unmounted lazily. The message of a failure names its cause: /dev/fuse is missing or
-  // inaccessible, or `mount_point` is no directory or is already mounted.
+  // Serves `node`, which must be ready, on `connection`.
   static Result<std::unique_ptr<Mount>> create(const Environment& environment, Node& node,
-                                               const std::string& mount_point);
+                                               fuse::Connection connection);
   virtual ~Mount() = default;
 
   // Waits until the kernel has ended the connection, as after umount(8).

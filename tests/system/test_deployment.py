@@ -96,7 +96,7 @@ class Deployment(NamespaceCluster):
         if result.returncode == 0:
             # The daemon is now a child of this process, the subreaper.
             self.pids[host] = int(subprocess.check_output(
-                ["pgrep", "--parent", str(os.getpid()), "--full", f"mnt/{host} --name {host}$"]))
+                ["pgrep", "--parent", str(os.getpid()), "--full", f"mnt/{host} .*--name {host}$"]))
         return result
 
     def get_health(self):

@@ -1,0 +1,61 @@
+#include "fuse/connection.h"
+
+#include <fcntl.h>
+
+#include "fuse/request_reader.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// Without the lock flags, locks would silently be local to one node.
+constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
+                                    FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
+// Bounds the RELEASE requests in progress, which are the only background requests.
+constexpr uint16_t kMaxBackgroundCount = 1024;
+
+// Answers INIT, the first request of a connection. Blocks.
+Status negotiate_protocol(const Device& device, RequestLimit limit) {
+  ASSIGN_OR_RETURN(const Request request, device.read_request());
+  const auto input = request.get_argument<fuse_init_in>();
+  if (request.header.opcode != FUSE_INIT || input.major != FUSE_KERNEL_VERSION ||
+      (input.flags & kRequiredFlags) != kRequiredFlags) {
+    return make_error(EPROTO, fmt::format("the kernel's FUSE protocol {}.{} lacks the INIT flags {:#x}",
+                                          input.major, input.minor, kRequiredFlags & ~input.flags));
+  }
+  return device.send_reply(request.header.unique,
+                           make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                                    .minor = FUSE_KERNEL_MINOR_VERSION,
+                                                    .max_readahead = input.max_readahead,
+                                                    .flags = kRequiredFlags,
+                                                    .max_background = kMaxBackgroundCount,
+                                                    .congestion_threshold = kMaxBackgroundCount,
+                                                    .max_write = limit.get_size(),
+                                                    .time_gran = 1,
+                                                    .max_pages = limit.page_count}));
+}
+
+}  // namespace
+
+Result<Connection> Connection::create(const Environment& environment, const std::string& path) {
+  const Config& config = environment.config;
+  const RequestLimit limit = choose_request_limit(config.fuse_request_size, environment.logger);
+  const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
+  ASSIGN_OR_RETURN(auto mount_point, MountPoint::create(path, source, environment.logger));
+
+  ASSIGN_OR_RETURN(auto shared_state, SharedState::create());
+  // Another child than the supervisor would make applications hang after the daemon's death.
+  const int descriptor = fcntl(mount_point->get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor < 0) return make_error(errno);
+  auto device = std::make_shared<Device>(descriptor, limit.get_size(), std::move(shared_state));
+  RETURN_IF_ERROR(negotiate_protocol(*device, limit));
+  return Connection{std::move(mount_point), std::move(device), limit};
+}
+
+Task<> Connection::reject_requests(Environment environment) const {
+  RequestReader reader(environment, device, [this](const Request& request) {
+    device->send_reply(request.header.unique, make_error(EIO)).IgnoreError();
+  });
+  co_await reader.wait_until_disconnected();
+}
+
+}  // namespace gyrefs::fuse
