@@ -40,6 +40,6 @@ Alternating runs without and with corrections, disks in memory, load average 50 
 | The same, 32 mounts | 6,977 | 6,186 |
 | CPU time for one append, 128 mounts, us | 434, 495, 478 | 664, 682, 688 |
 
-Where hundreds of mounts append and the CPUs are the limit, that would take a third of the rate. So a file whose appends are
-congested, with 64 in one commit, gets no corrections. This limit is a choice, not one of the kernel: removing the condition in
-`DirectWriter::commit_data` ends it.
+Where hundreds of mounts append and the CPUs are the limit, that takes a third of the rate. `0846c1b` therefore skipped the correction
+for a file with 64 appends in one commit. That was removed again: it made the position wrong exactly under load, and each
+node of the real job appends about 12 times a second, on its own CPUs.

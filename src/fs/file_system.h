@@ -92,8 +92,6 @@ class FileSystem {
                              WriteMode mode = WriteMode::kOverwrite) = 0;
   // Atomic, and durable on return. Returns the offset of the data.
   virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
-  // True if a recent append of this node shared its commit with Config::append_relay_threshold appends.
-  virtual bool has_congested_appends(FileHandle file) = 0;
   // Like AttributeChanges::is_write. Precedes every write of an unprivileged user, so it decides from the
   // cached mode, and sends no message unless the file has a set-id bit.
   virtual Task<Status> clear_privileges(FileHandle file, Credentials caller = {}) = 0;

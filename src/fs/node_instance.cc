@@ -191,11 +191,6 @@ Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data) {
   co_return co_await writer_.append(open_file.inode, std::move(data));
 }
 
-bool NodeInstance::has_congested_appends(FileHandle file) {
-  const Result<OpenFile> open_file = files_.find(file);
-  return open_file.ok() && context_.runtime.get_time() < open_file->inode->congested_until;
-}
-
 Task<Status> NodeInstance::clear_privileges(FileHandle file, Credentials caller) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   co_return co_await attributes_.clear_privileges(open_file.inode, std::move(caller));

@@ -51,7 +51,6 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) override;
   Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
-  bool has_congested_appends(FileHandle file) override;
   Task<Status> clear_privileges(FileHandle file, Credentials caller) override;
   Task<Status> flush(FileHandle file) override;
   Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;

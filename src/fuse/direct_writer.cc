@@ -129,13 +129,9 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
                                                        &FileSystem::clear_privileges, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
-    co_return co_await session.run(
-        request, [=](FileSystem& file_system) -> Task<Result<std::optional<uint64_t>>> {
-          CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await file_system.append(file, data));
-          // Corrections would cost a log with hundreds of appenders a third of its rate.
-          if (file_system.has_congested_appends(file)) co_return std::nullopt;
-          co_return offset + data.size();
-        });
+    CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                        co_await session.call(request, &FileSystem::append, file, data));
+    co_return offset + data.size();
   }
   if (!is_append && is_size_marker(input.offset))
     co_return make_error(EIO, "a write of unknown flags has taken its offset from kSizeMarker");

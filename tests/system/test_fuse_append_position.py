@@ -95,7 +95,7 @@ def test_appending_process_gets_its_signals_and_can_be_killed(cluster):
 
 
 @pytest.mark.parametrize("is_congested", [False, True], ids=["untraceable", "congested"])
-def test_position_without_correction_is_a_known_limit(make_cluster, is_congested):
+def test_position_needs_only_a_traceable_caller(make_cluster, is_congested):
     cluster = make_cluster(nodes=2, disk_size="128MiB", append_relay_threshold=1 if is_congested else 64)
     if not is_congested:
         cluster.restart_without_tracing("node-0")
@@ -103,7 +103,7 @@ def test_position_without_correction_is_a_known_limit(make_cluster, is_congested
     with open_descriptor(local, APPEND_FLAGS) as descriptor:
         remote.write_bytes(b"remote")
         os.write(descriptor, b"local")
-        assert get_position(descriptor) == len(b"local")
+        assert get_position(descriptor) == len(b"remotelocal" if is_congested else b"local")
     assert remote.read_bytes() == b"remotelocal"
 
 
