@@ -166,7 +166,7 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
     yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
 
 
-def check_log(file: str, calls: list[Call], checks_positions: bool) -> Iterator[str]:
+def check_log(file: str, calls: list[Call]) -> Iterator[str]:
     appends = {append.value: append for append in select_calls(calls, "append")}
     records: dict[int, int] = {}
     for tail in select_acknowledged(calls, "tail"):
@@ -185,7 +185,7 @@ def check_log(file: str, calls: list[Call], checks_positions: bool) -> Iterator[
     for append, end in write_ends:
         if end < earlier_ends.get_before(append.start):
             yield f"A2 {file}: {append} precedes a record that had returned before it began"
-        if checks_positions and append.position not in (None, end):
+        if append.position not in (None, end):
             yield f"B7 {file}: the record of {append} ends at {end}"
     yield from check_sizes(file, calls, write_ends)
 
@@ -330,8 +330,7 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
         yield f"P1 {node} could not read all files after the last change"
 
 
-def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False,
-                  has_congested_appends: bool = False) -> list[str]:
+def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
     for call in remove_unleased_paths(calls, faults):
@@ -339,7 +338,7 @@ def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = 
     violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
     for file, file_calls in files.items():
         violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
-        violations += check_log(file, file_calls, not has_congested_appends) if file.startswith("log") else []
+        violations += check_log(file, file_calls) if file.startswith("log") else []
         violations += [*check_state_file(file, file_calls), *check_times(file, file_calls),
                        *check_permissions(file, file_calls)]
     return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, allows_enospc)]

@@ -16,8 +16,6 @@ class Scenario:
     settings: dict[str, int | str] = field(default_factory=dict)
     # Whether the workloads may need more than the capacity, so that a write may fail with ENOSPC.
     allows_enospc: bool = False
-    # Whether the logs are congested, so that the position after an append is not corrected.
-    has_congested_appends: bool = False
 
 
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
@@ -48,8 +46,7 @@ SCENARIOS = {
     "full": Scenario(LONG_LIVED_DATA_WORKLOADS, disk_size="88MiB", settings=SMALL_DATA_CACHE,
                      allows_enospc=True),
     "relays": Scenario([Client.append_record] * 2, node_count=7,
-                       settings={"append_relay_threshold": 1, "append_group_size": 3},
-                       has_congested_appends=True),
+                       settings={"append_relay_threshold": 1, "append_group_size": 3}),
     "hot-reads": Scenario([Client.read_hot_segments] * 2, node_count=6,
                           settings={"data_cache_size": 0, "block_server_cache_size": "2MiB"}),
 }

@@ -186,8 +186,7 @@ def main() -> int:
     arguments = parse_arguments()
     violations = [] if arguments.check_only else run_cluster(arguments)
     calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
-    scenario = SCENARIOS[arguments.scenario]
-    violations += check_history(calls, faults, scenario.allows_enospc, scenario.has_congested_appends)
+    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].allows_enospc)
     (arguments.output_directory / "violations.txt").write_text("".join(f"{text}\n" for text in violations))
     print_summary(calls, faults)
     for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):
