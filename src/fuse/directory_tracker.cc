@@ -123,7 +123,7 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
     case EBADF:
     case ELOOP:
       // The kernel lacks the new parent, or has it below the directory.
-      CO_RETURN_IF_ERROR(co_await try_to_update_entry(attributes->parent, {}));
+      CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
       break;
     case ESTALE:
       // A lookup moves an entry only if the kernel's rename locks are free. A rename call waits for them.
@@ -136,9 +136,28 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
     case ENOENT:
       break;
     default:
+      // Without an agent, the next lookup of the new name moves the entry.
+      if (node != nullptr && get_error_number(status) != EAGAIN) {
+        nodes_.set_location(*node, target);
+        node->may_have_moved = false;
+      }
       co_return status;
   }
   co_return make_error(EAGAIN);
+}
+
+Task<Status> DirectoryTracker::update_path(InodeId inode) {
+  std::vector<InodeId> path;
+  // Concurrent renames can make the parents appear to form a cycle.
+  while (inode != kRootInode && std::ranges::find(path, inode) == path.end()) {
+    path.push_back(inode);
+    const Result<Attributes> attributes = co_await call(&FileSystem::get_attributes, inode);
+    if (get_error_number(attributes.status()) == ESTALE) co_return make_error(EAGAIN);
+    if (!attributes.ok()) co_return attributes.status();
+    inode = attributes->parent;
+  }
+  for (; !path.empty(); path.pop_back()) CO_RETURN_IF_ERROR(co_await try_to_update_entry(path.back(), {}));
+  co_return Status();
 }
 
 // Fails with EAGAIN if a lookup of the previous location may have made the kernel drop the moved entry.

@@ -53,6 +53,8 @@ class DirectoryTracker {
   Task<> update_entry(InodeId inode, std::vector<std::string> names);
   // Fails with EAGAIN if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
+  // From the root down to `inode`.
+  Task<Status> update_path(InodeId inode);
   Task<Status> confirm_location(KernelNode& node, Location location);
   Task<Result<std::string>> find_name(InodeId directory, InodeId inode, std::vector<std::string> candidates);
 

@@ -170,6 +170,27 @@ def test_node_catches_up_with_moves_after_its_expulsion(make_cluster):
         assert get_cached_path(descriptor) == str(local / "third")
 
 
+def test_node_catches_up_with_directories_that_have_changed_their_nesting(make_cluster):
+    cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE)
+    local, remote = cluster.mounts
+    # The node updates its directories in no particular order.
+    trees = [f"tree-{index}" for index in range(8)]
+    with contextlib.ExitStack() as stack:
+        descriptors = {}
+        for tree in trees:
+            (remote / tree / "outer/middle/inner").mkdir(parents=True)
+            stack.enter_context(open_descriptor(local / tree / "outer/middle/inner", os.O_PATH))
+            descriptors[tree] = stack.enter_context(open_descriptor(local / tree / "outer", os.O_PATH))
+        cluster.pause("node-0")
+        for tree in trees:
+            (remote / tree / "outer/middle").rename(remote / tree / "middle")
+            (remote / tree / "outer").rename(remote / tree / "middle/inner/outer")
+        cluster.resume("node-0")
+        wait_until(lambda: all(get_cached_path(descriptor) == str(local / tree / "middle/inner/outer")
+                               for tree, descriptor in descriptors.items()))
+    assert "directory_update_failure_count" not in cluster.get_stats(0)
+
+
 def test_killed_agent_is_replaced(cluster):
     local, remote, _ = cluster.mounts
     (remote / "0").mkdir()
