@@ -84,6 +84,35 @@ reached there.
 | The same, 700 mounts | 12,400, 9,200 | 7,000, 6,300 |
 | Appends without a watcher, 700 mounts | 40,800, 41,100 | 35,700, 35,000 |
 
+## Comparison on an idle machine
+
+`d6dd66b` against `154fcf9`, both with `O_RDWR`, so the difference includes every change between them.
+
+The first attempt had three pairs of runs with 4 GiB, and decided nothing. Its checkpoints had 1,614, 2,941 and 3,756 MB/s against
+1,881, 3,181 and 3,303 in memory, and 702, 1,293 and 1,402 against 1,134, 1,382 and 527 on disk. The second had ten shorter pairs
+([method and medians](../docs/performance.md#cost-of-exactness)). Each cell is `d6dd66b` / `154fcf9`, which ran in that order. All
+200 cycles were verified. The CPU time is that of the whole virtual machine, with the warm-up cycles.
+
+| Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | CPU time of both clusters, s |
+|---|---|---|---|---|---|
+| 1 | 3.08 / 3.14 | 1,307 / 1,263 | 2.24 / 1.82 | 2,241 / 2,700 | 398 / 368 |
+| 2 | 2.99 / 3.00 | 1,330 / 1,320 | 1.54 / 1.60 | 3,465 / 3,134 | 321 / 333 |
+| 3 | 2.99 / 2.94 | 1,337 / 1,340 | 1.49 / 1.63 | 3,609 / 3,152 | 323 / 338 |
+| 4 | 3.13 / 3.07 | 1,267 / 1,265 | 1.56 / 1.66 | 3,400 / 3,090 | 329 / 332 |
+| 5 | 3.02 / 3.08 | 1,312 / 1,275 | 1.50 / 1.63 | 3,529 / 3,158 | 311 / 330 |
+| 6 | 2.96 / 2.87 | 1,335 / 1,384 | 1.58 / 1.58 | 3,536 / 3,250 | 317 / 318 |
+| 7 | 2.77 / 2.97 | 1,429 / 1,331 | 1.45 / 1.60 | 3,677 / 3,304 | 302 / 326 |
+| 8 | 2.91 / 2.96 | 1,373 / 1,346 | 1.46 / 1.54 | 3,658 / 3,340 | 309 / 328 |
+| 9 | 3.07 / 3.07 | 1,284 / 1,297 | 1.48 / 1.65 | 3,598 / 3,110 | 324 / 346 |
+| 10 | 2.94 / 3.13 | 1,376 / 1,262 | 1.58 / 1.67 | 3,394 / 3,060 | 326 / 349 |
+
+The 95% interval of the mean paired ratio of the cycle is 0.99 to 1.04 on disk. In memory it is 0.97 to 1.11, so there the miss rests on the
+medians and on the checkpoint rate.
+
+The first pair was slow in memory for both versions, and is kept. In each of the other nine, the checkpoint in memory is slower, whereas
+the terrain and the read-back take about the same time. That fits the announcements, but no run isolated them from the message checksums
+and the other changes. The same comparison with `O_WRONLY` would.
+
 ## What the checks found
 
 | Finding | Fix |
