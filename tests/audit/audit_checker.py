@@ -7,7 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import CORRUPT_VALUE, INITIAL_VALUE, Call, Fault
+from audit_history import CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, Call, Fault
 
 STALL_LIMIT = 60
 # A node may learn of its expulsion, and rejoin, this long after its fault has ended.
@@ -314,7 +314,7 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
         error = "EIO" if (call.method, call.error) in EQUIVALENTS_OF_EIO else call.error
         if error == "EIO" and call.method in PAGE_CACHE_METHODS:
             has_error = not any(explains_page_error(change, call) for change in changes)
-        if call.end - call.start > STALL_LIMIT:
+        if call.end - call.start > STALL_LIMIT and call.method != SEVERAL_CALLS:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)
             if call.end == math.inf or (call.kind != "lock"

@@ -8,14 +8,14 @@ import itertools
 import os
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
 from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
                            make_record)
-from audit_history import CORRUPT_VALUE, Recorder
+from audit_history import CORRUPT_VALUE, SEVERAL_CALLS, Recorder
 from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, check_count, read_with_copy
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
@@ -24,6 +24,8 @@ OVERWRITTEN_FILES = ["small-0", "small-1", "large-0", "large-1"]
 PUBLISHED_FILES = ["published-0", "published-1"]
 ARCHIVE_FILES = [f"archive-{number}" for number in range(48)]
 LOG_READ_SIZE = 8 << 20
+PUBLISHED_READ_SIZE = 9 << 20
+CREATION_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
 @dataclass
@@ -159,8 +161,9 @@ class Client:
             return
         write_id, directory = self._create_id(), self._open_file(".")
         source = f"temporary/{write_id}"
-        with self._record("prepare", file), open(source, "xb", opener=self._open_path) as output:
-            output.write(make_record(file, 0, write_id, draw_size(self._random, 1 << 20)))
+        data = make_record(file, 0, write_id, draw_size(self._random, 1 << 20))
+        with self._open_temporarily(source, CREATION_FLAGS) as descriptor, self._record("prepare", file):
+            check_count(os.write(descriptor, data), data)
         with self._record("set", file, value=write_id):
             os.rename(source, file, src_dir_fd=directory, dst_dir_fd=directory)
 
@@ -233,24 +236,29 @@ class Client:
             call.position = os.lseek(descriptor, 0, os.SEEK_CUR)
         self._sync_randomly(file)
 
-    def _write_archive(self, file: str, path: str, pieces: list[bytes]) -> None:
+    @contextlib.contextmanager
+    def _open_temporarily(self, path: str, flags: int) -> Iterator[int]:
         """Records each system call by itself, because the limit of P5 applies to each."""
+        with self._record("open", path):
+            descriptor = self._open_path(path, flags)
+        try:
+            yield descriptor
+        finally:
+            with self._record("close", path):
+                os.close(descriptor)
+
+    def _write_archive(self, file: str, path: str, pieces: list[bytes]) -> None:
         def write_piece(piece: bytes, offset: int) -> None:
             with self._record("prepare", file):
                 assert os.pwrite(descriptor, piece, offset) == len(piece)
 
-        with self._record("open", path):
-            descriptor = self._open_path(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-        try:
+        with self._open_temporarily(path, CREATION_FLAGS) as descriptor:
             offsets = [0, *itertools.accumulate(map(len, pieces))]
             for piece, offset in zip([pieces[0][::-1], *pieces[1:], pieces[1]], offsets):
                 write_piece(piece, offset)
             with self._record("truncate", path):
                 os.ftruncate(descriptor, offsets[-1])
             write_piece(pieces[0], 0)
-        finally:
-            with self._record("close", path):
-                os.close(descriptor)
 
     def _access_segments(self, file: str, first: int, maximum_count: int, minimum_count: int = 1) -> None:
         boundaries = get_boundaries(file)
@@ -319,8 +327,9 @@ class Client:
 
     def _read_published_file(self, file: str) -> None:
         self._open_file(".")
-        with self._record("get", file) as call, open(file, "rb", opener=self._open_path) as source:
-            data = source.read()
+        with (self._record("get", file, method=SEVERAL_CALLS) as call,
+              self._open_temporarily(file, os.O_RDONLY) as descriptor, self._record("read_published", file)):
+            data = READ_FUNCTIONS["pread"](descriptor, PUBLISHED_READ_SIZE, 0)
             call.value = (decode_archive(file, data) if file in ARCHIVE_FILES
                           else (decode_log(file, data) or [0])[0])
             call.verified_size = len(data)

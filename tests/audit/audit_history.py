@@ -14,6 +14,8 @@ from typing import Any
 INITIAL_VALUE = 0
 # The value of bytes that match no write.
 CORRUPT_VALUE = -1
+# The method of a record that spans system calls which have their own records.
+SEVERAL_CALLS = "several"
 
 
 @dataclass
