@@ -180,3 +180,64 @@ again, and reads the whole file.
 | Ignores all corruption reports | Fails | Fails | Fails |
 | Ignores the first corruption report | Fails | **Passes** | Fails |
 | Unchanged | Passes | Passes | Passes 10 of 10 runs |
+
+## The audit of the calls that the kernel decides
+
+A model that wrote none of the product added the promises B1 to B10 to [the audit](../tests/audit/promises.md), with faults of
+supervisors, corrupted TCP segments and misconfigured restarts. A reader that calls `stat` or `close` hides a stale cache: the
+first refreshes it, and the second blocks on a paused daemon. So some readers make neither call for 25 s.
+
+### The checker on `d6dd66b`
+
+| Run | Violations |
+|---|---|
+| `kernel-data`, 45 s | 1,149 stale reads (B1), 3 sizes that never existed (B2), 12 wrong times (B3), 395 wrong positions (B7), and 932 of P2, P3 and A6 |
+| `kernel-names`, 40 s | 148 tasks with several winners (B4), 4,339 old paths (B5), 11 outdated permissions (B6) |
+| Mix `messages` | A manager ran without one block server (B9). B8 showed at most as one EIO on a healthy node. |
+| `--lose-data` | 16 MiB of reported loss became 0 under the next leader (B10). |
+
+### Findings
+
+| Commit | Finding | Outcome |
+|---|---|---|
+| `c1f3db1` | `getcwd` on a healthy node gave an old path 641 times, during or directly after a directory rename of that node, and for over 7 s when that rename stalled. | Fixed in `dceac46`. The seed passes. |
+| `c1f3db1` | `getcwd` gave an old path on a killed, paused or isolated node. It sends no request. | A documented limit, which the checker allows for that node and time only |
+| `e9dd2b5` | `sendfile` showed an append that had not returned, and io_uring on another node gave the old end 2 ms later. | A documented limit; likewise |
+| `e9dd2b5` | SIGTERM made a stalled `copy_file_range` fail with EBADF. | Fixed in `e0092e2`. It occurred once, so later runs are weak evidence. |
+| `e9dd2b5` | SIGTERM between two requests of a split call gave a short count. | Documented. The audit treats it as a failed call, which must be atomic. |
+
+The audit itself was wrong in these cases:
+
+- It required one order of `getcwd` results on all nodes during a rename. The renaming kernel moves its entry last.
+- It rejected SIGBUS beyond the old size during a local extension. A local disk can give that too.
+- It restarted the corrupted block servers before the check of B10, and `d6dd66b` then passed. They now keep running.
+- Seed 509 failed twice with a record of 74.3 s, in an outage of 74 s. Each record covered several system calls, up to a `close`,
+  and other clients showed a timeout of 55 s and a `close` of 19 s. Those calls now have their own records. With the same seed
+  and limits, the longest call other than a lock wait took 55.0 s. The two failed runs are not counted below.
+
+### Final runs
+
+The disks were on tmpfs. `babc3d2` differs from `d8db914` in the product only by the update of moved directories.
+
+| Commit | Scenario | Mix, seed and time scale | Load, s | Faults | Calls |
+|---|---|---|---|---|---|
+| `d8db914` | `kernel-data` | `supervisors` 501 (0.7) | 180 | 20 | 201,271 |
+| `d8db914` | `default` | `all` 502 (0.6) | 180 | 28 | 225,501 |
+| `d8db914` | `huge-calls` | `processes` 503 (0.6) | 150 | 15 | 3,234 |
+| `d8db914` | `kernel-data` | `all` 504 (0.6) | 180 | 31 | 229,886 |
+| `d8db914` | `kernel-names` | `nodes` 506 (0.6) | 180 | 26 | 85,917 |
+| `d8db914` | `relays` | `nodes` 507 (0.4) | 150 | 27 | 42,342 |
+| `d8db914` | `kernel-names` | `all` 508 (0.6) | 180 | 28 | 134,526 |
+| `d8db914` | `split-calls` | `nodes` 511 (0.5) | 180 | 24 | 65,495 |
+| `d8db914` | `timeouts` | `processes` 512 (0.7) | 180 | 28 | 170,172 |
+| `d8db914` | `default` | `messages` 513 (0.4) | 150 | 31 | 118,120 |
+| `d8db914` | `long-lived` | `rotation` 514 (0.4) | 150 | 14 | 71,591 |
+| `babc3d2` | `full` | `rotation` 505 (0.3) | 120 | 15 | 63,334 |
+| `babc3d2` | `default` | `stalls` 509 (3) | 180 | 7 | 66,509 |
+| `babc3d2` | `default` | `disks` 510 (0.5) | 120 | 26 | 127,526 |
+| `babc3d2` | `kernel-names` | `all` 516 (0.5) | 150 | 23 | 93,093 |
+| `babc3d2` | `kernel-names` | `supervisors` 517 (0.5) | 150 | 22 | 76,684 |
+
+The 16 runs had 365 faults and 1,775,201 recorded calls, and compared 130 GB of reads. They found no violation, no crash of
+a daemon, and no unclean fsck. Seed 503 checked B10. In seed 513 the daemons counted 134 corrupt frames, and 11 misconfigured
+processes exited.
