@@ -56,3 +56,5 @@ permit. The early answer remains for notices without one:
   on it. Every lookup inside then gave ENOENT. A directory that the kernel believes replaced or removed now loses its id.
 - A lookup during the remote rename can still fail to move the entry. The kernel's one retry is delayed until the agent has
   finished.
+- `mkdir`, `mknod`, `link` and `symlink` are not repeated after an ESTALE from their last lookup, so they gave it in place of
+  EEXIST, in 2 of 5,744 differential rounds. These calls now get a private id for a directory that the kernel would have to move.

@@ -73,7 +73,7 @@ The answer to that second lookup took three attempts, each corrected by the diff
 2. ENOENT for the target if the source is gone. The kernel then checked the sticky bit against the vanished source: EPERM
    for ENOENT, in 1 of 450 rounds.
 3. ESTALE, upon which the kernel starts again and finds no source. It retries only once, so a thread that has just had
-   a retry gets ENOENT as in 2.
+   a retry gets ENOENT as in 2. An absent target needs the same check, unless the caller is root.
 
 Threads of another PID namespace all have the id 0. For them a changed name gives a new id.
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -12,6 +13,13 @@ namespace gyrefs::fuse {
 namespace {
 
 bool has_error(const Status& status, int error_number) { return get_error_number(status) == error_number; }
+
+bool is_creating_call(int64_t number) {
+#ifdef SYS_mkdir
+  if (number == SYS_mkdir || number == SYS_mknod || number == SYS_link || number == SYS_symlink) return true;
+#endif
+  return number == SYS_mkdirat || number == SYS_mknodat || number == SYS_linkat || number == SYS_symlinkat;
+}
 
 }  // namespace
 
@@ -38,7 +46,11 @@ Task<Reply> NamespaceRequests::look_up_entry(const Request& request) {
 
 Task<Result<NodeReference>> NamespaceRequests::look_up_node(const Request& request) {
   CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, X_OK));
-  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await context_.directories.look_up_entry(request));
+  Result<Attributes> result = co_await context_.directories.look_up_entry(request);
+  // Without a target, the kernel still checks the permission to remove the source of a rename.
+  if (has_error(result.status(), ENOENT) && request.header.uid != 0)
+    CO_RETURN_IF_ERROR(co_await check_rename_target(request, 0));
+  CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(result));
   int& retained_lookup_count = context_.threads.get_state(request).retained_lookup_count;
   if (retained_lookup_count > 0 && S_ISREG(attributes.mode)) {
     --retained_lookup_count;
@@ -47,7 +59,22 @@ Task<Result<NodeReference>> NamespaceRequests::look_up_node(const Request& reque
   const Result<bool> needs_private_id = co_await check_rename_target(request, attributes.inode);
   if (!needs_private_id.ok()) context_.directories.release_watch(attributes.inode);
   if (!needs_private_id.ok()) co_return needs_private_id.status();
-  co_return add_lookup(request, attributes, *needs_private_id);
+  const bool is_private =
+      *needs_private_id || co_await is_creation_at_moved_directory(request, attributes.inode);
+  co_return add_lookup(request, attributes, is_private);
+}
+
+// A call that creates an entry is not repeated if the kernel fails to move a cached directory to that name.
+// It keeps no reference to the directory, so a private id can stand in.
+Task<bool> NamespaceRequests::is_creation_at_moved_directory(const Request& request, InodeId inode) {
+  const NodeReference node = context_.nodes.find_current_node(inode);
+  if (node == nullptr || !S_ISDIR(node->attributes.mode) || node->location.parent == request.header.nodeid ||
+      context_.is_agent_request(request)) {
+    co_return false;
+  }
+  const Result<SystemCall> call =
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+  co_return call.ok() && is_creating_call(call->number);
 }
 
 // The kernel ends a rename without a request if its two lookups give one id, or if RENAME_NOREPLACE finds a

@@ -29,6 +29,7 @@ class NamespaceRequests {
   // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails if the
   // source of the rename is gone.
   Task<Result<bool>> check_rename_target(const Request& request, InodeId target);
+  Task<bool> is_creation_at_moved_directory(const Request& request, InodeId inode);
   NodeReference add_lookup(const Request& request, const Attributes& attributes, bool needs_private_id);
   Reply make_created_entry_reply(const Request& request, const Attributes& attributes, std::string name);
 

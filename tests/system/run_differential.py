@@ -58,10 +58,14 @@ def is_documented_failure(record, records):
 def permit_short_copy(record, records):
     """During a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
     which these calls permit, and the bytes must be right."""
-    is_copy = record.call.operation in ("copy_file_range", "sendfile", "splice")
-    if is_copy and isinstance(record.outcome, bytes) and record.outcome and any(
-            other.call.is_truncation() and other.start_time < record.end_time
-            and other.end_time > record.start_time for other in records):
+    mount_index = get_mount_index(record.process_index)
+    truncations = [other for other in records if other.call.is_truncation()
+                   and other.start_time < record.end_time and other.end_time > record.start_time]
+    # A local truncation blocks corrections of the size, and a local append adds to an uncorrected one.
+    local_changes = truncations + [other for other in records if other.call.operation == "write"]
+    if (record.call.operation in ("copy_file_range", "sendfile", "splice")
+            and isinstance(record.outcome, bytes) and record.outcome and truncations
+            and any(get_mount_index(other.process_index) == mount_index for other in local_changes)):
         return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
     return record
 

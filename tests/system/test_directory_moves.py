@@ -96,6 +96,30 @@ def test_moves_arrive_while_local_renames_hold_the_kernel_locks(cluster):
     assert cluster.get_stats(0)["probe_directory_moved_by_rename"] > 0
 
 
+def test_mkdir_finds_a_directory_that_is_being_moved(cluster):
+    """The kernel does not repeat mkdir after ESTALE."""
+    local, remote, _ = cluster.mounts
+    (remote / "0").mkdir()
+    (remote / "1").mkdir()
+    current_name = ["0"]
+
+    def move_directories():
+        for index in range(100):
+            for parent in "01":
+                (remote / parent / f"{index}").mkdir()
+                os.stat(local / parent / f"{index}")
+            current_name[0] = f"{index}"
+            rename_with_flags(remote / "0" / f"{index}", remote / "1" / f"{index}", RENAME_EXCHANGE)
+
+    def create_existing_directory():
+        if current_name[0] != "0":
+            with expect_error(errno.EEXIST):
+                (local / "1" / current_name[0]).mkdir()
+
+    run_concurrently([move_directories],
+                     background=[create_existing_directory, *(make_file_mover(local, name) for name in "ab")])
+
+
 def test_concurrent_moves_reach_every_node_before_they_return(cluster):
     for index in range(3):
         (cluster.mounts[0] / "0" / str(index)).mkdir(parents=True)
