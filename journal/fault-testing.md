@@ -241,3 +241,6 @@ The disks were on tmpfs. `babc3d2` differs from `d8db914` in the product only by
 The 16 runs had 365 faults and 1,775,201 recorded calls, and compared 130 GB of reads. They found no violation, no crash of
 a daemon, and no unclean fsck. Seed 503 checked B10. In seed 513 the daemons counted 134 corrupt frames, and 11 misconfigured
 processes exited.
+
+`8dff602` then changed two kinds of lookup. `kernel-names`, `kernel-data` and `default` ran again on it with the mix `all` (seeds 601 to 603,
+time scale 0.6, 150 s each): 65 faults, 549,714 calls, and no violation.

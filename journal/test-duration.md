@@ -51,3 +51,7 @@ symmetric transfer at `-O0` too, so a million tasks that never suspend need no s
 
 With an empty compiler cache, on 16 of the loaded cores, the command took 948 s and 9,470 CPU seconds. That extrapolates
 to 79 minutes on 2 cores, which leaves little slack. The system tests use 48% of the CPU time, and the builds 33%.
+
+With the debug stage and 565 system tests, the command takes 961 s on 32 shared cores with a warm compiler cache. An empty cache adds about 300 s.
+It then needs about 14,000 CPU seconds, which extrapolates to two hours on 2 cores. The new system tests were run confined to two cores; the whole
+command was not.
