@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-NAMESPACE_START = re.compile(r"namespace ?([\w:]*) \{$")
+NAMESPACE_START = re.compile(r"namespace ?([\w: ]*) \{$")
 # A declaration has a semicolon before any brace.
 TYPE_DEFINITION = re.compile(
     r"(?:class|struct|union|enum(?: class)?) (?:\[\[\w+\]\] )?(\w+)(?: final)?(?: : [^;{]*)?(?: ?\{|$)")

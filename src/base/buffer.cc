@@ -17,7 +17,7 @@ const char* malloc_conf =
     "narenas:2,oversize_threshold:0,dirty_decay_ms:4000,background_thread:true,max_background_threads:1";
 }
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 namespace {
 
 struct AllocationDeleter {
@@ -89,4 +89,4 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   return result;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // A slice of reference-counted memory. Copies share the bytes and may cross threads.
 // Only the allocator of a buffer writes to it, and only before it shares the buffer.
@@ -45,4 +45,4 @@ size_t get_total_size(const BufferList& buffers);
 // Returns the bytes in one buffer. Copies only if there are several.
 Buffer concatenate_buffers(const BufferList& buffers);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

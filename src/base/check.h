@@ -2,12 +2,12 @@
 
 #include <string_view>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Prints the failed condition and aborts the process.
 [[noreturn]] void abort_on_failed_check(std::string_view condition, std::string_view file, int line);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base
 
 // Asserts an invariant, in every build type. Not for validation of input.
 #define GYREFS_CHECK(condition) \

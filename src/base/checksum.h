@@ -9,7 +9,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Returns the CRC32C of `size` bytes, continuing from the CRC32C `previous` of earlier bytes.
 inline uint32_t compute_crc32c(const void* data, size_t size, uint32_t previous = 0) {
@@ -35,4 +35,4 @@ inline bool has_valid_sector_checksum(const uint8_t* sector, uint32_t seed) {
          compute_crc32c(sector, kSectorChecksumOffset, seed);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 struct Address {
   std::string host;
@@ -95,4 +95,4 @@ struct Config {
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

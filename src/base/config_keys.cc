@@ -7,7 +7,7 @@
 
 #include "base/duration_format.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 namespace {
 
 size_t count_metadata_servers(const Config& config) {
@@ -108,4 +108,4 @@ uint64_t compute_settings_digest(const Config& config) {
   return digest;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

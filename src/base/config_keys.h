@@ -5,7 +5,7 @@
 #include "base/config.h"
 
 // Classifies each key of the configuration file. docs/configuration.md gives the reasons.
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 struct ConfigKey {
   // A key of a [[TABLE]] entry is "TABLE.KEY".
@@ -33,4 +33,4 @@ std::vector<ClusterSetting> list_cluster_settings(const Config& config);
 // Returns a hash of those values.
 uint64_t compute_settings_digest(const Config& config);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 DiskEntry make_disk_entry(const BlockServerConfig& server) {
   return {server.name, server.address, server.failure_group, server.disk_size, server.is_data_only};
@@ -33,4 +33,4 @@ bool DiskTable::apply_config(const Config& config) {
   return true;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -4,7 +4,7 @@
 
 #include "base/config.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Includes removed disks, whose ids are never reused.
 constexpr size_t kMaxDiskCount = 2048;
@@ -67,4 +67,4 @@ class DiskDirectory {
   DiskTable table_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -6,11 +6,11 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Returns the exact value in the syntax of the configuration file.
 inline std::string format_duration(Duration duration) {
   return absl::FormatDuration(absl::FromChrono(duration));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

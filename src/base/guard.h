@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <string_view>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // The name of the guard that is disabled in this process, or empty.
 inline std::string_view disabled_guard_name = [] {
@@ -16,7 +16,7 @@ inline std::string_view disabled_guard_name = [] {
   return name == nullptr ? "" : name;
 }();
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base
 
 #define GYREFS_GUARD(name) (::gyrefs::disabled_guard_name != #name)
 

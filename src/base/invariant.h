@@ -7,20 +7,20 @@
 // and stays true if the process pauses at any instruction, so no fault and no input can violate it.
 #ifdef GYREFS_SWITCHABLE_GUARDS
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // A test clears this to show that it detects a disabled guard by its effect.
 inline bool are_invariants_checked = true;
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base
 
 #else
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 constexpr bool are_invariants_checked = true;
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base
 
 #endif
 

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Returns 8 bytes whose lexicographic order is the numeric order of `value`.
 inline std::string encode_key_number(uint64_t value) {
@@ -21,4 +21,4 @@ inline uint64_t decode_key_number(std::string_view key, size_t offset) {
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data() + offset));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

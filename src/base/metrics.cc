@@ -4,7 +4,7 @@
 #include <bit>
 #include <numeric>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 namespace {
 
 // Each power of two has 8 buckets.
@@ -76,4 +76,4 @@ uint64_t& Metrics::get_counter(std::string_view name) { return find_or_insert(co
 
 Histogram& Metrics::get_histogram(std::string_view name) { return find_or_insert(histograms_, name); }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -11,7 +11,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // A latency distribution with a relative error of at most 1/8.
 class Histogram {
@@ -70,4 +70,4 @@ class Metrics {
   std::vector<std::weak_ptr<const GaugeSource>> gauge_sources_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 constexpr uint64_t kInfinity = std::numeric_limits<uint64_t>::max();
 
@@ -28,4 +28,4 @@ constexpr uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -1,6 +1,6 @@
 #include "base/range_set.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 void RangeSet::insert(Range range) {
   if (range.is_empty()) return;
@@ -65,4 +65,4 @@ std::vector<Range> RangeSet::get_gaps(Range window) const {
   return gaps;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

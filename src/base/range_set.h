@@ -7,7 +7,7 @@
 
 #include "base/range.h"
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // A set of integers, stored as maximal disjoint ranges.
 class RangeSet {
@@ -39,4 +39,4 @@ class RangeSet {
   uint64_t total_length_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

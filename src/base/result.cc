@@ -1,28 +1,21 @@
 #include "base/result.h"
 
-#include <absl/strings/cord.h>
-
-#include <string>
-#include <system_error>
-
-namespace gyrefs {
+namespace gyrefs::inline base {
 namespace {
-constexpr std::string_view kErrorNumberPayload = "errno";
-absl::string_view to_absl_view(std::string_view text) { return {text.data(), text.size()}; }
+
+// absl::Status keeps any integer as its code. Ours follow the canonical ones, which Abseil itself may return.
+constexpr int kStatusCodeOffset = 100;
+
 }  // namespace
 
-Status make_error(int error_number, std::string_view message) {
-  Status status(absl::ErrnoToStatusCode(error_number),
-                message.empty() ? std::generic_category().message(error_number) : std::string(message));
-  status.SetPayload(to_absl_view(kErrorNumberPayload),
-                    absl::Cord(to_absl_view(std::to_string(error_number))));
-  return status;
+Status make_error(ErrorCode code, std::string_view message) {
+  return {static_cast<absl::StatusCode>(kStatusCodeOffset + code.get_value()),
+          message.empty() ? code.get_description() : std::string(message)};
 }
 
-int get_error_number(const Status& status) {
+ErrorCode get_error_code(const Status& status) {
   if (status.ok()) return 0;
-  const auto payload = status.GetPayload(to_absl_view(kErrorNumberPayload));
-  return payload ? std::stoi(std::string(*payload)) : EIO;
+  return status.raw_code() > kStatusCodeOffset ? status.raw_code() - kStatusCodeOffset : EIO;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

@@ -3,20 +3,24 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
-#include <cerrno>
 #include <string_view>
 
-namespace gyrefs {
+#include "base/error_code.h"
+
+namespace gyrefs::inline base {
 
 using Status = absl::Status;
 template <typename T>
 using Result = absl::StatusOr<T>;
 
-// Returns a failed status that carries an errno value.
-Status make_error(int error_number, std::string_view message = {});
+// Returns a failed status. The default `message` is the description of `code`.
+Status make_error(ErrorCode code, std::string_view message = {});
 
-// Returns 0 for success, the value given to make_error, or EIO for any other failure.
-int get_error_number(const Status& status);
+// Returns 0 for success, the code given to make_error, or EIO for any other failure.
+ErrorCode get_error_code(const Status& status);
+
+// Returns the errno value that an application gets for `status`.
+inline int get_error_number(const Status& status) { return get_error_code(status).get_error_number(); }
 
 // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): used within one expression.
 inline const Status& get_status(const Status& status) { return status; }
@@ -25,7 +29,10 @@ const Status& get_status(const Result<T>& result) {
   return result.status();
 }
 
-}  // namespace gyrefs
+// `result` is a Status or a Result.
+bool has_error(const auto& result, ErrorCode code) { return get_error_code(get_status(result)) == code; }
+
+}  // namespace gyrefs::inline base
 
 #define GYREFS_CONCATENATE_TOKENS(a, b) a##b
 #define GYREFS_CONCATENATE(a, b) GYREFS_CONCATENATE_TOKENS(a, b)

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
-namespace gyrefs {
+namespace gyrefs::inline base {
 
 // Identifies one start or rejoin of a node. Assigned in increasing order and never reused.
 using Incarnation = uint32_t;
@@ -37,4 +37,4 @@ using WallTime = int64_t;
 
 using namespace std::chrono_literals;
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline base

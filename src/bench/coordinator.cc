@@ -148,7 +148,7 @@ Result<bool> Coordinator::receive_reply(uint64_t rank, size_t index, TaskResult&
   result.progress[index] = reply.at("progress");
   if (!reply.contains("is_final")) return false;
   if (reply.contains("error")) {
-    Status error = make_error(reply.at("error_number"), reply.at("error").get<std::string>());
+    Status error = make_error(reply.at("error_number").get<int>(), reply.at("error").get<std::string>());
     if (get_error_number(error) != kWrongResult) return error;
     wrong_results_.emplace_back(annotate_error(rank, error).message());
   }

@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 // The delays between the attempts to reach a block server.
 class BlockRetryBackoff {
@@ -16,4 +16,4 @@ class BlockRetryBackoff {
   Duration delay_ = 5ms;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

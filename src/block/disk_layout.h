@@ -9,7 +9,7 @@
 #include "base/range.h"
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 // The fields of on-disk structures: little-endian and without alignment.
 using DiskUint32 = boost::endian::little_uint32_t;
@@ -81,4 +81,4 @@ inline bool has_valid_block_checksum(std::string_view block) {
   return load_structure<DiskUint32>(block.substr(size)) == compute_crc32c(block.data(), size);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

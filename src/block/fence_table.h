@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 // The incarnations whose I/O is refused. A table of a higher epoch fences a superset.
 struct FenceTable {
@@ -20,4 +20,4 @@ struct FenceTable {
   }
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -2,7 +2,7 @@
 
 #include "base/guard.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 void Lease::extend(TimePoint request_time, TimePoint end) {
   granted_end_ = std::max(granted_end_, end);
@@ -15,4 +15,4 @@ Duration Lease::get_uncounted_time(TimePoint start) const {
   return GYREFS_GUARD(uncounted_time) ? runtime_.get_uncounted_time(start) : 0ns;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -2,7 +2,7 @@
 
 #include "runtime/runtime.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 // The holder's side of a lease. It is valid only while every clock of the process says so. A grantor uses
 // Runtime::get_time alone, because a step of another clock must not shorten its wait.
@@ -33,4 +33,4 @@ class Lease {
   TimePoint granted_end_ = end_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

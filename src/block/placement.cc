@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 Placement::Placement(const Config& config)
     : replica_count_(2 * config.fault_tolerance + 1),
@@ -45,4 +45,4 @@ uint64_t Placement::get_fingerprint() const {
   return hash;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -5,7 +5,7 @@
 #include "base/config.h"
 #include "block/versioned_store.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 using ReplicaSetId = uint32_t;
 
@@ -39,4 +39,4 @@ class Placement {
   uint32_t set_count_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -3,7 +3,7 @@
 #include "block/placement.h"
 #include "proto/block.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 // The key of an entry in a block server's metadata area: a versioned block, a promise or a tombstone.
 //
@@ -63,4 +63,4 @@ inline void encode_version(Version version, proto::StoreEntry& entry) {
   entry.set_counter(version.counter);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

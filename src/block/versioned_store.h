@@ -8,7 +8,7 @@
 #include "base/types.h"
 #include "runtime/task.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 enum class KeySpace : uint8_t {
   kClusterRecord = 1,  // Exempt from fences and leases.
@@ -71,4 +71,4 @@ class VersionedStore {
   virtual TimePoint get_fill_time() const = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

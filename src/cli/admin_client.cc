@@ -5,20 +5,20 @@
 #include "cluster/settings_check.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 Status run_admin_command(const std::string& config_path,
                          const std::function<Task<Status>(AdminClient)>& command) {
   ASSIGN_OR_RETURN(const Config config, load_config(config_path));
   ProcessContext context(config, "gyrefs");
   LinuxRuntime& runtime = context.get_runtime();
-  SettingsCheck settings(context.get_environment());
+  cluster::SettingsCheck settings(context.get_environment());
   RETURN_IF_ERROR(runtime.run(settings.poll_servers()));
-  RpcClient rpc(context.get_environment(), kNoIncarnation);
+  rpc::RpcClient rpc(context.get_environment(), kNoIncarnation);
   Status status = runtime.run(
       run_until_first(runtime, command({context.get_environment(), rpc}), settings.wait_for_refusal()));
   context.cancel_tasks();
   return status;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -4,20 +4,21 @@
 
 #include "cluster/cluster_admin.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // The connections of an administrative command, which is no member of the cluster.
 struct AdminClient : Environment {
-  RpcClient& rpc;
+  rpc::RpcClient& rpc;
 
   const Environment& get_environment() const { return *this; }
 
   // Calls the leader of `view` once.
   template <typename Reply, typename Request>
-  Task<Result<Reply>> call_leader(const ClusterView& view, const Request& request, Duration timeout) const {
-    const Member* leader = view.find_active_member(view.leader);
-    if (leader == nullptr) co_return make_error(ECONNRESET, "the cluster has no leader");
-    co_return co_await rpc.call<Reply>(Peer{leader->address}, request, {.timeout = timeout});
+  Task<Result<Reply>> call_leader(const cluster::ClusterView& view, const Request& request,
+                                  Duration timeout) const {
+    const cluster::Member* leader = view.find_active_member(view.leader);
+    if (leader == nullptr) co_return make_error(ClusterError::kUnreachable, "the cluster has no leader");
+    co_return co_await rpc.call<Reply>(rpc::Peer{leader->address}, request, {.timeout = timeout});
   }
 };
 
@@ -25,4 +26,4 @@ struct AdminClient : Environment {
 Status run_admin_command(const std::string& config_path,
                          const std::function<Task<Status>(AdminClient)>& command);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -7,7 +7,7 @@
 #include "cli/command.h"
 #include "cli/value_parser.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr uint64_t kMaxRankCount = 100'000;
@@ -173,4 +173,4 @@ void add_bench_command(CLI::App& parent) {
   add_check_command(command);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -6,7 +6,7 @@
 #include "cluster/block_server_role.h"
 #include "runtime/linux/linux_disk.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 struct BlockServerOptions {
@@ -22,16 +22,16 @@ Status serve_disk(const BlockServerOptions& options) {
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
-  ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, server_config.address));
+  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, server_config.address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "block-server"));
   const auto announce_service = [&] {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();
   };
-  Status status =
-      context.run_until_terminated(run_block_server(environment, *server, *disk, disk_id, announce_service));
+  Status status = context.run_until_terminated(
+      cluster::run_block_server(environment, *server, *disk, disk_id, announce_service));
   context.cancel_tasks();
-  if (get_error_number(status) == EIDRM) {
+  if (has_error(status, ClusterError::kDiskRemoved)) {
     environment.logger.warn("{}", std::string(status.message()));
     return {};
   }
@@ -49,4 +49,4 @@ void add_block_server_command(CLI::App& parent) {
   set_action(command, [options] { return serve_disk(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

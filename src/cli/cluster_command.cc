@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/local_cluster/local_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 using ClusterAction = std::function<Status(const ClusterDirectory&)>;
@@ -76,4 +76,4 @@ void add_cluster_command(CLI::App& parent) {
                         run_fsck);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <cstring>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr size_t kDigitCount = 2 * sizeof(ClusterKey);
@@ -85,4 +85,4 @@ Result<ClusterKey> load_cluster_key(const std::filesystem::path& path) {
   return key;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -4,7 +4,7 @@
 
 #include "cli/value_parser.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 CLI::Validator make_transform(const std::function<Result<uint64_t>(std::string_view)>& parse) {
@@ -41,4 +41,4 @@ CLI::Validator make_microseconds_transform() {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

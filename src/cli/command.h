@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Each adds one subcommand of `gyrefs`.
 void add_format_command(CLI::App& parent);
@@ -37,4 +37,4 @@ CLI::Validator make_size_transform();
 // Converts an option value such as "10s" to microseconds.
 CLI::Validator make_microseconds_transform();
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

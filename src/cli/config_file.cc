@@ -10,7 +10,7 @@
 #include "base/disk_table.h"
 #include "cli/table_reader.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr uint64_t kTiB = 1024 * kGiB;
@@ -181,4 +181,4 @@ Result<size_t> find_manager(const Config& config, std::string_view name) {
   return find_entry(config.managers, "manager", name);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -8,7 +8,7 @@
 #include "base/result.h"
 
 // The configuration file, which docs/configuration.md describes. Errors name the file, line, key and cause.
-namespace gyrefs {
+namespace gyrefs::cli {
 
 Result<toml::table> parse_toml_file(const std::filesystem::path& path);
 // Validates `table`. Relative paths are resolved against the directory of `path`.
@@ -19,4 +19,4 @@ Result<Config> load_config(const std::filesystem::path& path);
 Result<DiskId> find_block_server(const Config& config, std::string_view name);
 Result<size_t> find_manager(const Config& config, std::string_view name);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -6,7 +6,7 @@
 #include "cli/config_file.h"
 #include "manager/disk_operations.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 struct DiskOptions {
@@ -15,21 +15,22 @@ struct DiskOptions {
   bool skips_wait = false;
 };
 
-using ServerOperation = Task<Status> (DiskOperations::*)(DiskEntry, bool);
+using ServerOperation = Task<Status> (manager::DiskOperations::*)(DiskEntry, bool);
 
-std::string describe_progress(const std::string& name, const DiskProgress& progress) {
+std::string describe_progress(const std::string& name, const manager::DiskProgress& progress) {
   switch (progress.step) {
-    case DiskProgress::Step::kChangingAddress:
+    case manager::DiskProgress::Step::kChangingAddress:
       return fmt::format("Waiting for the lease of the previous {} to end", name);
-    case DiskProgress::Step::kWaitingForServer:
+    case manager::DiskProgress::Step::kWaitingForServer:
       return fmt::format("Waiting for {}; start its block server now", name);
-    case DiskProgress::Step::kCatchingUp:
+    case manager::DiskProgress::Step::kCatchingUp:
       return fmt::format("Copying metadata to {}", name);
     default:
       const uint64_t done_bytes = progress.total_bytes - progress.remaining_bytes;
       return fmt::format("{} {}: {} of {} MiB ({}%)",
-                         progress.step == DiskProgress::Step::kDraining ? "Draining" : "Rebuilding", name,
-                         divide_rounding_up(done_bytes, kMiB), divide_rounding_up(progress.total_bytes, kMiB),
+                         progress.step == manager::DiskProgress::Step::kDraining ? "Draining" : "Rebuilding",
+                         name, divide_rounding_up(done_bytes, kMiB),
+                         divide_rounding_up(progress.total_bytes, kMiB),
                          progress.total_bytes == 0 ? 100 : 100 * done_bytes / progress.total_bytes);
   }
 }
@@ -38,7 +39,7 @@ std::string describe_progress(const std::string& name, const DiskProgress& progr
 struct ProgressPrinter {
   static constexpr Duration kPrintInterval = 2s;
 
-  void operator()(const DiskProgress& progress) {
+  void operator()(const manager::DiskProgress& progress) {
     const bool is_same_step = printed && printed->step == progress.step;
     if (printed == progress || (is_same_step && runtime.get_time() < print_time + kPrintInterval)) return;
     printed = progress;
@@ -49,14 +50,14 @@ struct ProgressPrinter {
 
   Runtime& runtime;
   std::string name;
-  std::optional<DiskProgress> printed{};
+  std::optional<manager::DiskProgress> printed{};
   TimePoint print_time{};
 };
 
 Task<Status> run_server_operation(AdminClient client, DiskOptions options, ServerOperation operation) {
   CO_ASSIGN_OR_RETURN(const size_t index, find_block_server(client.config, options.name));
   const DiskEntry server = make_disk_entry(client.config.block_servers[index]);
-  DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, options.name});
+  manager::DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, options.name});
   CO_RETURN_IF_ERROR(co_await (operations.*operation)(server, !options.skips_wait));
   fmt::print("{} {} at {}\n", server.name, options.skips_wait ? "may now start" : "is in service",
              server.address.to_string());
@@ -64,7 +65,7 @@ Task<Status> run_server_operation(AdminClient client, DiskOptions options, Serve
 }
 
 Task<Status> run_removal(AdminClient client, std::string name) {
-  DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, name});
+  manager::DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, name});
   CO_RETURN_IF_ERROR(co_await operations.remove_disk(name));
   fmt::print("{} is removed; its block server exits, and its [[block_server]] can be deleted\n", name);
   co_return Status();
@@ -92,10 +93,10 @@ void add_disk_command(CLI::App& parent) {
     });
   };
   add_server_command("add", "Add a [[block_server]] of CONFIG that has data_only = true, or end its draining",
-                     &DiskOperations::add_disk);
+                     &manager::DiskOperations::add_disk);
   add_server_command("replace",
                      "Give a block server the address in CONFIG, and wait until its disk is rebuilt",
-                     &DiskOperations::replace_disk);
+                     &manager::DiskOperations::replace_disk);
   set_action(add_command("remove", "Move the data of a data-only block server to other disks, and remove it"),
              [options] {
                return run_admin_command(options->config_path, [&](AdminClient client) {
@@ -104,4 +105,4 @@ void add_disk_command(CLI::App& parent) {
              });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -6,17 +6,15 @@
 #include <filesystem>
 
 #include "base/checksum.h"
-#include "block/block_server.h"
+#include "block/server/block_server.h"
 #include "cli/process_context.h"
 #include "cli/value_parser.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/settings_check.h"
 #include "runtime/linux/linux_disk.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
-
-namespace fs = std::filesystem;
 
 // Discards writes, so that format_disk only runs its checks.
 class DryRunDisk final : public Disk {
@@ -47,21 +45,22 @@ class DiskFormatter {
   // Keeps an existing disk open, and therefore locked, unless its file must be created again.
   Status check_disk(DiskId disk_id) {
     const BlockServerConfig& server = config_.block_servers[disk_id];
-    const fs::path path = server.disk_path;
-    if (!fs::exists(fs::symlink_status(path))) {
+    const std::filesystem::path path = server.disk_path;
+    if (!std::filesystem::exists(std::filesystem::symlink_status(path))) {
       const bool is_device_path =
           server.disk_path.starts_with("/dev/") && !server.disk_path.starts_with("/dev/shm/");
       return is_device_path
                  ? make_error(ENODEV, fmt::format("the device {} does not exist", server.disk_path))
                  : Status();
     }
-    if (fs::is_regular_file(path) && fs::is_empty(path)) return {};
+    if (std::filesystem::is_regular_file(path) && std::filesystem::is_empty(path)) return {};
     ASSIGN_OR_RETURN(auto disk, open_disk(context_.get_runtime(), path, config_.use_direct_io));
     if (disk->get_size() < server.disk_size) {
-      if (fs::is_regular_file(path) && overwrite_) return {};
-      return make_error(EEXIST, fmt::format("{} exists and is smaller than disk_size, {}{}", server.disk_path,
-                                            format_size(server.disk_size),
-                                            fs::is_regular_file(path) ? "; --force replaces it" : ""));
+      if (std::filesystem::is_regular_file(path) && overwrite_) return {};
+      return make_error(EEXIST,
+                        fmt::format("{} exists and is smaller than disk_size, {}{}", server.disk_path,
+                                    format_size(server.disk_size),
+                                    std::filesystem::is_regular_file(path) ? "; --force replaces it" : ""));
     }
     DryRunDisk dry_run_disk(*disk);
     RETURN_IF_ERROR(run_format(dry_run_disk, disk_id));
@@ -74,12 +73,13 @@ class DiskFormatter {
     const BlockServerConfig& server = config_.block_servers[disk_id];
     if (std::exchange(has_asked_managers_, true)) return {};
     // A cluster with another name or key is not the one that this disk will join.
-    Status refusal =
-        context_.get_runtime().run(SettingsCheck(context_.get_environment()).poll_servers()).status();
-    if (get_error_number(refusal) == EINVAL) return refusal;
+    Status refusal = context_.get_runtime()
+                         .run(cluster::SettingsCheck(context_.get_environment()).poll_servers())
+                         .status();
+    if (has_error(refusal, EINVAL)) return refusal;
     if (server.is_data_only) return {};
-    RpcClient rpc(context_.get_environment(), kNoIncarnation);
-    if (!context_.get_runtime().run(is_cluster_running(context_.get_environment(), rpc))) return {};
+    rpc::RpcClient rpc(context_.get_environment(), kNoIncarnation);
+    if (!context_.get_runtime().run(cluster::is_cluster_running(context_.get_environment(), rpc))) return {};
     return make_error(EBUSY,
                       fmt::format("cluster {0} is already running, so {1} must not be formatted; start {1} "
                                   "on a zeroed disk, which it fills from the other block servers "
@@ -90,9 +90,9 @@ class DiskFormatter {
   Status create_missing_file(DiskId disk_id) {
     if (disks_.contains(disk_id)) return {};
     const BlockServerConfig& server = config_.block_servers[disk_id];
-    const fs::path path = fs::weakly_canonical(server.disk_path);
-    fs::create_directories(path.parent_path());
-    if (fs::is_regular_file(path)) fs::remove(path);
+    const std::filesystem::path path = std::filesystem::weakly_canonical(server.disk_path);
+    std::filesystem::create_directories(path.parent_path());
+    if (std::filesystem::is_regular_file(path)) std::filesystem::remove(path);
     RETURN_IF_ERROR(create_disk_file(path, server.disk_size));
     created_paths_.push_back(path);
     ASSIGN_OR_RETURN(disks_[disk_id], open_disk(context_.get_runtime(), path, config_.use_direct_io));
@@ -103,12 +103,12 @@ class DiskFormatter {
 
   void remove_created_files() const {
     std::error_code ignored_error;
-    for (const fs::path& path : created_paths_) fs::remove(path, ignored_error);
+    for (const std::filesystem::path& path : created_paths_) std::filesystem::remove(path, ignored_error);
   }
 
  private:
   Status run_format(Disk& disk, DiskId disk_id) {
-    Status status = context_.get_runtime().run(format_disk(
+    Status status = context_.get_runtime().run(block::format_disk(
         context_.get_environment(), disk, disk_id, derive_cluster_id(config_.cluster_name), overwrite_));
     if (status.ok()) return status;
     const int error_number = get_error_number(status);
@@ -122,7 +122,7 @@ class DiskFormatter {
   bool has_asked_managers_ = false;
   ProcessContext context_;
   std::map<DiskId, std::unique_ptr<Disk>> disks_;
-  std::vector<fs::path> created_paths_;
+  std::vector<std::filesystem::path> created_paths_;
 };
 
 }  // namespace
@@ -140,4 +140,4 @@ Status format_disks(const Config& config, std::optional<DiskId> only_disk_id, bo
   return {};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

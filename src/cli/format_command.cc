@@ -5,7 +5,7 @@
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 struct FormatOptions {
@@ -42,4 +42,4 @@ void add_format_command(CLI::App& parent) {
   set_action(command, [options] { return run_format(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -8,25 +8,25 @@
 #include "fsck/fsck.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kConnectTimeout = 60s;
 
-Task<Result<FsckReport>> check_running_cluster(Environment environment, RpcServer& server) {
+Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rpc::RpcServer& server) {
   const TimePoint deadline = environment.runtime.get_time() + kConnectTimeout;
-  SettingsCheck settings(environment);
+  cluster::SettingsCheck settings(environment);
   const auto acceptance =
       co_await run_with_timeout(environment.runtime, kConnectTimeout, settings.wait_for_acceptance());
   CO_RETURN_IF_ERROR(acceptance.value_or(Status()));
-  RpcClient rpc(environment, kNoIncarnation);
-  const Result<ClusterView> view =
-      co_await fetch_cluster_view(environment, rpc, deadline - environment.runtime.get_time());
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  const Result<cluster::ClusterView> view =
+      co_await cluster::fetch_cluster_view(environment, rpc, deadline - environment.runtime.get_time());
   if (!view.ok()) {
     co_return make_error(ETIMEDOUT,
                          "no cluster manager answers; fsck needs the block servers and one manager");
   }
-  CO_ASSIGN_OR_RETURN(FsckReport report, co_await check_file_system(environment, server));
+  CO_ASSIGN_OR_RETURN(fsck::FsckReport report, co_await fsck::check_file_system(environment, server));
   // A consistent file system may still lack whole subtrees or its last changes.
   if (co_await is_metadata_loss_reported({environment, rpc}, view->disk_table)) {
     fmt::print("Warning: {}\n", describe_metadata_loss(environment.config));
@@ -38,7 +38,7 @@ Status run_fsck(const std::string& config_path) {
   ASSIGN_OR_RETURN(const Config config, load_config(config_path));
   ASSIGN_OR_RETURN(const std::string host, find_local_host(config));
   ProcessContext context(config, "fsck");
-  ASSIGN_OR_RETURN(const auto server, RpcServer::create(context.get_environment(), {host, 0}));
+  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(context.get_environment(), {host, 0}));
   const auto report = context.get_runtime().run(check_running_cluster(context.get_environment(), *server));
   context.cancel_tasks();
   if (!report.ok()) return report.status();
@@ -59,4 +59,4 @@ void add_fsck_command(CLI::App& parent) {
   set_action(command, [config_path] { return run_fsck(*config_path); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -5,7 +5,7 @@
 #include "fuse/inspection_query.h"
 #include "fuse/query.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 struct InspectOptions {
@@ -73,4 +73,4 @@ void add_inspect_command(CLI::App& parent) {
   set_action(command, [options] { return print_inspection(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -9,7 +9,7 @@
 #include <fstream>
 #include <random>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 namespace asio = boost::asio;
@@ -77,4 +77,4 @@ Result<std::vector<Address>> select_loopback_addresses(size_t count) {
   return make_error(EADDRINUSE, fmt::format("{} has fewer than {} free ports", host, count));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

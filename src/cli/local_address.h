@@ -3,7 +3,7 @@
 #include "base/config.h"
 #include "base/result.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Returns the local IP address of the route to the first manager that has one. Sends no packet.
 Result<std::string> find_local_host(const Config& config);
@@ -13,4 +13,4 @@ Result<std::string> find_local_host(const Config& config);
 // an automatically selected port does.
 Result<std::vector<Address>> select_loopback_addresses(size_t count);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -21,21 +21,21 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App app("GyreFS, a cluster file system for shared checkpoint files", "gyrefs");
   app.set_version_flag("--version", "gyrefs " GYREFS_VERSION);
   app.require_subcommand(1);
-  gyrefs::add_format_command(app);
-  gyrefs::add_block_server_command(app);
-  gyrefs::add_manager_command(app);
-  gyrefs::add_mount_command(app);
-  gyrefs::add_fsck_command(app);
-  gyrefs::add_disk_command(app);
-  gyrefs::add_cluster_command(app);
-  gyrefs::add_stats_command(app);
-  gyrefs::add_status_command(app);
-  gyrefs::add_waiters_command(app);
-  gyrefs::add_inspect_command(app);
-  gyrefs::add_node_command(app);
-  gyrefs::add_scrub_command(app);
-  gyrefs::add_acknowledge_metadata_loss_command(app);
-  gyrefs::add_bench_command(app);
+  gyrefs::cli::add_format_command(app);
+  gyrefs::cli::add_block_server_command(app);
+  gyrefs::cli::add_manager_command(app);
+  gyrefs::cli::add_mount_command(app);
+  gyrefs::cli::add_fsck_command(app);
+  gyrefs::cli::add_disk_command(app);
+  gyrefs::cli::add_cluster_command(app);
+  gyrefs::cli::add_stats_command(app);
+  gyrefs::cli::add_status_command(app);
+  gyrefs::cli::add_waiters_command(app);
+  gyrefs::cli::add_inspect_command(app);
+  gyrefs::cli::add_node_command(app);
+  gyrefs::cli::add_scrub_command(app);
+  gyrefs::cli::add_acknowledge_metadata_loss_command(app);
+  gyrefs::cli::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
@@ -52,8 +52,9 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   raise_descriptor_limit();
   try {
-    if (argument_count > 0 && std::filesystem::path(arguments[0]).filename() == gyrefs::kMountHelperName) {
-      return gyrefs::run_mount_helper(argument_count, arguments);
+    if (argument_count > 0 &&
+        std::filesystem::path(arguments[0]).filename() == gyrefs::cli::kMountHelperName) {
+      return gyrefs::cli::run_mount_helper(argument_count, arguments);
     }
     if (argument_count > 0 && std::string_view(arguments[0]) == gyrefs::fuse::kSupervisorProgramName) {
       return gyrefs::fuse::run_supervisor(argument_count, arguments);

@@ -6,7 +6,7 @@
 #include "cluster/settings_check.h"
 #include "manager/manager_role.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 struct ManagerOptions {
@@ -14,7 +14,7 @@ struct ManagerOptions {
   std::string name;
 };
 
-Task<> stop_on_refusal(SettingsCheck& settings, Status& status, Event& stop) {
+Task<> stop_on_refusal(cluster::SettingsCheck& settings, Status& status, Event& stop) {
   status = co_await settings.wait_for_refusal();
   stop.set();
 }
@@ -24,16 +24,16 @@ Status serve_manager(const ManagerOptions& options) {
   ASSIGN_OR_RETURN(const size_t index, find_manager(config, options.name));
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
-  ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, config.managers[index].address));
+  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, config.managers[index].address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));
   Event& stop = context.get_termination_event();
-  SettingsCheck settings(environment, options.name);
+  cluster::SettingsCheck settings(environment, options.name);
   RETURN_IF_ERROR(context.get_runtime().run(settings.poll_servers()));
   Status status;
   environment.tasks->spawn(stop_on_refusal(settings, status, stop));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   notify_readiness();
-  context.get_runtime().run(run_manager(environment, *server, options.name, stop));
+  context.get_runtime().run(manager::run_manager(environment, *server, options.name, stop));
   context.cancel_tasks();
   if (status.ok()) environment.logger.info("Stopped");
   return status;
@@ -49,4 +49,4 @@ void add_manager_command(CLI::App& parent) {
   set_action(command, [options] { return serve_manager(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -4,7 +4,7 @@
 #include "proto/block.pb.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kMetadataServerTimeout = 5s;
@@ -16,14 +16,15 @@ Task<std::vector<Result<Reply>>> call_metadata_servers(const AdminClient& client
   std::vector<Task<Result<Reply>>> calls;
   for (const DiskEntry& disk : disks.entries) {
     if (disk.is_data_only) break;
-    calls.push_back(client.rpc.call<Reply>(Peer{disk.address}, request, {.timeout = kMetadataServerTimeout}));
+    calls.push_back(
+        client.rpc.call<Reply>(rpc::Peer{disk.address}, request, {.timeout = kMetadataServerTimeout}));
   }
   return collect_all(client.runtime, std::move(calls));
 }
 
 Task<Status> acknowledge_metadata_loss(AdminClient client) {
-  CO_ASSIGN_OR_RETURN(const ClusterView view,
-                      co_await fetch_cluster_view(client.get_environment(), client.rpc));
+  CO_ASSIGN_OR_RETURN(const cluster::ClusterView view,
+                      co_await cluster::fetch_cluster_view(client.get_environment(), client.rpc));
   const auto replies = co_await call_metadata_servers<proto::AcknowledgeMetadataLossReply>(
       client, view.disk_table, proto::AcknowledgeMetadataLossRequest());
   bool had_loss = false;
@@ -63,4 +64,4 @@ void add_acknowledge_metadata_loss_command(CLI::App& parent) {
   set_action(command, [config_path] { return run_admin_command(*config_path, acknowledge_metadata_loss); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

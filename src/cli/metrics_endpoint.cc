@@ -13,7 +13,7 @@
 #include "cli/prometheus_format.h"
 #include "runtime/linux/event_loop.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 namespace http = boost::beast::http;
@@ -108,4 +108,4 @@ Status start_metrics_endpoint(ProcessContext& context, const std::string& host, 
   return {};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -15,7 +15,7 @@
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kJoinWarningInterval = 10s;
@@ -44,7 +44,7 @@ Task<> warn_while_joining(Environment environment) {
   }
 }
 
-Task<> wait_for_cluster(Environment environment, Node& node) {
+Task<> wait_for_cluster(Environment environment, fs::Node& node) {
   TaskGroup warnings(environment.runtime);
   warnings.spawn(warn_while_joining(environment));
   co_await node.wait_until_ready();
@@ -94,13 +94,13 @@ class MountStartup {
 };
 
 // Returns after a termination signal or an unmount.
-Status serve_mount(ProcessContext& context, Node& node, MountStartup& startup,
+Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startup,
                    const std::string& mount_point) {
   const Environment& environment = context.get_environment();
   context.run_until_terminated(wait_for_cluster(environment, node));
   if (context.get_termination_event().is_set()) return {};
   ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
-  ASSIGN_OR_RETURN(const auto mount, Mount::create(environment, node, std::move(connection)));
+  ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection)));
   environment.logger.info("Mounted at {}", mount_point);
   notify_readiness();
   context.run_until_terminated(mount->wait_until_unmounted());
@@ -119,16 +119,16 @@ Status run_node(const MountOptions& options) {
   MountStartup startup(context, options.mount_point);
   if (const auto timeout = options.startup_timeout_microseconds)
     RETURN_IF_ERROR(startup.cover_mount_point(std::chrono::microseconds(*timeout)));
-  RETURN_IF_ERROR(context.run_until_terminated(SettingsCheck(environment).wait_for_acceptance()));
+  RETURN_IF_ERROR(context.run_until_terminated(cluster::SettingsCheck(environment).wait_for_acceptance()));
   if (context.get_termination_event().is_set()) {
     environment.logger.info("Stopped");
     return {};
   }
   ASSIGN_OR_RETURN(const Address address, select_listen_address(options, config));
-  ASSIGN_OR_RETURN(const auto server, RpcServer::create(environment, address));
+  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "node"));
   environment.logger.info("Listening on {}", server->get_address().to_string());
-  Node node(environment, *server, options.name);
+  fs::Node node(environment, *server, options.name);
   const absl::Cleanup cancel_tasks = [&] { context.cancel_tasks(); };
   Status status = serve_mount(context, node, startup, options.mount_point);
   context.get_runtime().run(node.shut_down());
@@ -168,4 +168,4 @@ void add_mount_command(CLI::App& parent) {
   set_action(command, [options] { return run_node(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

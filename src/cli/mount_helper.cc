@@ -18,10 +18,8 @@
 #include "cli/value_parser.h"
 #include "fuse/mount_point.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
-
-namespace fs = std::filesystem;
 
 constexpr int kUsageExitCode = 1;
 constexpr int kMountFailureExitCode = 32;
@@ -37,8 +35,8 @@ struct HelperArguments {
 };
 
 struct HelperOptions {
-  fs::path config_path = "/etc/gyrefs/gyrefs.toml";
-  fs::path log_path = "/var/log/gyrefs/mount.log";
+  std::filesystem::path config_path = "/etc/gyrefs/gyrefs.toml";
+  std::filesystem::path log_path = "/var/log/gyrefs/mount.log";
   Duration timeout = 60s;
   // Set by _netdev, the only option of the documented fstab line that systemd passes on.
   bool waits_in_background = false;
@@ -58,9 +56,9 @@ Result<HelperOptions> parse_options(const HelperArguments& arguments) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(option, absl::MaxSplits('=', 1));
     const auto& [key, value] = parts;
     if (key == "config" && !value.empty()) {
-      options.config_path = fs::absolute(value);
+      options.config_path = std::filesystem::absolute(value);
     } else if (key == "log" && !value.empty()) {
-      options.log_path = fs::absolute(value);
+      options.log_path = std::filesystem::absolute(value);
     } else if (key == "timeout") {
       ASSIGN_OR_RETURN(options.timeout, parse_duration(value));
     } else if (option == "_netdev") {
@@ -98,16 +96,16 @@ Status wait_for_mount(const ReadinessListener& listener, pid_t pid, const Helper
 bool is_config_path(const std::string& source) {
   if (source.find('/') == std::string::npos) return false;
   std::error_code error;
-  const fs::file_type type = fs::status(source, error).type();
-  return type != fs::file_type::directory && error != std::errc::not_connected &&
+  const std::filesystem::file_type type = std::filesystem::status(source, error).type();
+  return type != std::filesystem::file_type::directory && error != std::errc::not_connected &&
          error != std::errc::io_error;
 }
 
-bool is_cluster_name(const fs::path& source, const std::string& cluster_name) {
+bool is_cluster_name(const std::filesystem::path& source, const std::string& cluster_name) {
   std::error_code ignored_error;
   // The name of a symbolic link arrives as the link's target.
   return source.filename() == cluster_name ||
-         (source.is_absolute() && source == fs::canonical(cluster_name, ignored_error));
+         (source.is_absolute() && source == std::filesystem::canonical(cluster_name, ignored_error));
 }
 
 // Returns false for a mount whose daemon has died.
@@ -119,13 +117,12 @@ bool is_cluster_mounted(const std::string& cluster_name, const std::string& moun
     if (entry->mnt_dir != mount_point) continue;
     is_listed = entry->mnt_fsname == cluster_name && entry->mnt_type == std::string_view("fuse.gyrefs");
   }
-  return is_listed &&
-         get_error_number(fuse::check_mount_point(mount_point, *spdlog::default_logger())) == EBUSY;
+  return is_listed && has_error(fuse::check_mount_point(mount_point, *spdlog::default_logger()), EBUSY);
 }
 
 Status mount_cluster(const HelperArguments& arguments, HelperOptions options) {
   const bool is_source_path = is_config_path(arguments.source);
-  if (is_source_path) options.config_path = fs::absolute(arguments.source);
+  if (is_source_path) options.config_path = std::filesystem::absolute(arguments.source);
   ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   if (!is_source_path && !is_cluster_name(arguments.source, config.cluster_name)) {
     return make_error(ENOENT,
@@ -139,14 +136,14 @@ Status mount_cluster(const HelperArguments& arguments, HelperOptions options) {
     return {};
 
   std::error_code ignored_error;
-  fs::create_directories(options.log_path.parent_path(), ignored_error);
+  std::filesystem::create_directories(options.log_path.parent_path(), ignored_error);
   if (!std::ofstream(options.log_path, std::ios::app)) {
     return make_error(
         EIO, fmt::format("cannot write the log {}: {}", options.log_path.string(), std::strerror(errno)));
   }
   std::ifstream log(options.log_path, std::ios::ate);
   std::vector<std::string> command{get_executable_path(), "mount", options.config_path,
-                                   fs::absolute(arguments.mount_point)};
+                                   std::filesystem::absolute(arguments.mount_point)};
   if (options.waits_in_background) {
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(options.timeout);
     command.push_back(fmt::format("--startup-timeout={}ms", timeout.count()));
@@ -156,7 +153,7 @@ Status mount_cluster(const HelperArguments& arguments, HelperOptions options) {
   ASSIGN_OR_RETURN(const pid_t pid,
                    spawn_daemon(command, listener.get_environment_entry(), options.log_path));
   Status status = wait_for_mount(listener, pid, options);
-  if (!status.ok() && fs::is_regular_file(options.log_path)) {
+  if (!status.ok() && std::filesystem::is_regular_file(options.log_path)) {
     for (std::string line; std::getline(log, line);) fmt::print(stderr, "{}\n", line);
   }
   return status;
@@ -189,4 +186,4 @@ int run_mount_helper(int argument_count, char** arguments) {
   return options.ok() ? kMountFailureExitCode : kUsageExitCode;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

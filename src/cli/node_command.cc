@@ -1,7 +1,7 @@
 #include "cli/admin_client.h"
 #include "cli/command.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kRecoveryPollInterval = 100ms;
@@ -14,11 +14,11 @@ struct ExpelOptions {
   Incarnation incarnation = kNoIncarnation;
 };
 
-Result<Incarnation> select_member(const ClusterView& view, const ExpelOptions& options) {
+Result<Incarnation> select_member(const cluster::ClusterView& view, const ExpelOptions& options) {
   std::vector<Incarnation> matches;
   for (const auto& [incarnation, member] : view.members) {
     const bool is_selected = options.incarnation == kNoIncarnation || options.incarnation == incarnation;
-    if (is_selected && member.name == options.name && member.state == MemberState::kActive) {
+    if (is_selected && member.name == options.name && member.state == cluster::MemberState::kActive) {
       matches.push_back(incarnation);
     }
   }
@@ -34,23 +34,25 @@ Result<Incarnation> select_member(const ClusterView& view, const ExpelOptions& o
 }
 
 Task<Status> expel_and_wait(AdminClient client, const ExpelOptions& options) {
-  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client.get_environment(), client.rpc));
+  CO_ASSIGN_OR_RETURN(cluster::ClusterView view,
+                      co_await cluster::fetch_cluster_view(client.get_environment(), client.rpc));
   CO_ASSIGN_OR_RETURN(const Incarnation member, select_member(view, options));
   const std::string description = view.describe_member(member);
   const Duration timeout = 2 * client.config.lease_duration + kStepTimeout;
   const TimePoint start_time = client.runtime.get_time();
   fmt::print(stderr, "Expelling {}; if it does not answer, its lease must end first\n", description);
-  CO_RETURN_IF_ERROR(co_await expel_member(client.get_environment(), client.rpc, member, timeout));
+  CO_RETURN_IF_ERROR(co_await cluster::expel_member(client.get_environment(), client.rpc, member, timeout));
 
   const TimePoint deadline = client.runtime.get_time() + timeout;
-  for (MemberState state = MemberState::kActive; client.runtime.get_time() < deadline;) {
-    CO_ASSIGN_OR_RETURN(view, co_await fetch_cluster_view(client.get_environment(), client.rpc, timeout));
+  for (cluster::MemberState state = cluster::MemberState::kActive; client.runtime.get_time() < deadline;) {
+    CO_ASSIGN_OR_RETURN(view,
+                        co_await cluster::fetch_cluster_view(client.get_environment(), client.rpc, timeout));
     if (std::exchange(state, view.get_state(member)) != view.get_state(member)) {
       fmt::print(stderr, "{}: {} after {} ms\n", description,
-                 kMemberStateNames.at(static_cast<size_t>(state)),
+                 cluster::kMemberStateNames.at(static_cast<size_t>(state)),
                  (client.runtime.get_time() - start_time) / 1ms);
     }
-    if (state == MemberState::kRecovered) co_return Status();
+    if (state == cluster::MemberState::kRecovered) co_return Status();
     co_await client.runtime.sleep_for(kRecoveryPollInterval);
   }
   co_return make_error(
@@ -74,4 +76,4 @@ void add_node_command(CLI::App& parent) {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -9,7 +9,7 @@
 #include "cli/cluster_key.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 Task<Status> succeed_after(Task<> task) {
@@ -47,4 +47,4 @@ void ProcessContext::run_until_terminated(Task<> task) {
   run_until_terminated(succeed_after(std::move(task))).IgnoreError();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

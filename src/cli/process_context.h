@@ -3,7 +3,7 @@
 #include "runtime/environment.h"
 #include "runtime/linux/linux_runtime.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // The event loop and the Environment of a real process. Log messages go to standard error, at the level that
 // $SPDLOG_LEVEL selects.
@@ -34,4 +34,4 @@ class ProcessContext {
   Environment environment_{runtime_, &tasks_, config_, metrics_, *logger_, disk_directory_};
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

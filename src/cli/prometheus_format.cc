@@ -7,7 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 using Labels = std::map<std::string, std::string>;
@@ -95,4 +95,4 @@ std::string format_prometheus_metrics(const Metrics& metrics, const Labels& labe
   return writer.join_families();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

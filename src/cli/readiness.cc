@@ -10,7 +10,7 @@
 #include <array>
 #include <system_error>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr const char* kVariableName = "NOTIFY_SOCKET";
@@ -66,4 +66,4 @@ std::vector<pid_t> ReadinessListener::receive_notifications(Duration timeout) co
   return pids;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

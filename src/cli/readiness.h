@@ -8,7 +8,7 @@
 #include "base/types.h"
 
 // The readiness protocol of systemd's Type=notify services: a datagram to the socket in $NOTIFY_SOCKET.
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Tells the process that started this daemon that it is serving. Does nothing without $NOTIFY_SOCKET.
 void notify_readiness();
@@ -31,4 +31,4 @@ class ReadinessListener {
   int descriptor_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

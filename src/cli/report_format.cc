@@ -4,7 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/fmt/fmt.h>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 Json encode_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
 
@@ -57,4 +57,4 @@ std::string format_range(const Json& entry) {
                      entry.at("end").is_null() ? "inf" : entry.at("end").dump());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

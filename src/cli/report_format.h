@@ -5,7 +5,7 @@
 #include "base/types.h"
 
 // The output of the administrative commands. Each builds a JSON report, and prints that or tables of it.
-namespace gyrefs {
+namespace gyrefs::cli {
 
 using Json = nlohmann::json;
 using TableRow = std::vector<std::string>;
@@ -27,4 +27,4 @@ std::string format_seconds(const Json& seconds);
 // Formats the "begin" and "end" of `entry`. An end of null is infinite.
 std::string format_range(const Json& entry);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

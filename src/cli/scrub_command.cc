@@ -5,7 +5,7 @@
 #include "proto/block.pb.h"
 #include "proto/space.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kStepDuration = 1s;
@@ -24,7 +24,7 @@ class ScrubDriver {
   explicit ScrubDriver(const AdminClient& client) : client_(client) {}
 
   Task<Result<Json>> run() {
-    CO_ASSIGN_OR_RETURN(view_, co_await fetch_cluster_view(client_.get_environment(), client_.rpc));
+    CO_ASSIGN_OR_RETURN(view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc));
     fmt::print(stderr, "Scrubbing the metadata of {} block servers, and then the data\n",
                std::ranges::count(view_.disk_table.entries, false, &DiskEntry::is_data_only));
     TaskGroup metadata_scrubs(client_.runtime);
@@ -42,8 +42,8 @@ class ScrubDriver {
   Task<> scrub_metadata(DiskEntry server) {
     proto::ScrubMetadataRequest request;
     do {
-      const auto reply = co_await client_.rpc.call<proto::ScrubMetadataReply>(Peer{server.address}, request,
-                                                                              {.timeout = kRetryTimeout});
+      const auto reply = co_await client_.rpc.call<proto::ScrubMetadataReply>(
+          rpc::Peer{server.address}, request, {.timeout = kRetryTimeout});
       if (!reply.ok()) {
         report_["skipped_block_servers"].push_back(server.name);
         co_return;
@@ -86,8 +86,8 @@ class ScrubDriver {
       if (!deadline) deadline = client_.runtime.get_time() + timeout;
       if (reply.ok() || client_.runtime.get_time() > *deadline) co_return reply;
       co_await client_.runtime.sleep_for(kRetryDelay);
-      CO_ASSIGN_OR_RETURN(view_,
-                          co_await fetch_cluster_view(client_.get_environment(), client_.rpc, timeout));
+      CO_ASSIGN_OR_RETURN(
+          view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc, timeout));
     }
   }
 
@@ -98,7 +98,7 @@ class ScrubDriver {
   }
 
   const AdminClient client_;
-  ClusterView view_;
+  cluster::ClusterView view_;
   TimePoint progress_time_ = client_.runtime.get_time() + kStepDuration;
   Json report_{{"verified_metadata_entry_count", 0},
                {"corrupt_metadata_entry_count", 0},
@@ -144,4 +144,4 @@ void add_scrub_command(CLI::App& parent) {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "fuse/query.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr std::array kHistogramColumns{"count", "p50_us", "p90_us", "p99_us", "p999_us", "max_us"};
@@ -56,4 +56,4 @@ void add_stats_command(CLI::App& parent) {
   set_action(command, [options] { return print_statistics(*options); });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -3,7 +3,7 @@
 #include "cli/command.h"
 #include "cli/status_report.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr int kDegradedExitCode = 3;
@@ -113,4 +113,4 @@ void add_status_command(CLI::App& parent) {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

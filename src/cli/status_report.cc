@@ -9,7 +9,7 @@
 #include "proto/space.pb.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr uint64_t kLowFreeSpacePercent = 10;
@@ -20,7 +20,7 @@ class StatusCollector {
       : client_(client), config_(client.config), timeout_(timeout) {}
 
   Task<Json> collect() {
-    membership_ = co_await fetch_membership_status(client_.get_environment(), client_.rpc, timeout_);
+    membership_ = co_await cluster::fetch_membership_status(client_.get_environment(), client_.rpc, timeout_);
     if (membership_.ok()) {
       disk_table_ = membership_->view.disk_table;
     } else {
@@ -59,14 +59,15 @@ class StatusCollector {
     }
     for (const ManagerConfig& manager : config_.managers) {
       const auto reply = co_await client_.rpc.call<proto::FetchClusterViewReply>(
-          Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout_});
-      if (reply.ok() || get_error_number(reply.status()) == EAGAIN) running_managers_.insert(manager.name);
+          rpc::Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout_});
+      if (reply.ok() || has_error(reply, ClusterError::kNotLeader)) running_managers_.insert(manager.name);
     }
   }
 
   Task<> query_block_server(DiskId disk) {
     disks_[disk] = co_await client_.rpc.call<proto::BlockServerStatusReply>(
-        Peer{disk_table_.entries[disk].address}, proto::BlockServerStatusRequest(), {.timeout = timeout_});
+        rpc::Peer{disk_table_.entries[disk].address}, proto::BlockServerStatusRequest(),
+        {.timeout = timeout_});
   }
 
   void add_problem(const std::string& description) {
@@ -80,14 +81,14 @@ class StatusCollector {
   }
 
   void add_members() {
-    const ClusterView& view = membership_->view;
+    const cluster::ClusterView& view = membership_->view;
     report_["epoch"] = view.epoch;
     for (const auto& [incarnation, member] : view.members) {
       Json entry{{"name", member.name},
-                 {"role", kMemberRoleNames.at(static_cast<size_t>(member.role))},
+                 {"role", cluster::kMemberRoleNames.at(static_cast<size_t>(member.role))},
                  {"incarnation", incarnation},
                  {"address", member.address.to_string()},
-                 {"state", kMemberStateNames.at(static_cast<size_t>(member.state))},
+                 {"state", cluster::kMemberStateNames.at(static_cast<size_t>(member.state))},
                  {"silence_seconds", nullptr},
                  {"lease_seconds", nullptr}};
       const std::string description = view.describe_member(incarnation);
@@ -100,13 +101,13 @@ class StatusCollector {
     }
   }
 
-  void add_lease(const std::string& description, const LeaseStatus& lease, Json& entry) {
+  void add_lease(const std::string& description, const cluster::LeaseStatus& lease, Json& entry) {
     entry["silence_seconds"] = encode_seconds(lease.silence);
     entry["lease_seconds"] = encode_seconds(lease.remaining_time);
     if (!lease.expulsion_reason.empty()) {
       entry["state"] = "expelling";
       add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));
-    } else if (lease.silence >= LeaseTiming(config_).get_silence_threshold()) {
+    } else if (lease.silence >= cluster::LeaseTiming(config_).get_silence_threshold()) {
       entry["state"] = "silent";
       add_problem(fmt::format("{} has not renewed its lease for {}", description,
                               format_seconds(entry["silence_seconds"])));
@@ -121,7 +122,8 @@ class StatusCollector {
       if (member["role"] != "manager" || member["name"] != manager.name) continue;
       const Incarnation incarnation = member["incarnation"];
       state = incarnation == membership_->view.leader ? "leader" : member["state"].get<std::string>();
-      shard_count = std::ranges::count(membership_->view.token_shards, incarnation, &TokenShard::server);
+      shard_count =
+          std::ranges::count(membership_->view.token_shards, incarnation, &cluster::TokenShard::server);
     }
     if (state == "down") add_problem(fmt::format("manager {} is down", manager.name));
     report_["managers"].push_back({{"name", manager.name},
@@ -196,7 +198,7 @@ class StatusCollector {
   const AdminClient client_;
   const Config& config_;
   const Duration timeout_;
-  Result<MembershipStatus> membership_;
+  Result<cluster::MembershipStatus> membership_;
   Result<proto::SpaceStatusReply> space_;
   // From the configuration if no cluster manager answers.
   DiskTable disk_table_;
@@ -212,4 +214,4 @@ Task<Json> collect_status_report(AdminClient client, Duration timeout) {
   co_return co_await StatusCollector(client, timeout).collect();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -9,7 +9,7 @@
 #include "base/config_keys.h"
 #include "cli/value_parser.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 using Type = toml::node_type;
 
@@ -132,4 +132,4 @@ Status TableReader::make_key_error(std::string_view key, std::string_view cause)
   return make_error(EINVAL, fmt::format("{}{}: {}", location, key, cause));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -8,7 +8,7 @@
 #include "base/config.h"
 #include "base/result.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 template <typename T>
 struct Bounds {
@@ -67,4 +67,4 @@ class TableReader {
   Status status_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

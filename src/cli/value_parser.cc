@@ -8,7 +8,7 @@
 #include <optional>
 #include <regex>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr std::string_view kUnitPrefixes = "KMGTP";
@@ -73,4 +73,4 @@ Result<Address> parse_address(std::string_view text, bool requires_port) {
       EINVAL, fmt::format(R"("{}" is not an address; expected HOST:PORT with a port from 1 to 65535)", text));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

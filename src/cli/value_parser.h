@@ -5,7 +5,7 @@
 #include "base/result.h"
 
 // The syntax of values in the configuration file and on the command line.
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Accepts a whole number with an optional unit: B, KiB to PiB (or K to P), or the decimal KB to PB.
 Result<uint64_t> parse_size(std::string_view text);
@@ -18,4 +18,4 @@ Result<Duration> parse_duration(std::string_view text);
 // Accepts HOST:PORT, with an IPv6 address in brackets. Unless `requires_port`, the port may be 0 or absent.
 Result<Address> parse_address(std::string_view text, bool requires_port = true);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

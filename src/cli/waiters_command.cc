@@ -7,7 +7,7 @@
 #include "runtime/combinators.h"
 #include "token/waiter_list.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kAnswerTimeout = 2s;
@@ -21,21 +21,21 @@ struct WaitersOptions {
 // Joins the waiters of the token servers with the calls that members wait for.
 class WaiterCollector {
  public:
-  WaiterCollector(const AdminClient& client, ClusterView view, Duration min_wait_time)
+  WaiterCollector(const AdminClient& client, cluster::ClusterView view, Duration min_wait_time)
       : client_(client), view_(std::move(view)), min_wait_time_(min_wait_time) {}
 
   Task<Result<Json>> collect() {
     CO_ASSIGN_OR_RETURN(const auto token_waiters,
-                        co_await list_token_waiters(client_.rpc, view_, kAnswerTimeout));
-    for (const WaiterDescription& waiter : token_waiters)
+                        co_await token::list_token_waiters(client_.rpc, view_, kAnswerTimeout));
+    for (const token::WaiterDescription& waiter : token_waiters)
       requests_[waiter.requester].add_inodes(waiter.request.inode);
     TaskGroup queries(client_.runtime);
     for (const auto& [incarnation, member] : view_.members) {
-      if (member.state == MemberState::kActive) queries.spawn(query_member(incarnation));
+      if (member.state == cluster::MemberState::kActive) queries.spawn(query_member(incarnation));
     }
     co_await queries.join();
 
-    for (const WaiterDescription& waiter : token_waiters) add_token_waiter(waiter);
+    for (const token::WaiterDescription& waiter : token_waiters) add_token_waiter(waiter);
     for (const auto& [member, reply] : replies_) {
       for (const auto& wait : reply.waits()) {
         add_waiter(member, Duration(wait.wait_nanoseconds()), wait.inode(), {wait.peer()},
@@ -53,7 +53,7 @@ class WaiterCollector {
  private:
   Task<> query_member(Incarnation member) {
     auto reply = co_await client_.rpc.call<proto::ListMemberWaitsReply>(
-        Peer{view_.members.at(member).address}, requests_[member], {.timeout = kAnswerTimeout});
+        rpc::Peer{view_.members.at(member).address}, requests_[member], {.timeout = kAnswerTimeout});
     if (!reply.ok()) {
       unresponsive_members_.insert(member);
       co_return;
@@ -66,18 +66,19 @@ class WaiterCollector {
     const auto state = static_cast<size_t>(view_.get_state(incarnation));
     return {{"name", view_.get_member_name(incarnation)},
             {"incarnation", incarnation},
-            {"state",
-             unresponsive_members_.contains(incarnation) ? "unresponsive" : kMemberStateNames.at(state)}};
+            {"state", unresponsive_members_.contains(incarnation) ? "unresponsive"
+                                                                  : cluster::kMemberStateNames.at(state)}};
   }
 
-  void add_token_waiter(const WaiterDescription& waiter) {
-    const TokenMessage& request = waiter.request;
-    Json details{{"kind", fmt::format("{} token", kTokenKindNames.at(static_cast<size_t>(request.kind)))},
-                 {"mode", kTokenModeNames.at(static_cast<size_t>(request.mode))},
-                 {"begin", request.range.begin},
-                 {"end", request.range.end == kInfinity ? Json() : Json(request.range.end)}};
+  void add_token_waiter(const token::WaiterDescription& waiter) {
+    const token::TokenMessage& request = waiter.request;
+    Json details{
+        {"kind", fmt::format("{} token", token::kTokenKindNames.at(static_cast<size_t>(request.kind)))},
+        {"mode", token::kTokenModeNames.at(static_cast<size_t>(request.mode))},
+        {"begin", request.range.begin},
+        {"end", request.range.end == kInfinity ? Json() : Json(request.range.end)}};
     if (waiter.is_lock) {
-      details["kind"] = request.family == LockFamily::kFlock ? "flock lock" : "fcntl lock";
+      details["kind"] = request.family == token::LockFamily::kFlock ? "flock lock" : "fcntl lock";
       details["pid"] = request.process_id;
     }
     add_waiter(waiter.requester, waiter.wait_time, request.inode, waiter.holders, details);
@@ -97,7 +98,7 @@ class WaiterCollector {
   }
 
   const AdminClient client_;
-  const ClusterView view_;
+  const cluster::ClusterView view_;
   const Duration min_wait_time_;
   std::map<Incarnation, proto::ListMemberWaitsRequest> requests_;
   std::map<Incarnation, proto::ListMemberWaitsReply> replies_;
@@ -135,7 +136,8 @@ void print_waiter_table(const Json& report) {
 }
 
 Task<Status> print_waiters(AdminClient client, const WaitersOptions& options) {
-  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(client.get_environment(), client.rpc));
+  CO_ASSIGN_OR_RETURN(cluster::ClusterView view,
+                      co_await cluster::fetch_cluster_view(client.get_environment(), client.rpc));
   WaiterCollector collector(client, std::move(view),
                             std::chrono::microseconds(options.min_wait_microseconds));
   CO_ASSIGN_OR_RETURN(const Json report, co_await collector.collect());
@@ -164,4 +166,4 @@ void add_waiters_command(CLI::App& parent) {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

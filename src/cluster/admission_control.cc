@@ -4,7 +4,7 @@
 #include "cluster/peer_monitor.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 // The delay doubles from 1 to 8 lease periods.
@@ -14,8 +14,8 @@ constexpr int kStableLeaseCount = 6;
 
 }  // namespace
 
-AdmissionControl::AdmissionControl(const Environment& environment, RpcClient& rpc, const ClusterView& view,
-                                   const LeaseTable& leases)
+AdmissionControl::AdmissionControl(const Environment& environment, rpc::RpcClient& rpc,
+                                   const ClusterView& view, const LeaseTable& leases)
     : environment_(environment),
       rpc_(rpc),
       view_(view),
@@ -109,4 +109,4 @@ bool AdmissionControl::is_failing(Incarnation incarnation) const {
           environment_.runtime.get_time() < history->second.admission_time + 2 * timing_.node.duration);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -3,7 +3,7 @@
 #include "cluster/lease_table.h"
 #include "rpc/rpc_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Delays the joins of a node that keeps failing, because each failure stalls the other nodes for a lease
 // period. A node is identified by its name and host, so the delay also applies to a restarted process.
@@ -11,7 +11,7 @@ namespace gyrefs {
 class AdmissionControl {
  public:
   // `view` and `leases` outlive this object.
-  AdmissionControl(const Environment& environment, RpcClient& rpc, const ClusterView& view,
+  AdmissionControl(const Environment& environment, rpc::RpcClient& rpc, const ClusterView& view,
                    const LeaseTable& leases);
 
   // Returns 0 if `member` may join now, and otherwise the time after which it should ask again.
@@ -46,7 +46,7 @@ class AdmissionControl {
   void erase_expired_histories();
 
   Environment environment_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   const ClusterView& view_;
   const LeaseTable& leases_;
   const LeaseTiming timing_;
@@ -55,4 +55,4 @@ class AdmissionControl {
   std::map<NodeKey, History> histories_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

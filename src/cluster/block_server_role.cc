@@ -1,10 +1,10 @@
 #include "cluster/block_server_role.h"
 
 #include "base/duration_format.h"
-#include "block/block_server.h"
 #include "block/disk_peer.h"
 #include "block/lease.h"
-#include "block/superblock.h"
+#include "block/server/block_server.h"
+#include "block/server/superblock.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/settings_check.h"
@@ -12,20 +12,20 @@
 #include "cluster/vote_service.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 // Returns once the disk table does not list this block server. `config_index` is in Config::block_servers.
-Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockServer& block_server,
-                              size_t config_index) {
+Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
+                              block::BlockServer& block_server, size_t config_index) {
   const DiskEntry settings = make_disk_entry(environment.config.block_servers[config_index]);
   std::optional<DiskId> served_disk;
   if (!settings.is_data_only) served_disk = config_index;
   Epoch table_epoch = 0;
   const LeasePeriod period = LeaseTiming(environment.config).disk;
-  RpcClient rpc(environment, kNoIncarnation);
+  rpc::RpcClient rpc(environment, kNoIncarnation);
   LeaderClient leader(environment, rpc);
-  Lease lease(environment.runtime);
+  block::Lease lease(environment.runtime);
   Epoch applied_epoch = 0;
   const GaugeRegistration registration = environment.metrics.register_gauges([&](GaugeList& gauges) {
     gauges.add("lease_margin_seconds", std::max(lease.get_remaining_time(), 0ns));
@@ -46,12 +46,12 @@ Task<Status> renew_disk_lease(Environment environment, RpcServer& server, BlockS
       CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(reply.disk_table()));
       CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(table, settings));
       if (disk != served_disk.value_or(disk)) {
-        co_return make_error(ESTALE,
+        co_return make_error(ClusterError::kSuperseded,
                              fmt::format("{} is disk {} of the cluster, but this process serves disk {}",
                                          settings.name, disk, *served_disk));
       }
       served_disk = disk;
-      set_served_disk(server, disk);
+      block::set_served_disk(server, disk);
       environment.disk_directory.adopt_table(table);
       table_epoch = table.epoch;
       continue;
@@ -87,10 +87,11 @@ Status make_stored_lease_error(const Config& config, Duration stored_duration) {
 
 }  // namespace
 
-Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& disk, DiskId disk_id,
+Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, Disk& disk, DiskId disk_id,
                               std::function<void()> on_ready) {
   const Config& config = environment.config;
-  const Result<Duration> stored_duration = co_await read_stored_lease_duration(environment, disk, disk_id);
+  const Result<Duration> stored_duration =
+      co_await block::read_stored_lease_duration(environment, disk, disk_id);
   std::optional<SettingsService> settings_service;
   if (stored_duration.ok() && supports_configured_lease(config, *stored_duration))
     settings_service.emplace(environment, server);
@@ -106,8 +107,8 @@ Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& 
   }
   if (!settings_service) settings_service.emplace(environment, server);
 
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<BlockServer> block_server,
-                      co_await BlockServer::open(environment, server, disk, disk_id));
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<block::BlockServer> block_server,
+                      co_await block::BlockServer::open(environment, server, disk, disk_id));
   if (on_ready) on_ready();
   VoteService votes(environment, server);
   co_return co_await run_until_first(
@@ -116,4 +117,4 @@ Task<Status> run_block_server(Environment environment, RpcServer& server, Disk& 
       renew_disk_lease(environment, server, *block_server, disk_id));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

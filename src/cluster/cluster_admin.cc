@@ -6,11 +6,12 @@
 #include "cluster/view_codec.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 template <typename Reply, typename Request>
-Task<Result<Reply>> call_leader(Environment environment, RpcClient& rpc, Request request, Duration timeout) {
+Task<Result<Reply>> call_leader(Environment environment, rpc::RpcClient& rpc, Request request,
+                                Duration timeout) {
   LeaderClient leader(environment, rpc);
   auto reply = co_await run_with_timeout(environment.runtime, timeout,
                                          leader.call<Reply>([&request] { return request; }));
@@ -21,7 +22,7 @@ Task<Result<Reply>> call_leader(Environment environment, RpcClient& rpc, Request
 
 }  // namespace
 
-Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, RpcClient& rpc,
+Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, rpc::RpcClient& rpc,
                                                        Duration timeout) {
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::FetchClusterViewReply>(
                                             environment, rpc, proto::FetchClusterViewRequest(), timeout));
@@ -35,24 +36,25 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
   co_return status;
 }
 
-Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout) {
+Task<Result<ClusterView>> fetch_cluster_view(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
   CO_ASSIGN_OR_RETURN(MembershipStatus status, co_await fetch_membership_status(environment, rpc, timeout));
   co_return std::move(status.view);
 }
 
-Task<bool> is_cluster_running(Environment environment, RpcClient& rpc, Duration timeout) {
+Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
   using Reply = proto::FetchClusterViewReply;
   std::vector<Task<Result<Reply>>> calls;
   calls.reserve(environment.config.managers.size());
   for (const ManagerConfig& manager : environment.config.managers) {
     calls.push_back(
-        rpc.call<Reply>(Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout}));
+        rpc.call<Reply>(rpc::Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout}));
   }
   co_return std::ranges::any_of(co_await collect_all(environment.runtime, std::move(calls)),
                                 &Result<Reply>::ok);
 }
 
-Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member, Duration timeout) {
+Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnation member,
+                          Duration timeout) {
   CO_ASSIGN_OR_RETURN(const ClusterView view, co_await fetch_cluster_view(environment, rpc, timeout));
   if (member == kNoIncarnation || member >= view.next_incarnation) {
     co_return make_error(ENOENT, fmt::format("incarnation {} has never joined", member));
@@ -62,11 +64,11 @@ Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation m
   co_return (co_await call_leader<proto::ExpelMemberReply>(environment, rpc, request, timeout)).status();
 }
 
-Task<Status> change_disk(Environment environment, RpcClient& rpc, proto::ChangeDiskRequest request,
+Task<Status> change_disk(Environment environment, rpc::RpcClient& rpc, proto::ChangeDiskRequest request,
                          Duration timeout) {
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::ChangeDiskReply>(
                                             environment, rpc, std::move(request), timeout));
-  co_return reply.error_number() == 0 ? Status() : make_error(reply.error_number(), reply.error_message());
+  co_return reply.error_code() == 0 ? Status() : make_error(reply.error_code(), reply.error_message());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

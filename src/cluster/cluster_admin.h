@@ -6,7 +6,7 @@
 
 // Requests to the cluster manager that need no membership. `rpc` may carry kNoIncarnation.
 // Each fails with ETIMEDOUT if it has no answer after `timeout`.
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // The cluster manager's knowledge of the lease of an active member.
 struct LeaseStatus {
@@ -22,24 +22,25 @@ struct MembershipStatus {
   std::map<Incarnation, LeaseStatus> leases;
 };
 
-Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, RpcClient& rpc,
+Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, rpc::RpcClient& rpc,
                                                        Duration timeout);
 
 // Returns the current view.
-Task<Result<ClusterView>> fetch_cluster_view(Environment environment, RpcClient& rpc, Duration timeout = 5s);
+Task<Result<ClusterView>> fetch_cluster_view(Environment environment, rpc::RpcClient& rpc,
+                                             Duration timeout = 5s);
 
 // Asks each manager once, and returns true if one answers as the cluster manager. Unlike the other requests,
 // it does not wait for managers that refuse the connection, or for an election.
-Task<bool> is_cluster_running(Environment environment, RpcClient& rpc, Duration timeout = 2s);
+Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout = 2s);
 
 // Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
 // Fails with ENOENT if `member` has never joined.
-Task<Status> expel_member(Environment environment, RpcClient& rpc, Incarnation member,
+Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnation member,
                           Duration timeout = 30s);
 
 // Returns once the change of the disk table is committed or refused. A change of an address takes half of
 // lease_duration.
-Task<Status> change_disk(Environment environment, RpcClient& rpc, proto::ChangeDiskRequest request,
+Task<Status> change_disk(Environment environment, rpc::RpcClient& rpc, proto::ChangeDiskRequest request,
                          Duration timeout);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

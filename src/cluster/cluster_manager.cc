@@ -3,12 +3,12 @@
 #include "cluster/election.h"
 #include "cluster/settings_check.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Routes requests to the current LeaderTerm.
 class ClusterManager::Implementation {
  public:
-  Implementation(const Environment& environment, RpcServer& server, std::string name)
+  Implementation(const Environment& environment, rpc::RpcServer& server, std::string name)
       : environment_(environment),
         election_(environment, server, std::move(name)),
         settings_service_(environment, server, [this] { return election_.get_serving_term() != nullptr; }),
@@ -48,7 +48,7 @@ class ClusterManager::Implementation {
   }
 
   template <typename Request, typename Reply>
-  Task<Result<Reply>> forward_to_term(const Request& request, CallContext&) {
+  Task<Result<Reply>> forward_to_term(const Request& request, rpc::CallContext&) {
     std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
     if (term == nullptr && election_.is_eligible()) {
       // The request waits, so that it is answered as soon as this process wins an election.
@@ -61,7 +61,7 @@ class ClusterManager::Implementation {
   }
 
   Task<Result<proto::JoinClusterReply>> handle_join(const proto::JoinClusterRequest& request,
-                                                    CallContext& context) {
+                                                    rpc::CallContext& context) {
     if (request.member().role() == static_cast<uint32_t>(MemberRole::kManager)) {
       election_.note_manager_join(request.member().name());
     }
@@ -71,10 +71,10 @@ class ClusterManager::Implementation {
   Environment environment_;
   Election election_;
   SettingsService settings_service_;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-ClusterManager::ClusterManager(const Environment& environment, RpcServer& server, std::string name)
+ClusterManager::ClusterManager(const Environment& environment, rpc::RpcServer& server, std::string name)
     : implementation_(std::make_unique<Implementation>(environment, server, std::move(name))) {}
 
 ClusterManager::~ClusterManager() = default;
@@ -104,4 +104,4 @@ Task<> ClusterManager::remove_members(Incarnation leader, std::vector<Incarnatio
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

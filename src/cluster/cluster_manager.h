@@ -2,7 +2,7 @@
 
 #include "cluster/membership.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Runs in every manager process, for the life of the process. It campaigns for the cluster manager role, and
 // while it has the role it admits members, grants leases, expels and fences (up to MemberState::kFenced),
@@ -14,7 +14,7 @@ namespace gyrefs {
 // rejoins.
 class ClusterManager {
  public:
-  ClusterManager(const Environment& environment, RpcServer& server, std::string name);
+  ClusterManager(const Environment& environment, rpc::RpcServer& server, std::string name);
   ~ClusterManager();
 
   // The following return after the commit. They never return if `leader` is not, or stops being, the leader.
@@ -32,4 +32,4 @@ class ClusterManager {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -2,7 +2,7 @@
 
 #include "cluster/view_codec.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr int kRoundShift = 32;
@@ -17,7 +17,7 @@ Result<RecordValue> decode_record(const std::optional<std::string>& bytes) {
 
 }  // namespace
 
-ClusterRecord::ClusterRecord(const Environment& environment, RpcClient& rpc)
+ClusterRecord::ClusterRecord(const Environment& environment, rpc::RpcClient& rpc)
     : runtime_(environment.runtime),
       lease_duration_(environment.config.lease_duration),
       client_(environment, rpc) {}
@@ -28,7 +28,7 @@ Task<Result<RecordValue>> ClusterRecord::reserve() {
   for (int attempt = 1;; ++attempt) {
     const uint64_t round = (std::max(version_, highest_ballot_).epoch >> kRoundShift) + 1;
     version_ = {round << kRoundShift | static_cast<uint32_t>(runtime_.get_random_number()), 0};
-    const Result<VersionedValue> stored =
+    const Result<block::VersionedValue> stored =
         co_await client_.reserve(kClusterRecordKey, version_, highest_ballot_);
     if (stored.ok()) co_return decode_record(stored->value);
     if (attempt == kAttemptCount) co_return stored.status();
@@ -44,4 +44,4 @@ Task<Status> ClusterRecord::write(CandidateId owner, const ClusterView& view) {
   return client_.write_reserved(kClusterRecordKey, version_, message.SerializeAsString());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "block/versioned_client.h"
+#include "block/client/versioned_client.h"
 #include "cluster/cluster_view.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Identifies one ClusterManager instance. Random.
 using CandidateId = uint64_t;
 constexpr CandidateId kNoCandidate = 0;
 
-constexpr BlockKey kClusterRecordKey{KeySpace::kClusterRecord, 0, 0};
+constexpr block::BlockKey kClusterRecordKey{block::KeySpace::kClusterRecord, 0, 0};
 
 struct RecordValue {
   // The process that has the cluster manager role. kNoCandidate in a fresh cluster and after a resignation.
@@ -22,10 +22,10 @@ struct RecordValue {
 // A proposer of the single-register Paxos that holds the cluster record. One operation at a time.
 class ClusterRecord {
  public:
-  ClusterRecord(const Environment& environment, RpcClient& rpc);
+  ClusterRecord(const Environment& environment, rpc::RpcClient& rpc);
 
   // Obtains a new ballot and returns the newest value, which counts as committed only after a write.
-  // Fails with EBUSY if another proposer keeps outbidding this one, and with EINVAL if the value is
+  // Fails with kSuperseded if another proposer keeps outbidding this one, and with EINVAL if the value is
   // malformed.
   Task<Result<RecordValue>> reserve();
   // Commits a value under the ballot of the last reserve. Success also proves that no other proposer had
@@ -35,10 +35,10 @@ class ClusterRecord {
  private:
   Runtime& runtime_;
   const Duration lease_duration_;
-  VersionedClient client_;
+  block::VersionedClient client_;
   // The upper half of its epoch is the round, and the lower half is random so that ballots are distinct.
-  Version version_;
-  Version highest_ballot_;
+  block::Version version_;
+  block::Version highest_ballot_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -7,7 +7,7 @@
 
 #include "base/disk_table.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 enum class MemberRole : uint8_t { kNode, kManager };
 
@@ -100,4 +100,4 @@ struct ClusterView {
   bool operator==(const ClusterView&) const = default;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

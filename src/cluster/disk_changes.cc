@@ -5,13 +5,13 @@
 #include "block/disk_layout.h"
 #include "cluster/view_codec.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 Result<DiskId> find_existing_disk(const DiskTable& table, const std::string& name) {
   if (const std::optional<DiskId> disk = table.find_disk(name)) return *disk;
   if (std::ranges::find(table.entries, name, &DiskEntry::name) != table.entries.end()) {
-    return make_error(EIDRM, fmt::format("{} has been removed from the cluster", name));
+    return make_error(ClusterError::kDiskRemoved, fmt::format("{} has been removed from the cluster", name));
   }
   return make_error(ENOENT, fmt::format("the cluster has no disk {}; `gyrefs disk add` adds one", name));
 }
@@ -51,8 +51,9 @@ Status add_disk(DiskTable& table, DiskEntry server) {
                                   "was formatted with hold metadata",
                                   server.name));
   }
-  if (server.size < DiskLayout::kMinDiskSize) {
-    return make_error(EINVAL, fmt::format("disk_size {} is below {}", server.size, DiskLayout::kMinDiskSize));
+  if (server.size < block::DiskLayout::kMinDiskSize) {
+    return make_error(EINVAL,
+                      fmt::format("disk_size {} is below {}", server.size, block::DiskLayout::kMinDiskSize));
   }
   if (table.entries.size() >= kMaxDiskCount) {
     return make_error(ENOSPC, fmt::format("the cluster has used all {} disk ids", kMaxDiskCount));
@@ -158,4 +159,4 @@ std::set<std::string_view> find_failed_groups(const ClusterView& view) {
   return groups;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

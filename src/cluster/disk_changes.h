@@ -7,15 +7,15 @@
 #include "proto/cluster.pb.h"
 
 // The rules for the disk table. The errors are for the administrator.
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Returns the table after the next step of `request`, or the table of `view` if no step is left or is
 // possible yet. A change of an address has two steps, between which the disk has no address.
 Result<DiskTable> plan_disk_change(const Config& config, const ClusterView& view,
                                    const proto::ChangeDiskRequest& request);
 
-// Returns the disk that a block server with the settings `server` may serve. Fails with EIDRM if the disk has
-// been removed.
+// Returns the disk that a block server with the settings `server` may serve. Fails with kDiskRemoved if the
+// disk has been removed.
 Result<DiskId> identify_disk(const DiskTable& table, const DiskEntry& server);
 
 // Fails unless `name` is a disk that may be removed.
@@ -24,4 +24,4 @@ Result<DiskId> find_removable_disk(const DiskTable& table, const std::string& na
 // Returns the failure groups with a disk that is down and not removed.
 std::set<std::string_view> find_failed_groups(const ClusterView& view);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

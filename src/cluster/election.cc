@@ -5,9 +5,9 @@
 #include "cluster/view_codec.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
-Election::Election(const Environment& environment, RpcServer& server, std::string name)
+Election::Election(const Environment& environment, rpc::RpcServer& server, std::string name)
     : environment_(environment),
       timing_(environment.config),
       rpc_(environment, kNoIncarnation),
@@ -199,4 +199,4 @@ Task<> Election::run_campaigns() {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -3,7 +3,7 @@
 #include "cluster/leader_term.h"
 #include "cluster/vote_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Campaigns for the cluster manager role, and keeps the lease of each term that it wins.
 //
@@ -12,7 +12,7 @@ namespace gyrefs {
 // fails if such a reserve has happened.
 class Election {
  public:
-  Election(const Environment& environment, RpcServer& server, std::string name);
+  Election(const Environment& environment, rpc::RpcServer& server, std::string name);
 
   // Returns the serving term of this process, or nullptr.
   std::shared_ptr<LeaderTerm> get_serving_term() const;
@@ -42,7 +42,7 @@ class Election {
 
   Environment environment_;
   const LeaseTiming timing_;
-  RpcClient rpc_;
+  rpc::RpcClient rpc_;
   ClusterRecord record_;
   const Candidate candidate_;
   VoteClient votes_;
@@ -63,4 +63,4 @@ class Election {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 bool is_active_manager(const Member& member) {
@@ -49,4 +49,4 @@ void JoinQueue::admit_members(ClusterView& view) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 #include "cluster/cluster_view.h"
 #include "runtime/environment.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Returns the active member with `join_id`, or kNoIncarnation.
 Incarnation find_joined_member(const ClusterView& view, uint64_t join_id);
@@ -32,4 +32,4 @@ class JoinQueue {
   TimePoint first_arrival_time_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -1,10 +1,10 @@
 #include "cluster/leader_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 Duration LeaderClient::get_retry_interval(const Status& failure, TimePoint start_time) const {
-  const int error_number = get_error_number(failure);
-  if (error_number != EAGAIN && error_number != ECONNRESET) {
+  const ErrorCode error = get_error_code(failure);
+  if (error != ClusterError::kNotLeader && error != ClusterError::kUnreachable) {
     environment_.logger.error("the cluster manager refused a request: {}", std::string(failure.message()));
     return environment_.config.lease_duration;
   }
@@ -12,4 +12,4 @@ Duration LeaderClient::get_retry_interval(const Status& failure, TimePoint start
   return std::clamp((environment_.runtime.get_time() - start_time) / 4, minimum, 10 * minimum);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

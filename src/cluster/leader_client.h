@@ -5,7 +5,7 @@
 #include "cluster/lease_timing.h"
 #include "rpc/rpc_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 template <typename Reply>
 struct LeaderReply {
@@ -17,7 +17,7 @@ struct LeaderReply {
 // Finds and calls the cluster manager.
 class LeaderClient {
  public:
-  LeaderClient(const Environment& environment, RpcClient& rpc) : environment_(environment), rpc_(rpc) {}
+  LeaderClient(const Environment& environment, rpc::RpcClient& rpc) : environment_(environment), rpc_(rpc) {}
 
   // Sends make_request() to the manager that answered last. If that fails, or takes much longer than
   // `expected_wait_time`, sends it to all managers, again and again, until one succeeds.
@@ -62,7 +62,7 @@ class LeaderClient {
       const TimePoint send_time = runtime.get_time();
       const auto request = make_request();
       Result<Reply> reply =
-          co_await rpc_.call<Reply>(Peer{environment_.config.managers[index].address}, request);
+          co_await rpc_.call<Reply>(rpc::Peer{environment_.config.managers[index].address}, request);
       search.attempt_finished.notify_all();
       if (reply.ok()) {
         if (!search.reply) search.reply = {*std::move(reply), send_time};
@@ -78,8 +78,8 @@ class LeaderClient {
   Duration get_retry_interval(const Status& failure, TimePoint start_time) const;
 
   Environment environment_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   std::optional<size_t> leader_index_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -5,7 +5,7 @@
 #include "cluster/token_shards.h"
 #include "cluster/view_codec.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr size_t kMaxDeltaCount = 64;
@@ -14,7 +14,7 @@ constexpr Duration kCommitIntervalPerMember = 50us;
 
 }  // namespace
 
-Status make_not_leader_error() { return make_error(EAGAIN, "this manager is not the cluster manager"); }
+Status make_not_leader_error() { return make_error(ClusterError::kNotLeader); }
 
 LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidate, RecordValue record,
                        TimePoint lease_end)
@@ -170,4 +170,4 @@ Task<> LeaderTerm::run_timer() {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -12,21 +12,21 @@
 #include "proto/cluster.pb.h"
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // The manager process that campaigns.
 struct Candidate {
   CandidateId id;
   std::string name;
   // Its incarnation is the process's own member.
-  RpcServer& server;
-  RpcClient& rpc;
+  rpc::RpcServer& server;
+  rpc::RpcClient& rpc;
   ClusterRecord& record;
 };
 
 // An interval in which one process holds the cluster manager's lease without interruption, under one ballot.
 // It group-commits the changes of the cluster record, and answers members and block servers.
-// Its handlers fail with EAGAIN once it has ended. Their callers keep it alive.
+// Its handlers fail with kNotLeader once it has ended. Their callers keep it alive.
 class LeaderTerm {
  public:
   enum class Outcome : uint8_t { kLeaseLost, kResigned, kIsolated };
@@ -81,7 +81,7 @@ class LeaderTerm {
   Environment environment_;
   const Candidate candidate_;
   const LeaseTiming timing_;
-  Lease lease_;
+  block::Lease lease_;
   bool is_resigning_ = false;
   std::optional<Outcome> outcome_;
 
@@ -107,4 +107,4 @@ class LeaderTerm {
 // Returns the error with which a manager without the cluster manager role fails a request.
 Status make_not_leader_error();
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -6,7 +6,7 @@
 #include "cluster/leader_term.h"
 #include "cluster/view_codec.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 TimePoint LeaderTerm::get_poll_deadline(int64_t max_wait_time) const {
   return environment_.runtime.get_time() +
@@ -146,7 +146,7 @@ Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskR
   while (is_serving()) {
     const Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
     if (!table.ok()) {
-      reply.set_error_number(get_error_number(table.status()));
+      reply.set_error_code(get_error_code(table.status()).get_value());
       reply.set_error_message(std::string(table.status().message()));
     }
     if (!table.ok() || *table == view_.disk_table) co_return reply;
@@ -165,4 +165,4 @@ Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskR
   co_return make_not_leader_error();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -6,7 +6,7 @@
 
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
     : environment_(environment),
@@ -205,4 +205,4 @@ void LeaseTable::record_commit(const ClusterView& view) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -6,7 +6,7 @@
 #include "cluster/lease_timing.h"
 #include "runtime/environment.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // The expulsion reason of a member that shuts down cleanly.
 constexpr const char* kLeaveReason = "it has left";
@@ -92,4 +92,4 @@ class LeaseTable {
   std::map<Incarnation, TimePoint> expulsion_times_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -5,7 +5,7 @@
 #include "base/config.h"
 #include "base/guard.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Returns how long a grantor must wait, on its own clock, for the end of a lease of `duration` on the
 // holder's clock. Covers a difference of 6% between the clock rates.
@@ -57,4 +57,4 @@ struct LeaseTiming {
   Duration retry_interval;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

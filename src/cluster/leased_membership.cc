@@ -8,7 +8,7 @@
 #include "cluster/peer_monitor.h"
 #include "cluster/view_codec.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 // The connections to the managers. They are separate from the member's RpcClient, so that its calls cannot
@@ -17,14 +17,15 @@ struct LeaderChannel {
   explicit LeaderChannel(const Environment& environment)
       : rpc(environment, kNoIncarnation), client(environment, rpc) {}
 
-  RpcClient rpc;
+  rpc::RpcClient rpc;
   LeaderClient client;
 };
 
 class LeasedMembership final : public Membership {
  public:
-  LeasedMembership(const Environment& environment, RpcServer& server, std::unique_ptr<LeaderChannel> leader,
-                   Incarnation incarnation, const Member& member, ClusterView view)
+  LeasedMembership(const Environment& environment, rpc::RpcServer& server,
+                   std::unique_ptr<LeaderChannel> leader, Incarnation incarnation, const Member& member,
+                   ClusterView view)
       : Membership(environment.runtime),
         environment_(environment),
         server_(server),
@@ -47,7 +48,7 @@ class LeasedMembership final : public Membership {
   ~LeasedMembership() override { withdraw_incarnation(); }
 
   Incarnation get_incarnation() const override { return incarnation_; }
-  RpcClient& get_rpc_client() override { return rpc_; }
+  rpc::RpcClient& get_rpc_client() override { return rpc_; }
   const ClusterView& get_view() const override { return view_; }
   Condition& get_view_condition() override { return view_changed_; }
 
@@ -173,7 +174,7 @@ class LeasedMembership final : public Membership {
   }
 
   Environment environment_;
-  RpcServer& server_;
+  rpc::RpcServer& server_;
   const std::unique_ptr<LeaderChannel> leader_;
   const Incarnation incarnation_;
   const uint64_t join_id_;
@@ -183,14 +184,14 @@ class LeasedMembership final : public Membership {
 
   ClusterView view_;
   Condition view_changed_;
-  Lease lease_;
+  block::Lease lease_;
   bool has_given_up_lease_ = false;
   bool is_leaving_ = false;
   Condition lease_changed_;
   Event expelled_;
   std::set<Incarnation> stalled_peers_;
 
-  RpcClient rpc_;
+  rpc::RpcClient rpc_;
   // Empty after the expulsion.
   std::optional<PeerMonitor> peers_;
   const GaugeRegistration gauges_ = environment_.metrics.register_gauges([this](GaugeList& gauges) {
@@ -202,8 +203,8 @@ class LeasedMembership final : public Membership {
 
 }  // namespace
 
-Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
-                                               MemberRole role) {
+Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::RpcServer& server,
+                                               std::string name, MemberRole role) {
   auto leader = std::make_unique<LeaderChannel>(environment);
   const Member member{.name = name.substr(0, kMaxMemberNameLength),
                       .role = role,
@@ -235,4 +236,4 @@ Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServe
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

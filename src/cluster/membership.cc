@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr Duration kNewerViewTimeout = 1s;
@@ -26,7 +26,9 @@ Task<> Membership::wait_for_member(Incarnation target) {
 Task<Status> Membership::fail_member_call(Incarnation target, Status cause) {
   if (!cause.ok()) report_unreachable(target);
   co_await get_view_condition().wait_until(runtime_.get_time() + kRetryDelay);
-  co_return cause.ok() ? make_error(ECONNRESET, fmt::format("incarnation {} is not active", target)) : cause;
+  co_return cause.ok()
+      ? make_error(ClusterError::kUnreachable, fmt::format("incarnation {} is not active", target))
+      : cause;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -5,7 +5,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Keeps state that is read without a lease check, such as the kernel's pages, within the lease.
 class LeaseListener {
@@ -26,7 +26,7 @@ class Membership {
 
   virtual Incarnation get_incarnation() const = 0;
   // The client whose requests carry this incarnation.
-  virtual RpcClient& get_rpc_client() = 0;
+  virtual rpc::RpcClient& get_rpc_client() = 0;
 
   // The reference stays valid, but the contents change at any suspension point.
   virtual const ClusterView& get_view() const = 0;
@@ -58,11 +58,11 @@ class Membership {
   // timeout.
   virtual Task<> leave() = 0;
 
-  // Calls the member `target` once. Fails with ECONNRESET if it is not active, or stops being active during
+  // Calls the member `target` once. Fails with kUnreachable if it is not active, or stops being active during
   // the call. Waits briefly for a newer view if `target` is newer than the view. After a connection failure,
   // reports the peer as unreachable and delays the return, so that the caller may retry in a plain loop.
   template <typename Reply, typename Request>
-  Task<Result<Reply>> call_member(Incarnation target, const Request& request, CallOptions options = {});
+  Task<Result<Reply>> call_member(Incarnation target, const Request& request, rpc::CallOptions options = {});
 
  protected:
   // A call_member in progress.
@@ -89,7 +89,8 @@ class Membership {
 };
 
 template <typename Reply, typename Request>
-Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& request, CallOptions options) {
+Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& request,
+                                            rpc::CallOptions options) {
   if (target >= get_view().next_incarnation) co_await wait_for_member(target);
   std::optional<Result<Reply>> result;
   if (const Member* member = get_view().find_active_member(target)) {
@@ -98,14 +99,14 @@ Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& r
     member_calls_.push_back(call);
     TaskGroup group(runtime_);
     group.spawn(internal::store_result(
-        get_rpc_client().call<Reply>(Peer{member->address, target}, request, std::move(options)), result,
+        get_rpc_client().call<Reply>(rpc::Peer{member->address, target}, request, std::move(options)), result,
         &call.finished));
     co_await call.finished.wait();
   }
   if (!result || get_view().find_active_member(target) == nullptr) {
     co_return co_await fail_member_call(target, absl::OkStatus());
   }
-  if (!result->ok() && get_error_number(result->status()) == ECONNRESET) {
+  if (!result->ok() && has_error(*result, ClusterError::kUnreachable)) {
     co_return co_await fail_member_call(target, result->status());
   }
   co_return std::move(result).value();
@@ -115,7 +116,7 @@ Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& r
 // failures of a node (AdmissionControl). Sets the incarnation of `server`, whose address is published, so
 // that it refuses the requests of expelled members. `name` is the name in Config::managers for a manager. A
 // manager's lease never outlasts the cluster manager's own, so it lapses briefly during a failover.
-Task<std::unique_ptr<Membership>> join_cluster(Environment environment, RpcServer& server, std::string name,
-                                               MemberRole role);
+Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::RpcServer& server,
+                                               std::string name, MemberRole role);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

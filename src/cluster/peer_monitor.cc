@@ -4,21 +4,23 @@
 
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
-Task<Result<proto::ProbeMemberReply>> probe_member(RpcClient& rpc, const ClusterView& view,
+Task<Result<proto::ProbeMemberReply>> probe_member(rpc::RpcClient& rpc, const ClusterView& view,
                                                    Incarnation incarnation, std::vector<Incarnation> peers,
                                                    Duration timeout) {
   const Member* member = view.find_active_member(incarnation);
   if (member == nullptr)
-    co_return make_error(ECONNRESET, fmt::format("incarnation {} is not active", incarnation));
+    co_return make_error(ClusterError::kUnreachable,
+                         fmt::format("incarnation {} is not active", incarnation));
   proto::ProbeMemberRequest request;
   request.set_incarnation(incarnation);
   request.mutable_peers()->Add(peers.begin(), peers.end());
-  co_return co_await rpc.call<proto::ProbeMemberReply>(Peer{member->address}, request, {.timeout = timeout});
+  co_return co_await rpc.call<proto::ProbeMemberReply>(rpc::Peer{member->address}, request,
+                                                       {.timeout = timeout});
 }
 
-PeerMonitor::PeerMonitor(const Environment& environment, RpcServer& server, RpcClient& rpc,
+PeerMonitor::PeerMonitor(const Environment& environment, rpc::RpcServer& server, rpc::RpcClient& rpc,
                          const ClusterView& view, Incarnation incarnation)
     : runtime_(environment.runtime),
       rpc_(rpc),
@@ -48,9 +50,10 @@ std::vector<Incarnation> PeerMonitor::get_unreachable_peers() const {
 }
 
 Task<Result<proto::ProbeMemberReply>> PeerMonitor::handle_probe(const proto::ProbeMemberRequest& request,
-                                                                CallContext&) {
+                                                                rpc::CallContext&) {
   if (request.incarnation() != incarnation_) {
-    co_return make_error(ECONNRESET, fmt::format("incarnation {} does not run here", request.incarnation()));
+    co_return make_error(ClusterError::kUnreachable,
+                         fmt::format("incarnation {} does not run here", request.incarnation()));
   }
   if (static_cast<size_t>(request.peers_size()) > kMaxPeerCount) {
     co_return make_error(EINVAL, fmt::format("a probe has more than {} peers", kMaxPeerCount));
@@ -72,7 +75,7 @@ Task<bool> PeerMonitor::is_reachable(Incarnation peer) {
 Task<> PeerMonitor::monitor_peer(Incarnation peer) {
   // Failures are counted, and not timed, so that a pause of this process confirms nothing.
   constexpr int kRequiredFailureCount = 4;
-  const Duration report_timeout = timing_.node.duration + RpcClient::kPeerTimeout;
+  const Duration report_timeout = timing_.node.duration + rpc::RpcClient::kPeerTimeout;
   Suspect& suspect = suspects_.at(peer);
   for (int failure_count = 1;; ++failure_count) {
     const TimePoint start_time = runtime_.get_time();
@@ -85,4 +88,4 @@ Task<> PeerMonitor::monitor_peer(Incarnation peer) {
   suspects_.erase(peer);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -6,11 +6,11 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Asks the member `incarnation` which of `peers` answer it. Fails if it is not active in `view`, or after
 // `timeout`.
-Task<Result<proto::ProbeMemberReply>> probe_member(RpcClient& rpc, const ClusterView& view,
+Task<Result<proto::ProbeMemberReply>> probe_member(rpc::RpcClient& rpc, const ClusterView& view,
                                                    Incarnation incarnation, std::vector<Incarnation> peers,
                                                    Duration timeout);
 
@@ -22,8 +22,8 @@ class PeerMonitor {
   static constexpr size_t kMaxPeerCount = 16;
 
   // `view` outlives the monitor.
-  PeerMonitor(const Environment& environment, RpcServer& server, RpcClient& rpc, const ClusterView& view,
-              Incarnation incarnation);
+  PeerMonitor(const Environment& environment, rpc::RpcServer& server, rpc::RpcClient& rpc,
+              const ClusterView& view, Incarnation incarnation);
 
   void report_unreachable(Incarnation peer);
   // Returns the peers that have failed every probe for most of a lease period and are still being reported.
@@ -35,18 +35,19 @@ class PeerMonitor {
     bool is_confirmed = false;
   };
 
-  Task<Result<proto::ProbeMemberReply>> handle_probe(const proto::ProbeMemberRequest& request, CallContext&);
+  Task<Result<proto::ProbeMemberReply>> handle_probe(const proto::ProbeMemberRequest& request,
+                                                     rpc::CallContext&);
   Task<bool> is_reachable(Incarnation peer);
   Task<> monitor_peer(Incarnation peer);
 
   Runtime& runtime_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   const ClusterView& view_;
   const Incarnation incarnation_;
   const LeaseTiming timing_;
   std::map<Incarnation, Suspect> suspects_;
-  RpcService service_;
+  rpc::RpcService service_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

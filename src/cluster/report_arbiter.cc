@@ -8,7 +8,7 @@
 #include "cluster/peer_monitor.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr size_t kWitnessCount = 8;
@@ -16,7 +16,7 @@ constexpr size_t kMaxSuspectCount = 128;
 
 }  // namespace
 
-ReportArbiter::ReportArbiter(const Environment& environment, RpcClient& rpc, const ClusterView& view,
+ReportArbiter::ReportArbiter(const Environment& environment, rpc::RpcClient& rpc, const ClusterView& view,
                              const LeaseTable& leases, ExpelFunction expel)
     : environment_(environment),
       rpc_(rpc),
@@ -117,4 +117,4 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
                      view_.describe_member(peer), link_counts[reporter], link_counts[peer]));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

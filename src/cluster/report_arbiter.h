@@ -6,7 +6,7 @@
 #include "cluster/lease_table.h"
 #include "rpc/rpc_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Decides, during one term, which members to expel after reports about members that still renew their leases.
 class ReportArbiter {
@@ -14,7 +14,7 @@ class ReportArbiter {
   using ExpelFunction = std::function<void(Incarnation, std::string reason)>;
 
   // `view` and `leases` outlive the arbiter.
-  ReportArbiter(const Environment& environment, RpcClient& rpc, const ClusterView& view,
+  ReportArbiter(const Environment& environment, rpc::RpcClient& rpc, const ClusterView& view,
                 const LeaseTable& leases, ExpelFunction expel);
 
   // Probes both ends of the link from other members, and expels the end with fewer working links.
@@ -29,7 +29,7 @@ class ReportArbiter {
   Task<> investigate_link(Incarnation reporter, Incarnation peer);
 
   Environment environment_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   const ClusterView& view_;
   const LeaseTable& leases_;
   const ExpelFunction expel_;
@@ -42,4 +42,4 @@ class ReportArbiter {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

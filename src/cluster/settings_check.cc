@@ -9,7 +9,7 @@
 #include "rpc/handshake.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr Duration kSettingsRoundTimeout = 2s;
@@ -23,14 +23,14 @@ std::string describe_manager(const ManagerConfig& manager) {
 
 }  // namespace
 
-SettingsService::SettingsService(const Environment& environment, RpcServer& server,
+SettingsService::SettingsService(const Environment& environment, rpc::RpcServer& server,
                                  std::function<bool()> is_leader)
     : config_(environment.config), is_leader_(std::move(is_leader)), service_(environment, server) {
   service_.add_method(this, &SettingsService::handle_fetch);
 }
 
 Task<Result<proto::FetchSettingsReply>> SettingsService::handle_fetch(const proto::FetchSettingsRequest&,
-                                                                      CallContext&) {
+                                                                      rpc::CallContext&) {
   proto::FetchSettingsReply reply;
   for (const ClusterSetting& setting : list_cluster_settings(config_)) reply.add_values(setting.value);
   for (const ManagerConfig& manager : config_.managers) reply.add_managers(describe_manager(manager));
@@ -39,7 +39,7 @@ Task<Result<proto::FetchSettingsReply>> SettingsService::handle_fetch(const prot
 }
 
 struct SettingsCheck::Round {
-  RpcClient& rpc;
+  rpc::RpcClient& rpc;
   size_t majority = 0;
   size_t pending_count = 0;
   std::set<std::string> agreeing_groups;
@@ -53,15 +53,16 @@ struct SettingsCheck::Round {
 SettingsCheck::SettingsCheck(const Environment& environment, std::string own_name)
     : environment_(environment), own_name_(std::move(own_name)) {}
 
-Task<Result<proto::FetchSettingsReply>> SettingsCheck::fetch_settings(RpcClient& rpc, Address address) {
-  auto reply = co_await rpc.call<proto::FetchSettingsReply>(Peer{address}, proto::FetchSettingsRequest());
+Task<Result<proto::FetchSettingsReply>> SettingsCheck::fetch_settings(rpc::RpcClient& rpc, Address address) {
+  auto reply =
+      co_await rpc.call<proto::FetchSettingsReply>(rpc::Peer{address}, proto::FetchSettingsRequest());
   if (reply.ok()) co_return reply;
   // RpcClient reports a refused handshake like an unreachable peer.
   CO_ASSIGN_OR_RETURN(const auto connection,
                       co_await environment_.runtime.get_network().connect(address, Lane::kControl));
   proto::RpcHello hello;
   hello.set_client_id(environment_.runtime.get_random_number());
-  CO_RETURN_IF_ERROR(co_await authenticate_to_server(environment_, *connection, address, hello));
+  CO_RETURN_IF_ERROR(co_await rpc::authenticate_to_server(environment_, *connection, address, hello));
   co_return reply;
 }
 
@@ -96,12 +97,12 @@ Task<> SettingsCheck::ask_server(std::string name, Address address, std::string 
     round.has_agreeing_peer |= name != own_name_;
     if (is_leader || (round.agreeing_groups.size() >= round.majority && round.has_agreeing_peer))
       round.verdict = status;
-  } else if (reply.ok() || get_error_number(status) == EACCES) {
+  } else if (reply.ok() || has_error(status, EACCES)) {
     if (!group.empty()) round.refusing_groups.insert(group);
     if (is_leader || round.refusing_groups.size() >= round.majority) {
-      round.verdict = make_error(get_error_number(status),
-                                 fmt::format("{} at {} refuses this process: {}", name, address.to_string(),
-                                             std::string(status.message())));
+      round.verdict =
+          make_error(get_error_code(status), fmt::format("{} at {} refuses this process: {}", name,
+                                                         address.to_string(), std::string(status.message())));
     }
   }
   if (--round.pending_count == 0 || round.verdict) round.finished.set();
@@ -110,7 +111,7 @@ Task<> SettingsCheck::ask_server(std::string name, Address address, std::string 
 Task<Result<bool>> SettingsCheck::poll_servers() {
   if (is_accepted_) co_return true;
   const Config& config = environment_.config;
-  RpcClient rpc(environment_, kNoIncarnation);
+  rpc::RpcClient rpc(environment_, kNoIncarnation);
   Round round{.rpc = rpc};
   std::vector<Task<>> calls;
   std::set<std::string> groups;
@@ -159,4 +160,4 @@ Task<Status> SettingsCheck::wait_for_refusal() {
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

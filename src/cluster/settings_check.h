@@ -8,21 +8,22 @@
 
 // The RPC layer keeps processes with different cluster settings apart. These classes determine which of them
 // is wrong (docs/internals/membership.md, "Cluster settings").
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Reports the cluster settings of a block server or a manager, also to a process that has other settings.
 class SettingsService {
  public:
   // `is_leader` returns true while the process is the cluster manager.
-  SettingsService(const Environment& environment, RpcServer& server, std::function<bool()> is_leader = {});
+  SettingsService(const Environment& environment, rpc::RpcServer& server,
+                  std::function<bool()> is_leader = {});
 
  private:
   Task<Result<proto::FetchSettingsReply>> handle_fetch(const proto::FetchSettingsRequest& request,
-                                                       CallContext& context);
+                                                       rpc::CallContext& context);
 
   const Config& config_;
   std::function<bool()> is_leader_;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
 // Compares the cluster settings and the credentials of this process with those of the cluster. The cluster
@@ -46,7 +47,7 @@ class SettingsCheck {
  private:
   struct Round;
 
-  Task<Result<proto::FetchSettingsReply>> fetch_settings(RpcClient& rpc, Address address);
+  Task<Result<proto::FetchSettingsReply>> fetch_settings(rpc::RpcClient& rpc, Address address);
   Status compare_settings(const proto::FetchSettingsReply& reply) const;
   // `group` is empty for a manager.
   Task<> ask_server(std::string name, Address address, std::string group, Round& round);
@@ -56,4 +57,4 @@ class SettingsCheck {
   bool is_accepted_ = false;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

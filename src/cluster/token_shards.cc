@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 void assign_token_shards(ClusterView& view) {
   view.token_shards.resize(kTokenShardCount);
@@ -23,4 +23,4 @@ void assign_token_shards(ClusterView& view) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

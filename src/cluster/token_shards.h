@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_view.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 constexpr size_t kTokenShardCount = 16;
 
@@ -10,4 +10,4 @@ constexpr size_t kTokenShardCount = 16;
 // Of several active members with one name, only the newest is a candidate.
 void assign_token_shards(ClusterView& view);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 
 #include <limits>
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 proto::ClusterMember encode_member(Incarnation incarnation, const Member& member) {
   proto::ClusterMember message;
@@ -154,4 +154,4 @@ Result<ClusterView> decode_view(const proto::ClusterViewDelta& message) {
   return view;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 #include "cluster/cluster_view.h"
 #include "proto/cluster.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Upper bound of the length of a member's name and of its host, in bytes.
 constexpr size_t kMaxMemberNameLength = 96;
@@ -26,4 +26,4 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
 proto::ClusterViewDelta encode_view(const ClusterView& view);
 Result<ClusterView> decode_view(const proto::ClusterViewDelta& message);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

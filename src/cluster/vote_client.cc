@@ -2,7 +2,7 @@
 
 #include "block/disk_peer.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 struct VoteClient::Round {
   size_t finished_count = 0;
@@ -13,12 +13,13 @@ struct VoteClient::Round {
   Condition changed;
 };
 
-VoteClient::VoteClient(const Environment& environment, RpcClient& rpc, CandidateId candidate)
+VoteClient::VoteClient(const Environment& environment, rpc::RpcClient& rpc, CandidateId candidate)
     : environment_(environment),
       rpc_(rpc),
       candidate_(candidate),
       timing_(environment.config),
-      replicas_(get_replica_set(environment.config, kClusterRecordKey.space, kClusterRecordKey.owner)) {}
+      replicas_(
+          block::get_replica_set(environment.config, kClusterRecordKey.space, kClusterRecordKey.owner)) {}
 
 Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action action, const DiskTable* disks) {
   Runtime& runtime = environment_.runtime;
@@ -31,7 +32,7 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
   TaskGroup group(runtime);
   const DiskTable& table = disks != nullptr ? *disks : environment_.disk_directory.get_table();
   for (const DiskId disk : replicas_)
-    group.spawn(ask_replica(get_disk_peer(environment_.config, table, disk), request, round));
+    group.spawn(ask_replica(block::get_disk_peer(environment_.config, table, disk), request, round));
 
   const size_t majority = replicas_.size() / 2 + 1;
   const size_t& usable_count =
@@ -52,7 +53,7 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
       .retry_time = runtime.get_time() + (has_retry_delay ? round.retry_delay : timing_.retry_interval)};
 }
 
-Task<> VoteClient::ask_replica(Peer replica, const proto::LeaderVoteRequest& request, Round& round) {
+Task<> VoteClient::ask_replica(rpc::Peer replica, const proto::LeaderVoteRequest& request, Round& round) {
   const Result<proto::LeaderVoteReply> reply = co_await rpc_.call<proto::LeaderVoteReply>(replica, request);
   ++round.finished_count;
   round.changed.notify_all();
@@ -68,4 +69,4 @@ Task<> VoteClient::ask_replica(Peer replica, const proto::LeaderVoteRequest& req
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

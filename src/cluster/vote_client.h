@@ -4,7 +4,7 @@
 #include "cluster/lease_timing.h"
 #include "proto/cluster.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // The outcome of one request to every replica of the cluster record.
 struct VoteTally {
@@ -24,7 +24,7 @@ struct VoteTally {
 // One candidate's requests to the VoteServices.
 class VoteClient {
  public:
-  VoteClient(const Environment& environment, RpcClient& rpc, CandidateId candidate);
+  VoteClient(const Environment& environment, rpc::RpcClient& rpc, CandidateId candidate);
 
   // Returns as soon as the outcome is known, and after half of the lease period at the latest.
   // Votes that support a term come from the addresses in its record, `disks`: the process at a replaced
@@ -34,14 +34,14 @@ class VoteClient {
  private:
   struct Round;
 
-  Task<> ask_replica(Peer replica, const proto::LeaderVoteRequest& request, Round& round);
+  Task<> ask_replica(rpc::Peer replica, const proto::LeaderVoteRequest& request, Round& round);
 
   Environment environment_;
-  RpcClient& rpc_;
+  rpc::RpcClient& rpc_;
   const CandidateId candidate_;
   const LeaseTiming timing_;
   const std::vector<DiskId> replicas_;
   uint64_t sequence_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -2,9 +2,9 @@
 
 #include "cluster/lease_timing.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
-VoteService::VoteService(const Environment& environment, RpcServer& server)
+VoteService::VoteService(const Environment& environment, rpc::RpcServer& server)
     : runtime_(environment.runtime),
       vote_duration_(add_drift_margin(LeaseTiming(environment.config).leader.duration)),
       uncertainty_end_(runtime_.get_time() +
@@ -14,7 +14,7 @@ VoteService::VoteService(const Environment& environment, RpcServer& server)
 }
 
 Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::LeaderVoteRequest& request,
-                                                              CallContext&) {
+                                                              rpc::CallContext&) {
   const TimePoint now = runtime_.get_time();
   const bool is_holder = request.candidate() == holder_;
   const bool is_available = is_holder || now >= vote_end_;
@@ -34,4 +34,4 @@ Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::Leade
   co_return reply;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

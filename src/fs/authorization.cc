@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // __FMODE_EXEC: the kernel opens the file in order to execute it.
@@ -26,7 +26,7 @@ bool is_approved(const Credentials& caller, const Attributes& inode) {
 }
 
 Result<const Privileges*> get_privileges(const Credentials& caller) {
-  if (!caller.privileges) return make_error(kIncompleteCredentialsError);
+  if (!caller.privileges) return make_error(ClusterError::kIncompleteCredentials);
   return &*caller.privileges;
 }
 
@@ -205,7 +205,7 @@ Result<Permissions> compute_new_permissions(const Credentials& caller, const Att
 
 Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attributes& inode) {
   if ((inode.mode & (S_ISUID | S_ISGID)) == 0) return inode.mode;
-  if (!caller.keeps_set_id_bits) return make_error(kIncompleteCredentialsError);
+  if (!caller.keeps_set_id_bits) return make_error(ClusterError::kIncompleteCredentials);
   return *caller.keeps_set_id_bits ? inode.mode : clear_set_id_bits(caller, inode);
 }
 
@@ -217,4 +217,4 @@ Result<Permissions> authorize_attribute_changes(const Credentials& caller, const
                      changes.group_id.value_or(inode.group_id)};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

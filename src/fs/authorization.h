@@ -5,8 +5,8 @@
 #include "fs/types.h"
 
 // The permission rules of Linux, with its errno values, as pure functions. Each fails with
-// kIncompleteCredentialsError if its result depends on a member that `caller` lacks.
-namespace gyrefs {
+// kIncompleteCredentials if its result depends on a member that `caller` lacks.
+namespace gyrefs::fs {
 
 Permissions get_permissions(const Attributes& inode);
 
@@ -34,4 +34,4 @@ Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attri
 Result<Permissions> authorize_attribute_changes(const Credentials& caller, const Attributes& inode,
                                                 const AttributeChanges& changes);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

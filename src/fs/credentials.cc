@@ -2,7 +2,7 @@
 
 #include "proto/fs.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 using IdRangeMessages = google::protobuf::RepeatedPtrField<proto::Credentials::IdRange>;
@@ -62,4 +62,4 @@ Credentials parse_credentials(const proto::Credentials& message) {
   return credentials;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -8,14 +8,11 @@
 #include "base/range.h"
 #include "base/types.h"
 
-namespace gyrefs {
-
-namespace proto {
+namespace gyrefs::proto {
 class Credentials;
-}
+}  // namespace gyrefs::proto
 
-// The error of an operation whose result depends on a member that its Credentials lack. Nothing has changed.
-constexpr int kIncompleteCredentialsError = ENOKEY;
+namespace gyrefs::fs {
 
 // The attributes of an inode on which permission checks depend.
 struct Permissions {
@@ -54,4 +51,4 @@ struct Credentials {
 proto::Credentials serialize_credentials(const Credentials& credentials);
 Credentials parse_credentials(const proto::Credentials& message);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

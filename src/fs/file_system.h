@@ -7,10 +7,10 @@
 #include "fs/credentials.h"
 #include "fs/move_permit.h"
 #include "fs/types.h"
-#include "space/extent_store.h"
+#include "space/client/extent_store.h"
 #include "token/lock_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 struct FileInspection;
 
@@ -68,7 +68,7 @@ class FileSystem {
   // The watchers of a directory that is renamed without the permit may be updated only after the call, if
   // they are renaming or removing a directory themselves.
   virtual Task<Result<std::shared_ptr<MovePermit>>> get_move_permit() = 0;
-  // Returns null if no other node watches one of `directories`. Fails with EAGAIN if the permit is in use.
+  // Returns null if no other node watches one of `directories`. Fails with kConflict if the permit is in use.
   virtual Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(
       std::vector<InodeId> directories) = 0;
 
@@ -102,12 +102,13 @@ class FileSystem {
   virtual Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) = 0;
 
   // As in LockClient. The inode of `lock` is that of `file`.
-  virtual Task<Status> set_lock(FileHandle file, FileLock lock, Event* cancellation) = 0;
-  virtual Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) = 0;
+  virtual Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) = 0;
+  virtual Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
+                                                                             token::FileLock lock) = 0;
 
-  virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
+  virtual Task<Result<space::SpaceUsage>> get_space_usage() = 0;
   // Returns the token holders, and the block map from `offset` on.
   virtual Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 
 #include "base/range.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {
   ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));
@@ -56,4 +56,4 @@ void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_s
   record_change(record, time);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

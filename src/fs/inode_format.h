@@ -8,7 +8,7 @@
 #include "fs/types.h"
 #include "proto/fs.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // The first byte of each key in an inode's object.
 enum class KeyPrefix : char {
@@ -55,4 +55,4 @@ void record_change(proto::Inode& record, WallTime time);
 // Applies the size and time of a change of the contents. A `time` of 0 leaves the times unchanged.
 void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_size = 0);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

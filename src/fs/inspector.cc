@@ -7,7 +7,7 @@
 #include "fs/client/file_reader.h"
 #include "space/space_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr int kMaxListedWaitCount = 64;
@@ -16,7 +16,7 @@ constexpr int kMaxPathDepth = 64;
 
 }  // namespace
 
-Inspector::Inspector(const NodeContext& context, RpcServer& server, InodeCache& inodes)
+Inspector::Inspector(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context),
       inodes_(inodes),
       gauges_(context.metrics.register_gauges([this](GaugeList& gauges) {
@@ -31,7 +31,7 @@ Inspector::Inspector(const NodeContext& context, RpcServer& server, InodeCache& 
 Task<Result<FileInspection>> Inspector::inspect_file(InodeId id, uint64_t offset) {
   const InodeReference inode = inodes_.get(id);
   FileInspection inspection;
-  CO_ASSIGN_OR_RETURN(inspection.holders, co_await list_token_holders(context_.membership, id));
+  CO_ASSIGN_OR_RETURN(inspection.holders, co_await token::list_token_holders(context_.membership, id));
   if (S_ISREG(inode->type) && offset < kMaxFileSize) {
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await fetch_committed_map(context_, *inode, {offset, kMaxFileSize}));
@@ -51,23 +51,24 @@ Task<Result<FileInspection>> Inspector::inspect_file(InodeId id, uint64_t offset
 Task<Status> Inspector::load_layouts(FileInspection& inspection) {
   proto::SpaceLookupRequest request;
   for (const Mapping& mapping : inspection.mappings) {
-    if (mapping.kind == Mapping::Kind::kExtent) *request.add_extents() = encode_extent(mapping.get_extent());
+    if (mapping.kind == Mapping::Kind::kExtent)
+      *request.add_extents() = space::encode_extent(mapping.get_extent());
   }
-  SpaceClient space(context_, context_.membership);
+  space::SpaceClient space(context_, context_.membership);
   const auto reply = co_await space.call<proto::SpaceLookupReply>(std::move(request));
   for (const proto::SpaceLookupResult& result : reply.results()) {
     if (!result.has_layout()) continue;
-    CO_ASSIGN_OR_RETURN(const RegionLayout layout, decode_layout(result.layout()));
+    CO_ASSIGN_OR_RETURN(const space::RegionLayout layout, space::decode_layout(result.layout()));
     inspection.layouts[layout.id] = layout;
   }
   co_return Status();
 }
 
 Task<Result<proto::ListMemberWaitsReply>> Inspector::list_waits(const proto::ListMemberWaitsRequest& request,
-                                                                CallContext& /*call*/) {
+                                                                rpc::CallContext& /*call*/) {
   proto::ListMemberWaitsReply reply;
   std::set<InodeId> inodes(request.inodes().begin(), request.inodes().end());
-  for (const RemoteWait& wait : context_.tokens.get_remote_waits()) {
+  for (const token::RemoteWait& wait : context_.tokens.get_remote_waits()) {
     if (reply.waits_size() == kMaxListedWaitCount) break;
     if (wait.peer == kNoIncarnation || wait.peer == context_.membership.get_incarnation()) continue;
     proto::ListMemberWaitsReply::Wait& entry = *reply.add_waits();
@@ -101,4 +102,4 @@ std::string Inspector::get_cached_path(InodeId id) const {
   return path;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

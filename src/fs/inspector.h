@@ -3,18 +3,18 @@
 #include "fs/client/inode_cache.h"
 #include "fs/file_inspection.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Answers an administrator's questions about a node's waits and about files. Revokes no token.
 class Inspector {
  public:
-  Inspector(const NodeContext& context, RpcServer& server, InodeCache& inodes);
+  Inspector(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes);
 
   Task<Result<FileInspection>> inspect_file(InodeId id, uint64_t offset);
 
  private:
   Task<Result<proto::ListMemberWaitsReply>> list_waits(const proto::ListMemberWaitsRequest& request,
-                                                       CallContext& call);
+                                                       rpc::CallContext& call);
   // Returns the path by which this node last reached `id`, or an empty string. It starts with "..." if an
   // ancestor is no longer cached.
   std::string get_cached_path(InodeId id) const;
@@ -23,7 +23,7 @@ class Inspector {
   NodeContext context_;
   InodeCache& inodes_;
   GaugeRegistration gauges_;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

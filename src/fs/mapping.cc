@@ -1,6 +1,6 @@
 #include "fs/mapping.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Mapping Mapping::make_inline(uint64_t offset, Buffer data) {
   return {.range = {offset, offset + data.size()}, .kind = Kind::kInline, .data = std::move(data)};
@@ -33,9 +33,9 @@ Mapping Mapping::get_slice(Range part) const {
           .data = kind == Kind::kInline ? data.get_slice(skipped_bytes, part.get_length()) : Buffer()};
 }
 
-std::vector<Mapping> map_extents(uint64_t offset, const std::vector<Extent>& extents) {
+std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Extent>& extents) {
   std::vector<Mapping> mappings;
-  for (const Extent& extent : extents) {
+  for (const space::Extent& extent : extents) {
     mappings.push_back({.range = {offset, offset + extent.length},
                         .kind = Mapping::Kind::kExtent,
                         .region = extent.region,
@@ -49,7 +49,7 @@ void serialize_mappings(const std::vector<Mapping>& mappings, MappingMessages& m
   for (const Mapping& mapping : mappings) mapping.serialize(*messages.Add());
 }
 
-void collect_extents(const MappingMessages& messages, std::vector<Extent>& extents) {
+void collect_extents(const MappingMessages& messages, std::vector<space::Extent>& extents) {
   for (const proto::FileMapping& message : messages) {
     if (message.has_region()) extents.push_back(Mapping::parse(message).get_extent());
   }
@@ -120,4 +120,4 @@ std::vector<Range> MappingSet::get_gaps(Range window) const {
   return gaps;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

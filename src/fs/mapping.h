@@ -9,7 +9,7 @@
 #include "proto/fs.pb.h"
 #include "space/extent.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // A contiguous run of at most this size is stored in the block map, because an extent takes a whole row.
 constexpr uint64_t kInlineDataLimit = 2 * kKiB;
@@ -24,7 +24,7 @@ struct Mapping {
 
   // `part` is within `range`.
   Mapping get_slice(Range part) const;
-  Extent get_extent() const { return {region, region_offset, range.get_length()}; }
+  space::Extent get_extent() const { return {region, region_offset, range.get_length()}; }
 
   Range range;
   Kind kind = Kind::kHole;
@@ -36,10 +36,10 @@ struct Mapping {
 using MappingMessages = google::protobuf::RepeatedPtrField<proto::FileMapping>;
 
 // Returns the mappings that place `extents` one after another from the file offset `offset`.
-std::vector<Mapping> map_extents(uint64_t offset, const std::vector<Extent>& extents);
+std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Extent>& extents);
 void serialize_mappings(const std::vector<Mapping>& mappings, MappingMessages& messages);
 // Adds the extents that `messages` refer to.
-void collect_extents(const MappingMessages& messages, std::vector<Extent>& extents);
+void collect_extents(const MappingMessages& messages, std::vector<space::Extent>& extents);
 // Joins the adjacent inline mappings of the sorted `mappings`, and omits all others.
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings);
 
@@ -65,4 +65,4 @@ class MappingSet {
   uint64_t memory_bytes_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

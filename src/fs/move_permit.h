@@ -4,7 +4,7 @@
 
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // The exclusive right to rename directories that other nodes watch. It ends with its destruction, with its
 // incarnation, or at `expiry_time`.
@@ -15,4 +15,4 @@ struct MovePermit {
   std::shared_ptr<Event> released = std::make_shared<Event>();
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

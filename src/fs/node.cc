@@ -5,7 +5,7 @@
 #include "base/invariant.h"
 #include "fs/node_instance.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 struct Completion {
@@ -26,7 +26,7 @@ Task<> run_to_completion(Task<> task, std::unique_ptr<Completion, SignalEnd> com
 
 }  // namespace
 
-Node::Node(const Environment& environment, RpcServer& server, std::string name, MemberRole role,
+Node::Node(const Environment& environment, rpc::RpcServer& server, std::string name, cluster::MemberRole role,
            Service service)
     : environment_(environment),
       server_(server),
@@ -46,7 +46,7 @@ void Node::set_kernel_cache_listener(KernelCacheListener* listener) {
   if (instance_ != nullptr) instance_->get_inodes().set_kernel_cache_listener(listener);
 }
 
-void Node::set_lease_listener(LeaseListener* listener) {
+void Node::set_lease_listener(cluster::LeaseListener* listener) {
   lease_listener_ = listener;
   if (instance_ != nullptr) instance_->get_context().membership.set_lease_listener(listener);
 }
@@ -78,7 +78,7 @@ Task<> Node::run_incarnations() {
     {
       TaskGroup tasks(&tasks_);
       const Environment environment = environment_.with_tasks(tasks);
-      const auto membership = co_await join_cluster(environment, server_, name_, role_);
+      const auto membership = co_await cluster::join_cluster(environment, server_, name_, role_);
       const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
       const absl::Cleanup end_incarnation = [&] {
         last_request_lease_end_ =
@@ -123,10 +123,10 @@ Task<> Node::wait_for_request_leases(TimePoint deadline) {
 FileSystem& Node::get_file_system() { return *instance_; }
 
 Task<> Node::confirm_lease() {
-  Membership& membership = instance_->get_context().membership;
+  cluster::Membership& membership = instance_->get_context().membership;
   const TimePoint answer_time = environment_.runtime.get_time();
   if (GYREFS_GUARD(node_lease)) co_await membership.wait_for_lease();
   GYREFS_CHECK_INVARIANT(I7, answer_time < membership.get_lease_end());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

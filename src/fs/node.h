@@ -6,9 +6,12 @@
 #include "fs/file_system.h"
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
-
+namespace gyrefs::cluster {
 class LeaseListener;
+}  // namespace gyrefs::cluster
+
+namespace gyrefs::fs {
+
 class NodeInstance;
 
 // A file system node for the life of a process. It joins the cluster, and rejoins as a new incarnation after
@@ -18,11 +21,11 @@ class Node {
   // Runs in each incarnation, and is cancelled when that ends.
   using Service = std::function<Task<>(NodeInstance&)>;
 
-  Node(const Environment& environment, RpcServer& server, std::string name,
-       MemberRole role = MemberRole::kNode, Service service = nullptr);
+  Node(const Environment& environment, rpc::RpcServer& server, std::string name,
+       cluster::MemberRole role = cluster::MemberRole::kNode, Service service = nullptr);
 
   void set_kernel_cache_listener(KernelCacheListener* listener);
-  void set_lease_listener(LeaseListener* listener);
+  void set_lease_listener(cluster::LeaseListener* listener);
   // Returns kNoIncarnation while the node is no member.
   Incarnation get_incarnation() const;
   // Waits until the node has joined and the root directory exists.
@@ -72,12 +75,12 @@ class Node {
   Task<> confirm_lease();
 
   Environment environment_;
-  RpcServer& server_;
+  rpc::RpcServer& server_;
   std::string name_;
-  MemberRole role_;
+  cluster::MemberRole role_;
   Service service_;
   KernelCacheListener* listener_ = nullptr;
-  LeaseListener* lease_listener_ = nullptr;
+  cluster::LeaseListener* lease_listener_ = nullptr;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
   // Of the incarnations that have ended.
@@ -86,4 +89,4 @@ class Node {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

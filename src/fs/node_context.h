@@ -3,10 +3,10 @@
 #include "block/versioned_store.h"
 #include "cluster/membership.h"
 #include "fs/request_leases.h"
-#include "space/extent_store.h"
+#include "space/client/extent_store.h"
 #include "token/token_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // How a change may add metadata. Removals and truncations need no space: they have a reserve (I11).
 enum class MetadataUse : uint8_t {
@@ -17,10 +17,10 @@ enum class MetadataUse : uint8_t {
 
 // The services of one incarnation on which the file system is built. Copied freely.
 struct NodeContext : Environment {
-  Membership& membership;
-  VersionedStore& blocks;
-  ExtentStore& extents;
-  TokenClient& tokens;
+  cluster::Membership& membership;
+  block::VersionedStore& blocks;
+  space::ExtentStore& extents;
+  token::TokenClient& tokens;
   RequestLeases& request_leases;
 
   // Fails once the deadline of Node::run has passed. A change calls it while it holds the pins and locks that
@@ -45,11 +45,11 @@ struct NodeContext : Environment {
     co_return Status();
   }
   bool is_active(Incarnation incarnation) const {
-    return membership.get_view().get_state(incarnation) == MemberState::kActive;
+    return membership.get_view().get_state(incarnation) == cluster::MemberState::kActive;
   }
   bool is_recovered(Incarnation incarnation) const {
-    return membership.get_view().get_state(incarnation) == MemberState::kRecovered;
+    return membership.get_view().get_state(incarnation) == cluster::MemberState::kRecovered;
   }
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 Range make_read_range(uint64_t offset, uint64_t size) {
@@ -12,7 +12,8 @@ Range make_read_range(uint64_t offset, uint64_t size) {
 
 }  // namespace
 
-NodeInstance::NodeInstance(const Environment& environment, Membership& membership, RpcServer& server)
+NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& membership,
+                           rpc::RpcServer& server)
     : blocks_(environment, membership.get_rpc_client()),
       extents_(environment, membership, server, [this] { return reclaim_space(); }),
       tokens_(environment, membership, server, *this),
@@ -43,7 +44,7 @@ NodeInstance::NodeInstance(const Environment& environment, Membership& membershi
 
 // A node that renews its lease but cannot reach the disks would block every user of its inodes and tokens.
 Task<> NodeInstance::watch_for_isolation() {
-  Membership& membership = context_.membership;
+  cluster::Membership& membership = context_.membership;
   const auto is_up = [&](DiskId disk) { return membership.get_view().disks[disk].is_up; };
   while (true) {
     co_await context_.runtime.sleep_for(context_.config.lease_duration / 4);
@@ -54,19 +55,19 @@ Task<> NodeInstance::watch_for_isolation() {
   }
 }
 
-Task<> NodeInstance::prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) {
-  if (key.kind == TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
+Task<> NodeInstance::prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) {
+  if (key.kind == token::TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
   const InodeReference inode = inodes_.find(key.inode);
   // A new metanode looks for dirty writes, delegations and watchers among the holders of the open token.
-  if (inode != nullptr && (key.kind == TokenKind::kData || key.kind == TokenKind::kOpen)) {
+  if (inode != nullptr && (key.kind == token::TokenKind::kData || key.kind == token::TokenKind::kOpen)) {
     if (GYREFS_GUARD(revoke_flush)) co_await flusher_.flush(inode);
-    GYREFS_CHECK_INVARIANT(I5, key.kind != TokenKind::kData || !inode->dirty.overlaps(range));
+    GYREFS_CHECK_INVARIANT(I5, key.kind != token::TokenKind::kData || !inode->dirty.overlaps(range));
     if (GYREFS_GUARD(revoked_delegation)) inode->publication.drop_delegation();
-    if (key.kind == TokenKind::kOpen) inode->publication.is_registered = false;
+    if (key.kind == token::TokenKind::kOpen) inode->publication.is_registered = false;
   }
-  if (retained_mode != TokenMode::kNone) co_return;
-  if (key.kind == TokenKind::kAttributes && inode != nullptr) inode->drop_attributes();
-  if (key.kind != TokenKind::kData) co_return;
+  if (retained_mode != token::TokenMode::kNone) co_return;
+  if (key.kind == token::TokenKind::kAttributes && inode != nullptr) inode->drop_attributes();
+  if (key.kind != token::TokenKind::kData) co_return;
   if (inode != nullptr) {
     inode->drop_size(range);
     inode->mappings.erase(range);
@@ -199,7 +200,8 @@ Task<Status> NodeInstance::clear_privileges(FileHandle file, Credentials caller)
 Task<Status> NodeInstance::flush(FileHandle file) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   // A stat asks the only writer for its dirty bytes, so the block count is exact without a flush.
-  if (tokens_.get_held_range({file.inode, TokenKind::kData}, TokenMode::kWrite, 0) != kWholeRange)
+  if (tokens_.get_held_range({file.inode, token::TokenKind::kData}, token::TokenMode::kWrite, 0) !=
+      kWholeRange)
     co_await flusher_.flush(open_file.inode);
   co_return Status();
 }
@@ -214,7 +216,7 @@ Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hol
     // Redirect-on-write cannot reserve sectors for later writes, but a request that cannot fit now is
     // refused.
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(file.inode));
-    const SpaceUsage usage = co_await extents_.get_usage();
+    const space::SpaceUsage usage = co_await extents_.get_usage();
     if (range.get_length() > usage.free_bytes + attributes.allocated_bytes) co_return make_error(ENOSPC);
   }
   co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end);
@@ -227,22 +229,23 @@ Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, Seek
   co_return position;
 }
 
-Task<Status> NodeInstance::set_lock(FileHandle file, FileLock lock, Event* cancellation) {
+Task<Status> NodeInstance::set_lock(FileHandle file, token::FileLock lock, Event* cancellation) {
   CO_RETURN_IF_ERROR(files_.find(file));
   lock.inode = file.inode;
-  if (lock.mode == TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
+  if (lock.mode == token::TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
     co_return Status();
   co_return co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline());
 }
 
-Task<Result<std::optional<FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file, FileLock lock) {
+Task<Result<std::optional<token::FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file,
+                                                                                 token::FileLock lock) {
   CO_RETURN_IF_ERROR(files_.find(file));
   lock.inode = file.inode;
   co_return co_await locks_.find_conflict(lock);
 }
 
-Task<Result<SpaceUsage>> NodeInstance::get_space_usage() {
-  SpaceUsage usage = co_await extents_.get_usage();
+Task<Result<space::SpaceUsage>> NodeInstance::get_space_usage() {
+  space::SpaceUsage usage = co_await extents_.get_usage();
   if (blocks_.is_nearly_full()) usage.free_bytes = 0;
   co_return usage;
 }
@@ -251,4 +254,4 @@ Task<Result<FileInspection>> NodeInstance::inspect_file(InodeId inode, uint64_t 
   return inspector_.inspect_file(inode, offset);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,21 +1,21 @@
 #pragma once
 
-#include "block/versioned_client.h"
+#include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // All the state of one incarnation of a node.
-class NodeInstance final : public FileSystem, RevokeHandler {
+class NodeInstance final : public FileSystem, token::RevokeHandler {
  public:
-  NodeInstance(const Environment& environment, Membership& membership, RpcServer& server);
+  NodeInstance(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
 
   const NodeContext& get_context() const { return context_; }
-  ObjectStore& get_objects() { return objects_; }
+  storage::ObjectStore& get_objects() { return objects_; }
   InodeCache& get_inodes() { return inodes_; }
   Cleaner& get_cleaner() { return cleaner_; }
   bool has_background_work() const { return !cleaner_.is_idle() || metanode_.is_compacting(); }
@@ -55,21 +55,22 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   Task<Status> flush(FileHandle file) override;
   Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;
   Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) override;
-  Task<Status> set_lock(FileHandle file, FileLock lock, Event* cancellation) override;
-  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileHandle file, FileLock lock) override;
-  Task<Result<SpaceUsage>> get_space_usage() override;
+  Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) override;
+  Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
+                                                                     token::FileLock lock) override;
+  Task<Result<space::SpaceUsage>> get_space_usage() override;
   Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) override;
 
  private:
-  Task<> prepare_revoke(TokenKey key, Range range, TokenMode retained_mode) override;
+  Task<> prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) override;
   Task<> reclaim_space();
   Task<> watch_for_isolation();
 
-  VersionedClient blocks_;
-  ExtentStore extents_;
-  TokenClient tokens_;
-  LockClient locks_;
-  ObjectStore objects_;
+  block::VersionedClient blocks_;
+  space::ExtentStore extents_;
+  token::TokenClient tokens_;
+  token::LockClient locks_;
+  storage::ObjectStore objects_;
   RequestLeases request_leases_;
   NodeContext context_;
 
@@ -94,4 +95,4 @@ class NodeInstance final : public FileSystem, RevokeHandler {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

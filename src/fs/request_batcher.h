@@ -6,7 +6,7 @@
 #include "runtime/environment.h"
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Folds concurrent requests on one inode into batches, which run one at a time. A request never joins a batch
 // that has started.
@@ -52,4 +52,4 @@ class RequestBatcher {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -6,7 +6,7 @@
 #include "cluster/membership.h"
 #include "proto/fs.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Keeps a change that is sent to a metanode from taking effect after its call has failed (I14).
 //
@@ -38,7 +38,7 @@ class RequestLeases {
     TimePoint lease_end_ = TimePoint::min();
   };
 
-  RequestLeases(const Environment& environment, Membership& membership, RpcServer& server);
+  RequestLeases(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
 
   // Reads the clock of `metanode` unless a recent sample exists. Without one, a lease has ended on arrival.
   Task<> sample_clock(Incarnation metanode);
@@ -46,7 +46,7 @@ class RequestLeases {
   TimePoint get_last_lease_end() const { return last_lease_end_; }
 
   // For the metanode, which keeps its locks from before the call until the change is applied. Fails with
-  // ECANCELED if the sender's call has failed, and with ECONNRESET if the sender does not answer.
+  // kRequestExpired if the sender's call has failed, and with kUnreachable if the sender does not answer.
   Task<Status> check_lease(Incarnation sender, const proto::RequestLease& lease);
   // Returns true if check_lease would succeed without a message.
   bool is_unexpired(const proto::RequestLease& lease) const;
@@ -61,18 +61,19 @@ class RequestLeases {
   int64_t read_clock() const { return environment_.runtime.get_time().time_since_epoch().count(); }
   void store_sample(Incarnation member, int64_t clock);
 
-  Task<Result<proto::ReadClockReply>> report_clock(const proto::ReadClockRequest& request, CallContext& call);
+  Task<Result<proto::ReadClockReply>> report_clock(const proto::ReadClockRequest& request,
+                                                   rpc::CallContext& call);
   Task<Result<proto::ConfirmChangeReply>> confirm_change(const proto::ConfirmChangeRequest& request,
-                                                         CallContext& call);
+                                                         rpc::CallContext& call);
 
   Environment environment_;
-  Membership& membership_;
+  cluster::Membership& membership_;
   std::map<Incarnation, ClockSample> clock_samples_;
   // By request id.
   std::map<uint64_t, TimePoint> deadlines_;
   uint64_t last_request_id_ = 0;
   TimePoint last_lease_end_ = TimePoint::min();
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include <compare>
 #include <cstdint>
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // A size that a file has had. The size only rises within a generation, so later versions compare greater.
 struct SizeVersion {
@@ -13,4 +13,4 @@ struct SizeVersion {
   uint64_t size = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 constexpr size_t kMaxNameLength = 255;
 constexpr uint64_t kMaxFileSize = (uint64_t{1} << 63) - 1;
@@ -83,4 +83,4 @@ enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace
 enum class WriteMode : uint8_t { kOverwrite, kOnlyUnwritten };
 enum class SeekTarget : uint8_t { kData, kHole };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 #include "fs/inode_format.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kConcurrentInodeCount = 64;
@@ -33,10 +33,11 @@ Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& s
 
 Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer,
                               Epoch epoch) {
-  SealedLog log = co_await seal_log(context, context.blocks, KeySpace::kWriteLog, writer, epoch);
+  storage::SealedLog log =
+      co_await storage::seal_log(context, context.blocks, block::KeySpace::kWriteLog, writer, epoch);
   CO_RETURN_IF_ERROR(log.status);
   std::map<InodeId, InodeRecords> records_by_inode;
-  std::vector<Extent> logged_extents;
+  std::vector<space::Extent> logged_extents;
   for (const std::string& bytes : log.records) {
     CO_ASSIGN_OR_RETURN(auto record, parse_stored<proto::WriteRecord>(bytes));
     collect_extents(record.mappings(), logged_extents);
@@ -62,4 +63,4 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "fs/client/inode_cache.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Seals the write ring of the fenced incarnation `writer`, sends its dirty writes to their metanodes as it
 // would have, and releases its regions. Needs no token but metanode tokens (I12). Repeatable with a higher
@@ -10,4 +10,4 @@ namespace gyrefs {
 Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer,
                               Epoch epoch);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

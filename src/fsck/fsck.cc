@@ -9,7 +9,7 @@
 #include "space/space_client.h"
 #include "storage/object_inspection.h"
 
-namespace gyrefs {
+namespace gyrefs::fsck {
 namespace {
 
 constexpr size_t kConcurrentObjectCount = 64;
@@ -17,14 +17,14 @@ constexpr size_t kConcurrentRegionCount = 16;
 
 class Checker {
  public:
-  explicit Checker(const NodeContext& context)
+  explicit Checker(const fs::NodeContext& context)
       : context_(context), view_(context.membership.get_view()), space_(context, context.membership) {}
 
   Task<Result<FsckReport>> run() {
     CO_RETURN_IF_ERROR(co_await wait_until_quiet());
     const Incarnation next_incarnation = view_.next_incarnation;
     std::map<ObjectId, std::vector<uint64_t>> blocks_by_object;
-    for (const BlockKey& key : co_await context_.blocks.list_keys(KeySpace::kObject)) {
+    for (const block::BlockKey& key : co_await context_.blocks.list_keys(block::KeySpace::kObject)) {
       blocks_by_object[key.owner].push_back(key.index);
     }
     co_await visit_concurrently(blocks_by_object, kConcurrentObjectCount, &Checker::check_object);
@@ -34,7 +34,7 @@ class Checker {
     const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
     if (view_.next_incarnation != next_incarnation || get_widening_progress(status) != widening_progress_) {
       context_.count_event("probe_fsck_repeated");
-      co_return make_error(EAGAIN);
+      co_return make_error(ClusterError::kConflict);
     }
     report_.inode_count = inodes_.get_inode_count();
     report_.data_bytes = inodes_.get_data_bytes();
@@ -55,10 +55,11 @@ class Checker {
     for (;; co_await context_.runtime.sleep_for(50ms)) {
       const auto other = std::ranges::find_if(view_.members, [&](const auto& entry) {
         return entry.first != context_.membership.get_incarnation() &&
-               (entry.second.role == MemberRole::kNode || entry.second.state != MemberState::kActive);
+               (entry.second.role == cluster::MemberRole::kNode ||
+                entry.second.state != cluster::MemberState::kActive);
       });
       if (other != view_.members.end()) {
-        if (other->second.state == MemberState::kActive && context_.runtime.get_time() > deadline) {
+        if (other->second.state == cluster::MemberState::kActive && context_.runtime.get_time() > deadline) {
           co_return make_error(
               EBUSY, fmt::format("node {} is mounted; unmount every node first", other->second.name));
         }
@@ -67,7 +68,7 @@ class Checker {
       // Repair is awaited only if it can finish.
       const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
       widening_progress_ = get_widening_progress(status);
-      const bool are_disks_up = find_failed_groups(view_).empty();
+      const bool are_disks_up = cluster::find_failed_groups(view_).empty();
       if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
                        : context_.runtime.get_time() < deadline) {
         continue;
@@ -103,17 +104,18 @@ class Checker {
   }
 
   Task<> check_object(ObjectId id, const std::vector<uint64_t>& block_indexes) {
-    const ObjectInspection object = co_await inspect_object(context_.runtime, context_.blocks, id);
+    const storage::ObjectInspection object =
+        co_await storage::inspect_object(context_.runtime, context_.blocks, id);
     add_problems(object.errors);
     for (const uint64_t index : block_indexes) {
       const Range block{index, index + 1};
       if (index == 0 || object.reachable_pages.contains(block) || object.garbage_pages.contains(block))
         continue;
-      co_await check_absent({KeySpace::kObject, id, index}, "page of object");
+      co_await check_absent({block::KeySpace::kObject, id, index}, "page of object");
     }
     if (!object.exists) co_return;
     if (id != kRegionTableObject) co_return inodes_.add_inode(id, object.header, object.entries);
-    auto table = parse_region_table(view_.disk_table, object.header, object.entries);
+    auto table = space::parse_region_table(view_.disk_table, object.header, object.entries);
     if (table.ok()) {
       table_ = *std::move(table);
     } else {
@@ -121,14 +123,14 @@ class Checker {
     }
   }
 
-  Task<> check_absent(BlockKey key, std::string_view description) {
+  Task<> check_absent(block::BlockKey key, std::string_view description) {
     if (!(co_await context_.blocks.read(key)).value) co_return;
     report_.problems.push_back(fmt::format("block {} is a leaked {} {}", key.index, description, key.owner));
   }
 
   Task<> check_logs() {
-    for (const KeySpace ring : {KeySpace::kWriteLog, KeySpace::kMetadataLog}) {
-      for (const BlockKey& key : co_await context_.blocks.list_keys(ring)) {
+    for (const block::KeySpace ring : {block::KeySpace::kWriteLog, block::KeySpace::kMetadataLog}) {
+      for (const block::BlockKey& key : co_await context_.blocks.list_keys(ring)) {
         if (!view_.members.contains(key.owner)) co_await check_absent(key, "log block of incarnation");
       }
     }
@@ -136,46 +138,48 @@ class Checker {
 
   Task<> check_space() {
     report_.region_count = table_.regions.size();
-    add_problems(check_region_table(view_.disk_table, table_));
+    add_problems(space::check_region_table(view_.disk_table, table_));
     std::map<RegionId, RangeSet> live_bytes;
     for (const auto& [id, region] : table_.regions) live_bytes[id] = region.live_bytes;
     inodes_.check_allocation(live_bytes);
     co_await visit_concurrently(table_.regions, kConcurrentRegionCount, &Checker::check_region);
   }
 
-  Task<> check_region(RegionId /*id*/, const Region& region) {
-    add_problems(co_await check_region_data(context_.runtime, sectors_, region));
+  Task<> check_region(RegionId /*id*/, const space::Region& region) {
+    add_problems(co_await space::check_region_data(context_.runtime, sectors_, region));
   }
 
   void add_problems(const std::vector<std::string>& problems) {
     report_.problems.insert(report_.problems.end(), problems.begin(), problems.end());
   }
 
-  const NodeContext& context_;
-  const ClusterView& view_;
-  SpaceClient space_;
-  BlockClient sectors_{context_, context_.membership.get_rpc_client()};
+  const fs::NodeContext& context_;
+  const cluster::ClusterView& view_;
+  space::SpaceClient space_;
+  block::BlockClient sectors_{context_, context_.membership.get_rpc_client()};
   FsckReport report_;
   InodeChecker inodes_{report_.problems};
-  RegionTableContents table_;
+  space::RegionTableContents table_;
   WideningProgress widening_progress_;
 };
 
 }  // namespace
 
-Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& server) {
+Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServer& server) {
   Result<FsckReport> report;
   Event finished;
-  Node node(environment, server, "fsck", MemberRole::kNode, [&](NodeInstance& instance) -> Task<> {
-    // A member that joined during a check, or the widening of a region, may have changed what it read.
-    do {
-      report = co_await Checker(instance.get_context()).run();
-    } while (get_error_number(report.status()) == EAGAIN);
-    finished.set();
-  });
+  fs::Node node(environment, server, "fsck", cluster::MemberRole::kNode,
+                [&](fs::NodeInstance& instance) -> Task<> {
+                  // A member that joined during a check, or the widening of a region, may have changed what
+                  // it read.
+                  do {
+                    report = co_await Checker(instance.get_context()).run();
+                  } while (has_error(report, ClusterError::kConflict));
+                  finished.set();
+                });
   co_await finished.wait();
   co_await node.shut_down();
   co_return report;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fsck

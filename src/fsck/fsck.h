@@ -5,7 +5,7 @@
 
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::fsck {
 
 struct FsckReport {
   // Empty if the file system is clean.
@@ -17,6 +17,6 @@ struct FsckReport {
 
 // Checks a file system whose block servers and managers run. It joins the cluster, lets recovery and repair
 // finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted.
-Task<Result<FsckReport>> check_file_system(Environment environment, RpcServer& server);
+Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServer& server);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fsck

@@ -5,22 +5,24 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::fsck {
 namespace {
 
-bool has_prefix(const ObjectEntry& entry, KeyPrefix prefix) {
+bool has_prefix(const storage::ObjectEntry& entry, fs::KeyPrefix prefix) {
   return entry.key.starts_with(static_cast<char>(prefix));
 }
 
 }  // namespace
 
-void InodeChecker::add_inode(InodeId id, const std::string& header, const std::vector<ObjectEntry>& entries) {
-  auto record = parse_stored<proto::Inode>(header);
+void InodeChecker::add_inode(InodeId id, const std::string& header,
+                             const std::vector<storage::ObjectEntry>& entries) {
+  auto record = fs::parse_stored<proto::Inode>(header);
   if (!record.ok()) return report(id, "malformed attributes");
   Inode& inode = inodes_[id];
   inode.record = *std::move(record);
-  const bool has_pending_frees = std::ranges::any_of(
-      entries, [](const ObjectEntry& entry) { return has_prefix(entry, KeyPrefix::kPendingFrees); });
+  const bool has_pending_frees = std::ranges::any_of(entries, [](const storage::ObjectEntry& entry) {
+    return has_prefix(entry, fs::KeyPrefix::kPendingFrees);
+  });
   if (inode.record.is_deleted() || inode.record.is_truncating() || has_pending_frees) {
     report(id, "an unfinished deletion, truncation or free");
   }
@@ -29,12 +31,12 @@ void InodeChecker::add_inode(InodeId id, const std::string& header, const std::v
 }
 
 void InodeChecker::check_block_map(InodeId id, const proto::Inode& record,
-                                   const std::vector<ObjectEntry>& entries) {
+                                   const std::vector<storage::ObjectEntry>& entries) {
   uint64_t previous_end = 0;
   uint64_t allocated_bytes = 0;
-  for (const ObjectEntry& entry : entries) {
-    if (!has_prefix(entry, KeyPrefix::kMapping)) continue;
-    const auto mapping = parse_block_map_entry(entry.key, entry.value);
+  for (const storage::ObjectEntry& entry : entries) {
+    if (!has_prefix(entry, fs::KeyPrefix::kMapping)) continue;
+    const auto mapping = fs::parse_block_map_entry(entry.key, entry.value);
     if (!mapping.ok() || !S_ISREG(record.mode())) {
       report(id, "malformed block map entry");
       continue;
@@ -64,15 +66,16 @@ void InodeChecker::add_extent(InodeId id, const proto::FileMapping& mapping) {
 }
 
 // Each entry is stored under its name and under its cookie.
-void InodeChecker::check_directory(InodeId id, Inode& inode, const std::vector<ObjectEntry>& entries) {
+void InodeChecker::check_directory(InodeId id, Inode& inode,
+                                   const std::vector<storage::ObjectEntry>& entries) {
   std::map<std::string, std::string> by_name;
   std::map<std::string, std::string> by_cookie;
-  for (const ObjectEntry& entry : entries) {
-    const bool is_name = has_prefix(entry, KeyPrefix::kName);
-    if (!is_name && !has_prefix(entry, KeyPrefix::kCookie)) continue;
-    auto record = parse_stored<proto::DirectoryRecord>(entry.value);
+  for (const storage::ObjectEntry& entry : entries) {
+    const bool is_name = has_prefix(entry, fs::KeyPrefix::kName);
+    if (!is_name && !has_prefix(entry, fs::KeyPrefix::kCookie)) continue;
+    auto record = fs::parse_stored<proto::DirectoryRecord>(entry.value);
     if (!record.ok() || !S_ISDIR(inode.record.mode()) ||
-        (!is_name && entry.key != make_key(KeyPrefix::kCookie, record->cookie()))) {
+        (!is_name && entry.key != fs::make_key(fs::KeyPrefix::kCookie, record->cookie()))) {
       report(id, "malformed directory entry");
       continue;
     }
@@ -151,4 +154,4 @@ void InodeChecker::report(InodeId id, const std::string& problem) {
   problems_.push_back(fmt::format("inode {}: {}", id, problem));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fsck

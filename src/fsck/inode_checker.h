@@ -8,14 +8,14 @@
 #include "fs/inode_format.h"
 #include "storage/object_store.h"
 
-namespace gyrefs {
+namespace gyrefs::fsck {
 
 // Checks inodes one by one, and then the namespace and the use of space that they add up to.
 class InodeChecker {
  public:
   explicit InodeChecker(std::vector<std::string>& problems) : problems_(problems) {}
 
-  void add_inode(InodeId id, const std::string& header, const std::vector<ObjectEntry>& entries);
+  void add_inode(InodeId id, const std::string& header, const std::vector<storage::ObjectEntry>& entries);
   // Checks link counts, entry types, parents and reachability.
   void check_namespace();
   // Compares the extents of all files with the live bytes of each region.
@@ -31,8 +31,9 @@ class InodeChecker {
     std::vector<std::pair<InodeId, uint32_t>> children;
   };
 
-  void check_block_map(InodeId id, const proto::Inode& record, const std::vector<ObjectEntry>& entries);
-  void check_directory(InodeId id, Inode& inode, const std::vector<ObjectEntry>& entries);
+  void check_block_map(InodeId id, const proto::Inode& record,
+                       const std::vector<storage::ObjectEntry>& entries);
+  void check_directory(InodeId id, Inode& inode, const std::vector<storage::ObjectEntry>& entries);
   void add_extent(InodeId id, const proto::FileMapping& mapping);
   void report(InodeId id, const std::string& problem);
 
@@ -41,4 +42,4 @@ class InodeChecker {
   std::map<RegionId, RangeSet> referenced_bytes_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fsck

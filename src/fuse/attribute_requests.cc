@@ -18,7 +18,7 @@ Status check_attribute_namespace(std::string_view name) {
   return name.starts_with("user.") ? Status() : make_error(EOPNOTSUPP);
 }
 
-bool changes_permissions(const AttributeChanges& changes, const Attributes& attributes) {
+bool changes_permissions(const fs::AttributeChanges& changes, const fs::Attributes& attributes) {
   return (changes.mode && *changes.mode != (attributes.mode & ALLPERMS)) ||
          (changes.user_id && *changes.user_id != attributes.user_id) ||
          (changes.group_id && *changes.group_id != attributes.group_id);
@@ -32,7 +32,7 @@ bool is_chown_call(int64_t number) {
 }
 
 // Fails with EIO if `file` belongs to an earlier incarnation.
-Task<Status> check_handle(FileSystem& file_system, FileHandle file) {
+Task<Status> check_handle(fs::FileSystem& file_system, fs::FileHandle file) {
   co_return (co_await file_system.read(file, 0, 0)).status();
 }
 
@@ -40,17 +40,17 @@ Task<Status> check_handle(FileSystem& file_system, FileHandle file) {
 
 Task<Reply> AttributeRequests::get_attributes(const Request& request) {
   const auto input = request.get_argument<fuse_getattr_in>();
-  std::optional<FileHandle> file;
+  std::optional<fs::FileHandle> file;
   if ((input.getattr_flags & FUSE_GETATTR_FH) != 0) {
     CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
   }
-  const auto fetch_attributes = [file,
-                                 inode = request.inode](FileSystem& file_system) -> Task<Result<Attributes>> {
+  const auto fetch_attributes =
+      [file, inode = request.inode](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
     if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
     co_return co_await file_system.get_attributes(inode);
   };
   KernelNode& node = *request.node;
-  Attributes attributes = node.get_attributes();
+  fs::Attributes attributes = node.get_attributes();
   // The kernel must not get attributes that precede a change of which it has been told.
   for (bool is_current = context_.is_agent_request(request); !is_current;
        is_current = !node.is_newer_than(attributes)) {
@@ -69,8 +69,8 @@ Task<Reply> AttributeRequests::get_attributes(const Request& request) {
 Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
   const InodeId inode = request.inode;
-  const AttributeChanges changes = co_await get_requested_changes(request);
-  std::optional<FileHandle> file;
+  const fs::AttributeChanges changes = co_await get_requested_changes(request);
+  std::optional<fs::FileHandle> file;
   if (changes.size && (input.valid & FATTR_FH) != 0) {
     CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
     if (!co_await is_requested_truncation(request, input.size)) {
@@ -91,16 +91,16 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
     node.has_pending_permission_change = false;
     context_.cache.start_size_correction(request.node);
   };
-  const auto change_attributes = [&](Credentials caller) {
+  const auto change_attributes = [&](fs::Credentials caller) {
     // The kernel has approved only the mode of the request.
     if (changes.mode && *changes.mode != (input.mode & ALLPERMS)) caller.approvals.clear();
-    return context_.run(request, [=](FileSystem& file_system) -> Task<Result<Attributes>> {
+    return context_.run(request, [=](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
       if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
       co_return co_await file_system.set_attributes(inode, changes, caller);
     });
   };
   const AuthorizationScope scope{.keeps_set_id_bits = (input.valid & FATTR_KILL_SUIDGID) == 0};
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                       co_await context_.authorizer.authorize(request, scope, change_attributes));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
@@ -125,9 +125,9 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
 }
 
 // Restores from the system call what the kernel has removed from the request.
-Task<AttributeChanges> AttributeRequests::get_requested_changes(const Request& request) {
+Task<fs::AttributeChanges> AttributeRequests::get_requested_changes(const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
-  AttributeChanges changes = decode_attribute_changes(input);
+  fs::AttributeChanges changes = decode_attribute_changes(input);
   // chown with two ids of -1 sends an empty request, and so does fallocate if the cached mode has a set-id
   // bit.
   const bool is_empty = input.valid == 0;
@@ -166,20 +166,21 @@ Task<Reply> AttributeRequests::get_extended_attribute(const Request& request) {
                            absl::SimpleAtoi(name.substr(kInspectionAttributePrefix.size()), &offset)) {
     const InodeId inode = request.inode;
     CO_ASSIGN_OR_RETURN(const auto inspection,
-                        co_await context_.call(request, &FileSystem::inspect_file, inode, offset));
+                        co_await context_.call(request, &fs::FileSystem::inspect_file, inode, offset));
     co_return make_sized_reply(format_inspection(inode, inspection), input.size);
   }
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, R_OK));
   CO_ASSIGN_OR_RETURN(
       const std::string value,
-      co_await context_.call(request, &FileSystem::get_extended_attribute, request.inode, name));
+      co_await context_.call(request, &fs::FileSystem::get_extended_attribute, request.inode, name));
   co_return make_sized_reply(value, input.size);
 }
 
 Task<Reply> AttributeRequests::list_extended_attributes(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await context_.call(request, &FileSystem::list_extended_attributes, request.inode));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await context_.call(request, &fs::FileSystem::list_extended_attributes, request.inode));
   std::string list;
   for (const std::string& name : names) list.append(name).push_back('\0');
   co_return make_sized_reply(list, request.get_argument<fuse_getxattr_in>().size);
@@ -190,25 +191,26 @@ Task<Reply> AttributeRequests::set_extended_attribute(const Request& request) {
   const std::string name = request.get_string(is_removal ? 0 : FUSE_COMPAT_SETXATTR_IN_SIZE);
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   std::optional<std::string> value;
-  ExtendedAttributeMode mode = ExtendedAttributeMode::kReplace;
+  fs::ExtendedAttributeMode mode = fs::ExtendedAttributeMode::kReplace;
   if (!is_removal) {
     value = request.get_bytes(FUSE_COMPAT_SETXATTR_IN_SIZE + name.size() + 1);
     const uint32_t flags = request.get_argument<fuse_setxattr_in>().flags;
-    if ((flags & XATTR_REPLACE) == 0) mode = ExtendedAttributeMode::kCreateOrReplace;
-    if ((flags & XATTR_CREATE) != 0) mode = ExtendedAttributeMode::kCreate;
+    if ((flags & XATTR_REPLACE) == 0) mode = fs::ExtendedAttributeMode::kCreateOrReplace;
+    if ((flags & XATTR_CREATE) != 0) mode = fs::ExtendedAttributeMode::kCreate;
   }
   co_return make_empty_reply(co_await context_.call_as_caller(
-      request, {}, &FileSystem::set_extended_attribute, request.inode, name, value, mode));
+      request, {}, &fs::FileSystem::set_extended_attribute, request.inode, name, value, mode));
 }
 
 Task<Reply> AttributeRequests::get_space_usage(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const SpaceUsage usage, co_await context_.call(request, &FileSystem::get_space_usage));
+  CO_ASSIGN_OR_RETURN(const space::SpaceUsage usage,
+                      co_await context_.call(request, &fs::FileSystem::get_space_usage));
   // Inode counts of 0 mean that there is no fixed limit.
   co_return make_reply(fuse_statfs_out{.st = {.blocks = usage.total_bytes / kSectorSize,
                                               .bfree = usage.free_bytes / kSectorSize,
                                               .bavail = usage.free_bytes / kSectorSize,
                                               .bsize = kSectorSize,
-                                              .namelen = kMaxNameLength,
+                                              .namelen = fs::kMaxNameLength,
                                               .frsize = kSectorSize}});
 }
 

@@ -18,7 +18,7 @@ class AttributeRequests {
   Task<Reply> get_space_usage(const Request& request);
 
  private:
-  Task<AttributeChanges> get_requested_changes(const Request& request);
+  Task<fs::AttributeChanges> get_requested_changes(const Request& request);
   Task<bool> is_requested_truncation(const Request& request, uint64_t size);
 
   SessionContext context_;

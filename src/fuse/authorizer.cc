@@ -18,8 +18,8 @@ bool has_received_permissions(const Request& request, const KernelNode& node) {
          (S_ISDIR(node.attributes.mode) && request.header.opcode != FUSE_SETATTR);
 }
 
-void add_approval(Credentials& caller, const KernelNode& node) {
-  caller.approvals[node.attributes.inode] = get_permissions(node.attributes);
+void add_approval(fs::Credentials& caller, const KernelNode& node) {
+  caller.approvals[node.attributes.inode] = fs::get_permissions(node.attributes);
 }
 
 Task<Status> make_finished_task(Status status) { co_return status; }
@@ -29,30 +29,30 @@ Task<Status> make_finished_task(Status status) { co_return status; }
 // The kernel has fetched the attributes during this system call, so those of the node are recent enough.
 Task<Status> Authorizer::verify_access(const Request& request, int mask) {
   if (is_checked_by_kernel(request, *request.node)) co_return Status();
-  co_return co_await run_check(request, [&](const Credentials& caller) {
-    return check_access(caller, request.node->attributes, mask);
+  co_return co_await run_check(request, [&](const fs::Credentials& caller) {
+    return fs::check_access(caller, request.node->attributes, mask);
   });
 }
 
 Task<Status> Authorizer::verify_open(const Request& request, uint32_t flags) {
   if (is_checked_by_kernel(request, *request.node)) co_return Status();
-  co_return co_await run_check(request, [&](const Credentials& caller) {
-    return check_open(caller, request.node->attributes, flags);
+  co_return co_await run_check(request, [&](const fs::Credentials& caller) {
+    return fs::check_open(caller, request.node->attributes, flags);
   });
 }
 
-Task<Status> Authorizer::check_existing_file(const Request& request, Attributes file, uint32_t flags) {
+Task<Status> Authorizer::check_existing_file(const Request& request, fs::Attributes file, uint32_t flags) {
   if (S_ISDIR(file.mode)) co_return make_error(EISDIR);
   // Only the kernel can follow a symbolic link or open a special file. It resolves the path again.
   if (!S_ISREG(file.mode)) co_return make_error(ESTALE);
-  co_return co_await run_check(request, [&](const Credentials& caller) {
-    RETURN_IF_ERROR(check_open_with_create(caller, request.node->attributes, file));
-    return check_open(caller, file, flags);
+  co_return co_await run_check(request, [&](const fs::Credentials& caller) {
+    RETURN_IF_ERROR(fs::check_open_with_create(caller, request.node->attributes, file));
+    return fs::check_open(caller, file, flags);
   });
 }
 
 Task<Status> Authorizer::run_check(const Request& request, Check check) {
-  return authorize(request, {}, [check = std::move(check)](const Credentials& caller) {
+  return authorize(request, {}, [check = std::move(check)](const fs::Credentials& caller) {
     return make_finished_task(check(caller));
   });
 }
@@ -63,8 +63,8 @@ bool Authorizer::is_checked_by_kernel(const Request& request, KernelNode& node) 
   return now >= node.approval_time && has_received_permissions(request, node);
 }
 
-Credentials Authorizer::make_credentials(const Request& request, const AuthorizationScope& scope) const {
-  Credentials caller{request.header.uid, request.header.gid, std::nullopt, scope.keeps_set_id_bits, {}};
+fs::Credentials Authorizer::make_credentials(const Request& request, const AuthorizationScope& scope) const {
+  fs::Credentials caller{request.header.uid, request.header.gid, std::nullopt, scope.keeps_set_id_bits, {}};
   for (KernelNode* node : {request.node.get(), scope.other_node.get()}) {
     if (node != nullptr && is_checked_by_kernel(request, *node)) add_approval(caller, *node);
   }
@@ -72,9 +72,9 @@ Credentials Authorizer::make_credentials(const Request& request, const Authoriza
 }
 
 Task<bool> Authorizer::complete_credentials(const Request& request, const AuthorizationScope& scope,
-                                            Credentials& caller) {
+                                            fs::Credentials& caller) {
   environment_.count_event("credential_read_count");
-  Result<Credentials> own_credentials = co_await callers_.inspect_caller(
+  Result<fs::Credentials> own_credentials = co_await callers_.inspect_caller(
       request,
       [reader = credential_reader_](const CallerThread& thread) { return reader.read_credentials(thread); });
   const bool is_exact = own_credentials.ok() && own_credentials->user_id == caller.user_id &&
@@ -97,10 +97,10 @@ Task<std::vector<NodeReference>> Authorizer::find_scope_nodes(const Request& req
                                                               const AuthorizationScope& scope) {
   std::vector<NodeReference> nodes{request.node, scope.other_node};
   for (const auto& entry : scope.entries) {
-    const auto look_up = [entry](FileSystem& file_system) {
+    const auto look_up = [entry](fs::FileSystem& file_system) {
       return file_system.lookup(entry.first, entry.second);
     };
-    const Result<Attributes> child = co_await node_.run(look_up, request.deadline);
+    const Result<fs::Attributes> child = co_await node_.run(look_up, request.deadline);
     if (child.ok()) nodes.push_back(nodes_.find_current_node(child->inode));
   }
   std::erase(nodes, nullptr);
@@ -114,7 +114,7 @@ bool Authorizer::needs_kernel_retry(const Request& request, const Status& status
   const uint32_t opcode = request.header.opcode;
   const bool may_lack_path = opcode == FUSE_SETATTR || opcode == FUSE_GETXATTR || opcode == FUSE_SETXATTR ||
                              opcode == FUSE_REMOVEXATTR;
-  return !may_lack_path && (get_error_number(status) == EACCES || get_error_number(status) == EPERM);
+  return !may_lack_path && (has_error(status, EACCES) || has_error(status, EPERM));
 }
 
 }  // namespace gyrefs::fuse

@@ -26,7 +26,7 @@ WallTime decode_time(uint64_t seconds, uint32_t nanoseconds) {
 
 }  // namespace
 
-fuse_attr_out encode_attributes(const Attributes& attributes) {
+fuse_attr_out encode_attributes(const fs::Attributes& attributes) {
   fuse_attr output{.ino = attributes.inode,
                    .size = attributes.size,
                    .blocks = divide_rounding_up(attributes.allocated_bytes, 512),
@@ -42,13 +42,13 @@ fuse_attr_out encode_attributes(const Attributes& attributes) {
   return {.attr = output};
 }
 
-fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes) {
+fuse_entry_out encode_entry(uint64_t node_id, const fs::Attributes& attributes) {
   return {.nodeid = node_id, .attr = encode_attributes(attributes).attr};
 }
 
-std::string encode_directory_entries(std::span<const DirectoryEntry> entries, size_t max_size) {
+std::string encode_directory_entries(std::span<const fs::DirectoryEntry> entries, size_t max_size) {
   std::string output;
-  for (const DirectoryEntry& entry : entries) {
+  for (const fs::DirectoryEntry& entry : entries) {
     const size_t end = output.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
     if (end > max_size) break;
     const fuse_dirent header{.ino = entry.inode,
@@ -60,11 +60,11 @@ std::string encode_directory_entries(std::span<const DirectoryEntry> entries, si
   return output;
 }
 
-fuse_lk_out encode_lock(const std::optional<FileLock>& lock) {
+fuse_lk_out encode_lock(const std::optional<token::FileLock>& lock) {
   if (!lock) return {.lk = {.type = F_UNLCK}};
   return {.lk = {.start = lock->range.begin,
-                 .end = std::min(lock->range.end - 1, kMaxFileSize),
-                 .type = static_cast<uint32_t>(lock->mode == TokenMode::kWrite ? F_WRLCK : F_RDLCK),
+                 .end = std::min(lock->range.end - 1, fs::kMaxFileSize),
+                 .type = static_cast<uint32_t>(lock->mode == token::TokenMode::kWrite ? F_WRLCK : F_RDLCK),
                  .pid = lock->process_id}};
 }
 
@@ -74,31 +74,33 @@ uint64_t decode_entry_node_id(const BufferList& reply) {
   return entry.nodeid;
 }
 
-AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
+fs::AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
   const auto is_set = [&input](uint32_t flag) { return (input.valid & flag) != 0; };
-  AttributeChanges changes{.has_write_access = is_set(FATTR_FH)};
+  fs::AttributeChanges changes{.has_write_access = is_set(FATTR_FH)};
   if (is_set(FATTR_MODE)) changes.mode = input.mode & ALLPERMS;
   if (is_set(FATTR_UID)) changes.user_id = input.uid;
   if (is_set(FATTR_GID)) changes.group_id = input.gid;
   if (is_set(FATTR_SIZE)) {
     changes.size = input.size;
     // The kernel leaves the modification time of a truncation to the file system.
-    changes.modification_time = AttributeChanges::kCurrentTime;
+    changes.modification_time = fs::AttributeChanges::kCurrentTime;
   }
   if (is_set(FATTR_ATIME)) changes.access_time = decode_time(input.atime, input.atimensec);
-  if (is_set(FATTR_ATIME_NOW)) changes.access_time = AttributeChanges::kCurrentTime;
+  if (is_set(FATTR_ATIME_NOW)) changes.access_time = fs::AttributeChanges::kCurrentTime;
   if (is_set(FATTR_MTIME)) changes.modification_time = decode_time(input.mtime, input.mtimensec);
-  if (is_set(FATTR_MTIME_NOW)) changes.modification_time = AttributeChanges::kCurrentTime;
+  if (is_set(FATTR_MTIME_NOW)) changes.modification_time = fs::AttributeChanges::kCurrentTime;
   return changes;
 }
 
-FileLock decode_lock(InodeId inode, const fuse_lk_in& input) {
-  FileLock lock{.inode = inode,
-                .family = (input.lk_flags & FUSE_LK_FLOCK) != 0 ? LockFamily::kFlock : LockFamily::kFcntl,
-                .owner = input.owner,
-                .process_id = input.lk.pid,
-                .range = {input.lk.start, input.lk.end >= kMaxFileSize ? kInfinity : input.lk.end + 1}};
-  if (input.lk.type != F_UNLCK) lock.mode = input.lk.type == F_WRLCK ? TokenMode::kWrite : TokenMode::kRead;
+token::FileLock decode_lock(InodeId inode, const fuse_lk_in& input) {
+  token::FileLock lock{
+      .inode = inode,
+      .family = (input.lk_flags & FUSE_LK_FLOCK) != 0 ? token::LockFamily::kFlock : token::LockFamily::kFcntl,
+      .owner = input.owner,
+      .process_id = input.lk.pid,
+      .range = {input.lk.start, input.lk.end >= fs::kMaxFileSize ? kInfinity : input.lk.end + 1}};
+  if (input.lk.type != F_UNLCK)
+    lock.mode = input.lk.type == F_WRLCK ? token::TokenMode::kWrite : token::TokenMode::kRead;
   return lock;
 }
 

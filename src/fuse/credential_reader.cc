@@ -28,17 +28,17 @@ std::vector<uint32_t> parse_ids(std::istringstream stream) {
 
 }  // namespace
 
-Result<Credentials> parse_thread_status(const std::string& text) {
+Result<fs::Credentials> parse_thread_status(const std::string& text) {
   // The real, effective, saved and file system id.
   const std::vector<uint32_t> user_ids = parse_ids(find_status_line(text, "Uid:"));
   const std::vector<uint32_t> group_ids = parse_ids(find_status_line(text, "Gid:"));
-  Privileges privileges{.supplementary_group_ids = parse_ids(find_status_line(text, "Groups:"))};
+  fs::Privileges privileges{.supplementary_group_ids = parse_ids(find_status_line(text, "Groups:"))};
   const bool has_capabilities =
       !(find_status_line(text, "CapEff:") >> std::hex >> privileges.capabilities).fail();
   if (user_ids.size() != 4 || group_ids.size() != 4 || !has_capabilities)
     return make_error(EPROTO, "unknown format of /proc/TID/status");
   const bool keeps_set_id_bits = (privileges.capabilities >> CAP_FSETID & 1) != 0;
-  return Credentials{user_ids.back(), group_ids.back(), std::move(privileges), keeps_set_id_bits, {}};
+  return fs::Credentials{user_ids.back(), group_ids.back(), std::move(privileges), keeps_set_id_bits, {}};
 }
 
 std::vector<Range> parse_id_map(const std::string& text) {
@@ -55,10 +55,10 @@ CredentialReader::CredentialReader() {
   std::getline(std::ifstream("/proc/self/uid_map"), own_user_id_map_, '\0');
 }
 
-Result<Credentials> CredentialReader::read_credentials(const CallerThread& thread) const {
+Result<fs::Credentials> CredentialReader::read_credentials(const CallerThread& thread) const {
   ASSIGN_OR_RETURN(const std::string status, thread.read_file("status"));
-  ASSIGN_OR_RETURN(Credentials credentials, parse_thread_status(status));
-  Privileges& privileges = *credentials.privileges;
+  ASSIGN_OR_RETURN(fs::Credentials credentials, parse_thread_status(status));
+  fs::Privileges& privileges = *credentials.privileges;
   apply_settings(privileges);
   // A kernel without user namespaces has no map.
   if (privileges.capabilities == 0 || own_user_id_map_.empty()) return credentials;
@@ -71,14 +71,14 @@ Result<Credentials> CredentialReader::read_credentials(const CallerThread& threa
   return credentials;
 }
 
-Credentials CredentialReader::assume_credentials(uint32_t user_id, uint32_t group_id) const {
-  Credentials credentials{.user_id = user_id, .group_id = group_id, .keeps_set_id_bits = user_id == 0};
+fs::Credentials CredentialReader::assume_credentials(uint32_t user_id, uint32_t group_id) const {
+  fs::Credentials credentials{.user_id = user_id, .group_id = group_id, .keeps_set_id_bits = user_id == 0};
   if (user_id != 0) credentials.privileges->capabilities = 0;
   apply_settings(*credentials.privileges);
   return credentials;
 }
 
-void CredentialReader::apply_settings(Privileges& privileges) const {
+void CredentialReader::apply_settings(fs::Privileges& privileges) const {
   privileges.protects_hard_links = settings_.protects_hard_links;
   privileges.regular_file_protection_level = settings_.regular_file_protection_level;
 }

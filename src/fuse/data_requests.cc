@@ -17,12 +17,12 @@ constexpr Duration kMaxCopyDuration = 2s;
 
 Task<Reply> DataRequests::read_file(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   // Only reads that fill the page cache lack a lock owner.
   if ((input.read_flags & FUSE_READ_LOCKOWNER) != 0) co_return co_await reader_.read_file(request, file);
   const auto read = [this, &request, file, input](bool use_token) {
-    return context_.call(request, use_token ? &FileSystem::read : &FileSystem::read_without_token, file,
-                         input.offset, input.size);
+    return context_.call(request, use_token ? &fs::FileSystem::read : &fs::FileSystem::read_without_token,
+                         file, input.offset, input.size);
   };
   co_return co_await context_.cache.read_pages(request.node, {input.offset, input.offset + input.size}, read);
 }
@@ -40,14 +40,14 @@ void DataRequests::forget_file(uint64_t number) {
 
 Task<Reply> DataRequests::allocate_range(const Request& request) {
   const auto input = request.get_argument<fuse_fallocate_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
-  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &FileSystem::clear_privileges, file));
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
   const Range range{input.offset, input.offset + input.length};
   const bool keeps_size = (input.mode & FALLOC_FL_KEEP_SIZE) != 0;
   const uint64_t generation = request.node->size.get_generation();
-  CO_RETURN_IF_ERROR(co_await context_.call(request, &FileSystem::allocate, file, range,
+  CO_RETURN_IF_ERROR(co_await context_.call(request, &fs::FileSystem::allocate, file, range,
                                             (input.mode & kZeroingModes) != 0, keeps_size));
   if (!keeps_size) co_await context_.cache.finish_extension(request, request.node, generation, range.end);
   co_return make_reply();
@@ -55,25 +55,26 @@ Task<Reply> DataRequests::allocate_range(const Request& request) {
 
 Task<Reply> DataRequests::seek_file(const Request& request) {
   const auto input = request.get_argument<fuse_lseek_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   if (input.whence != SEEK_DATA && input.whence != SEEK_HOLE) co_return make_error(EINVAL);
-  if (input.offset > kMaxFileSize) co_return make_error(ENXIO);
-  const SeekTarget target = input.whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+  if (input.offset > fs::kMaxFileSize) co_return make_error(ENXIO);
+  const fs::SeekTarget target = input.whence == SEEK_DATA ? fs::SeekTarget::kData : fs::SeekTarget::kHole;
   CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                      co_await context_.call(request, &FileSystem::seek, file, input.offset, target));
+                      co_await context_.call(request, &fs::FileSystem::seek, file, input.offset, target));
   co_return make_reply(fuse_lseek_out{offset});
 }
 
 Task<Reply> DataRequests::copy_file_range(const Request& request) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle source, context_.files.find_handle(input.fh_in));
-  CO_ASSIGN_OR_RETURN(const FileHandle target, context_.files.find_handle(input.fh_out));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle source, context_.files.find_handle(input.fh_in));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle target, context_.files.find_handle(input.fh_out));
   // A chunk is held as it was read, and in one buffer.
   CO_ASSIGN_OR_RETURN(
       const UserMemory::Permit permit,
       co_await transfers_.memory.acquire(
           request.header.uid, 2 * std::min<uint64_t>(input.len, kCopyChunkSize), request.deadline));
-  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &FileSystem::clear_privileges, target));
+  CO_RETURN_IF_ERROR(
+      co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, target));
   const NodeReference target_node = context_.nodes.find_node(input.nodeid_out);
   const uint64_t generation = target_node->size.get_generation();
   const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
@@ -94,10 +95,10 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
   co_return make_reply(fuse_write_out{.size = static_cast<uint32_t>(copied_size)});
 }
 
-Task<Result<uint64_t>> DataRequests::copy_chunk(const Request& request, FileHandle source, FileHandle target,
-                                                Range range, uint64_t target_offset) {
+Task<Result<uint64_t>> DataRequests::copy_chunk(const Request& request, fs::FileHandle source,
+                                                fs::FileHandle target, Range range, uint64_t target_offset) {
   co_return co_await context_.run(
-      request, [=, &runtime = context_.runtime](FileSystem& file_system) -> Task<Result<uint64_t>> {
+      request, [=, &runtime = context_.runtime](fs::FileSystem& file_system) -> Task<Result<uint64_t>> {
         CO_ASSIGN_OR_RETURN(const BufferList buffers,
                             co_await file_system.read(source, range.begin, range.get_length()));
         const Buffer data =

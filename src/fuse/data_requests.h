@@ -20,8 +20,8 @@ class DataRequests {
   void forget_file(uint64_t number);
 
  private:
-  Task<Result<uint64_t>> copy_chunk(const Request& request, FileHandle source, FileHandle target, Range range,
-                                    uint64_t target_offset);
+  Task<Result<uint64_t>> copy_chunk(const Request& request, fs::FileHandle source, fs::FileHandle target,
+                                    Range range, uint64_t target_offset);
 
   SessionContext context_;
   TransferContext transfers_;

@@ -10,7 +10,7 @@ uint64_t shorten_read(uint64_t size) {
 
 }  // namespace
 
-Task<Reply> DirectReader::read_file(const Request& request, FileHandle file) {
+Task<Reply> DirectReader::read_file(const Request& request, fs::FileHandle file) {
   const auto input = request.get_argument<fuse_read_in>();
   const Transfer transfer{.direction = Direction::kRead,
                           .file_number = input.fh,
@@ -28,7 +28,7 @@ Task<Reply> DirectReader::read_file(const Request& request, FileHandle file) {
   co_return co_await begin_call(request, file, transfer);
 }
 
-Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Transfer transfer) {
+Task<Reply> DirectReader::begin_call(const Request& request, fs::FileHandle file, Transfer transfer) {
   const uint32_t thread_id = request.header.pid;
   // A small request is nearly always a whole call, so it is read during the inspection.
   std::optional<Reply> result;
@@ -36,7 +36,7 @@ Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Tr
   const bool reads_early = transfer.size < UserMemory::kMinCountedSize;
   if (reads_early) {
     early_read.spawn(internal::store_result(
-        context_.session.call(request, &FileSystem::read, file, transfer.offset, transfer.size), result));
+        context_.session.call(request, &fs::FileSystem::read, file, transfer.offset, transfer.size), result));
   }
   CO_ASSIGN_OR_RETURN(TransferCall call, co_await context_.identify_call(request, transfer));
   if (short_reads_[transfer.file_number].take_continuation(thread_id, transfer, call)) {
@@ -51,7 +51,7 @@ Task<Reply> DirectReader::begin_call(const Request& request, FileHandle file, Tr
                       co_await context_.memory.acquire(request.header.uid, size, request.deadline));
   co_await early_read.join();
   if (!reads_early || size != transfer.size) {
-    result = co_await context_.session.call(request, &FileSystem::read, file, transfer.offset, size);
+    result = co_await context_.session.call(request, &fs::FileSystem::read, file, transfer.offset, size);
   }
   CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
   if (const uint64_t result_size = get_total_size(data);

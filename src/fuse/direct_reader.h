@@ -10,11 +10,11 @@ class DirectReader {
  public:
   explicit DirectReader(TransferContext& context) : context_(context) {}
 
-  Task<Reply> read_file(const Request& request, FileHandle file);
+  Task<Reply> read_file(const Request& request, fs::FileHandle file);
   void forget_file(uint64_t number) { short_reads_.erase(number); }
 
  private:
-  Task<Reply> begin_call(const Request& request, FileHandle file, Transfer transfer);
+  Task<Reply> begin_call(const Request& request, fs::FileHandle file, Transfer transfer);
   Reply continue_call(uint32_t thread_id, SplitCall& split, uint64_t size);
 
   TransferContext& context_;

@@ -114,7 +114,7 @@ Task<Result<Buffer>> DirectWriter::copy_call_data(const Request& request,
                                                   std::shared_ptr<const TransferCall> call) {
   Result<Buffer> data = co_await context_.session.callers.inspect_caller(
       request, [call](const CallerThread& thread) { return fuse::copy_call_data(thread, *call); });
-  if (data.ok() || get_error_number(data.status()) == EFAULT) co_return data;
+  if (data.ok() || has_error(data, EFAULT)) co_return data;
   co_return make_error(EIO, "cannot copy the data of a write from the caller");
 }
 
@@ -123,23 +123,24 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
                                                                 std::optional<bool> is_append, Buffer data) {
   const SessionContext& session = context_.session;
   const auto input = request.get_argument<fuse_write_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, session.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, session.files.find_handle(input.fh));
   if ((input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0) {
     CO_RETURN_IF_ERROR(co_await session.call_as_caller(request, {.keeps_set_id_bits = false},
-                                                       &FileSystem::clear_privileges, file));
+                                                       &fs::FileSystem::clear_privileges, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
     CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                        co_await session.call(request, &FileSystem::append, file, data));
+                        co_await session.call(request, &fs::FileSystem::append, file, data));
     co_return offset + data.size();
   }
   if (!is_append && is_size_marker(input.offset))
     co_return make_error(EIO, "a write of unknown flags has taken its offset from kSizeMarker");
   // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
-  const WriteMode mode =
-      !is_append && transfer.may_be_append ? WriteMode::kOnlyUnwritten : WriteMode::kOverwrite;
-  const Status status = co_await session.call(request, &FileSystem::write, file, input.offset, data, mode);
-  if (get_error_number(status) == EEXIST) co_return co_await refuse_possible_append(request);
+  const fs::WriteMode mode =
+      !is_append && transfer.may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
+  const Status status =
+      co_await session.call(request, &fs::FileSystem::write, file, input.offset, data, mode);
+  if (has_error(status, EEXIST)) co_return co_await refuse_possible_append(request);
   if (!status.ok()) co_return status;
   co_return std::nullopt;
 }
@@ -147,8 +148,8 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
 // With the true size in the kernel, a repetition of the call is unambiguous.
 Task<Status> DirectWriter::refuse_possible_append(const Request& request) {
   const SessionContext& session = context_.session;
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await session.call(request, &FileSystem::get_attributes, request.inode));
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await session.call(request, &fs::FileSystem::get_attributes, request.inode));
   CachedSize& size = request.node->size;
   size.record_size(attributes.generation, attributes.size);
   co_await session.cache.synchronize_size(request.node);

@@ -14,7 +14,7 @@ constexpr Duration kRenewalTimeout = 2s;
 
 }  // namespace
 
-DirectoryTracker::DirectoryTracker(const Environment& environment, Node& node, NodeTable& nodes,
+DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
                                    MountIdentity mount)
     : environment_(environment),
       node_(node),
@@ -22,11 +22,11 @@ DirectoryTracker::DirectoryTracker(const Environment& environment, Node& node, N
       agent_(environment, std::move(mount)),
       tasks_(environment.tasks) {}
 
-Task<Result<Attributes>> DirectoryTracker::look_up_entry(const Request& request) {
+Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& request) {
   for (InodeId watched_inode = 0;;) {
     const uint64_t start_sequence = sequence_;
-    Result<Attributes> attributes =
-        co_await node_.call(request.deadline, &FileSystem::lookup, request.inode, request.get_string());
+    Result<fs::Attributes> attributes =
+        co_await node_.call(request.deadline, &fs::FileSystem::lookup, request.inode, request.get_string());
     if (!attributes.ok() || attributes->inode != watched_inode) release_watch(watched_inode);
     if (!attributes.ok() || !S_ISDIR(attributes->mode)) co_return attributes;
     watched_inode = attributes->inode;
@@ -40,8 +40,8 @@ Task<Result<Attributes>> DirectoryTracker::look_up_entry(const Request& request)
 }
 
 Task<Status> DirectoryTracker::add_watch(InodeId inode, TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const FileHandle handle,
-                      co_await node_.call(deadline, &FileSystem::watch_directory, inode));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle handle,
+                      co_await node_.call(deadline, &fs::FileSystem::watch_directory, inode));
   if (!watches_.emplace(inode, Watch{handle, ++sequence_}).second) tasks_.spawn(close_watch(handle));
   co_return Status();
 }
@@ -53,8 +53,8 @@ void DirectoryTracker::release_watch(InodeId inode) {
   watches_.erase(watch);
 }
 
-Task<> DirectoryTracker::close_watch(FileHandle handle) {
-  (co_await node_.call(TimePoint::max(), &FileSystem::unwatch_directory, handle)).IgnoreError();
+Task<> DirectoryTracker::close_watch(fs::FileHandle handle) {
+  (co_await node_.call(TimePoint::max(), &fs::FileSystem::unwatch_directory, handle)).IgnoreError();
 }
 
 void DirectoryTracker::renew_watches() {
@@ -96,15 +96,15 @@ Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> na
   do {
     if (nodes_.find_current_node(inode) == nullptr) co_return;
     status = co_await try_to_update_entry(inode, names);
-  } while (get_error_number(status) == EAGAIN && environment_.runtime.get_time() < deadline);
+  } while (has_error(status, ClusterError::kConflict) && environment_.runtime.get_time() < deadline);
   if (!status.ok()) environment_.count_event("directory_update_failure_count");
 }
 
 Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<std::string> names) {
   if (inode == kRootInode) co_return Status();
-  const Result<Attributes> attributes = co_await call(&FileSystem::get_attributes, inode);
+  const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::get_attributes, inode);
   const NodeReference node = nodes_.find_current_node(inode);
-  if (attributes.ok() ? attributes->link_count == 0 : get_error_number(attributes.status()) == ESTALE) {
+  if (attributes.ok() ? attributes->link_count == 0 : has_error(attributes, ESTALE)) {
     // The lookup fails or finds another inode, and the kernel drops the entry of the removed directory.
     if (node != nullptr) (co_await agent_.stat_entry(node->location)).IgnoreError();
     co_return Status();
@@ -137,13 +137,13 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       break;
     default:
       // Without an agent, the next lookup of the new name moves the entry.
-      if (node != nullptr && get_error_number(status) != EAGAIN) {
+      if (node != nullptr && !has_error(status, ClusterError::kConflict)) {
         nodes_.set_location(*node, target);
         node->may_have_moved = false;
       }
       co_return status;
   }
-  co_return make_error(EAGAIN);
+  co_return make_error(ClusterError::kConflict);
 }
 
 Task<Status> DirectoryTracker::update_path(InodeId inode) {
@@ -151,8 +151,8 @@ Task<Status> DirectoryTracker::update_path(InodeId inode) {
   // Concurrent renames can make the parents appear to form a cycle.
   while (inode != kRootInode && std::ranges::find(path, inode) == path.end()) {
     path.push_back(inode);
-    const Result<Attributes> attributes = co_await call(&FileSystem::get_attributes, inode);
-    if (get_error_number(attributes.status()) == ESTALE) co_return make_error(EAGAIN);
+    const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::get_attributes, inode);
+    if (has_error(attributes, ESTALE)) co_return make_error(ClusterError::kConflict);
     if (!attributes.ok()) co_return attributes.status();
     inode = attributes->parent;
   }
@@ -160,7 +160,7 @@ Task<Status> DirectoryTracker::update_path(InodeId inode) {
   co_return Status();
 }
 
-// Fails with EAGAIN if a lookup of the previous location may have made the kernel drop the moved entry.
+// Fails with kConflict if a lookup of the previous location may have made the kernel drop the moved entry.
 Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location location) {
   nodes_.set_location(node, std::move(location));
   const std::shared_ptr<EntryLookups> lookups = std::exchange(node.entry_lookups, nullptr);
@@ -170,7 +170,7 @@ Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location locat
   while (lookups.use_count() > 1 && environment_.runtime.get_time() < deadline)
     co_await environment_.runtime.sleep_for(200us);
   node.may_have_moved = lookups != nullptr && lookups->has_failure;
-  co_return node.may_have_moved ? make_error(EAGAIN) : Status();
+  co_return node.may_have_moved ? make_error(ClusterError::kConflict) : Status();
 }
 
 std::optional<Reply> DirectoryTracker::answer_move_request(const Request& request) {
@@ -191,14 +191,15 @@ std::optional<Reply> DirectoryTracker::answer_move_request(const Request& reques
 Task<Result<std::string>> DirectoryTracker::find_name(InodeId directory, InodeId inode,
                                                       std::vector<std::string> candidates) {
   for (std::string& name : candidates) {
-    const Result<Attributes> attributes = co_await call(&FileSystem::lookup, directory, name);
+    const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::lookup, directory, name);
     if (attributes.ok() && attributes->inode == inode) co_return std::move(name);
   }
   for (uint64_t cookie = 0;;) {
-    const auto entries = co_await call(&FileSystem::read_directory, directory, cookie, kScanBatchSize);
-    if (get_error_number(entries.status()) == EIO) co_return entries.status();
-    if (!entries.ok() || entries->empty()) co_return make_error(EAGAIN, "the directory has moved again");
-    for (const DirectoryEntry& entry : *entries) {
+    const auto entries = co_await call(&fs::FileSystem::read_directory, directory, cookie, kScanBatchSize);
+    if (has_error(entries, EIO)) co_return entries.status();
+    if (!entries.ok() || entries->empty())
+      co_return make_error(ClusterError::kConflict, "the directory has moved again");
+    for (const fs::DirectoryEntry& entry : *entries) {
       if (entry.inode == inode && entry.name != "." && entry.name != "..") co_return entry.name;
     }
     cookie = entries->back().cookie;

@@ -12,11 +12,11 @@ namespace gyrefs::fuse {
 // again before that call returns, upon which the kernel moves or drops its entry.
 class DirectoryTracker {
  public:
-  DirectoryTracker(const Environment& environment, Node& node, NodeTable& nodes, MountIdentity mount);
+  DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes, MountIdentity mount);
 
   // FileSystem::lookup. A directory is watched from before the returned result was valid. The caller adds the
   // result to the table without a suspension.
-  Task<Result<Attributes>> look_up_entry(const Request& request);
+  Task<Result<fs::Attributes>> look_up_entry(const Request& request);
   // Ends the watch of `inode` if the kernel has no id for it.
   void release_watch(InodeId inode);
   // For the end of an incarnation, during which notices may have been missed.
@@ -33,7 +33,7 @@ class DirectoryTracker {
 
  private:
   struct Watch {
-    FileHandle handle;
+    fs::FileHandle handle;
     // The value of sequence_ after the start of the watch, or its last notice.
     uint64_t sequence = 0;
   };
@@ -48,10 +48,10 @@ class DirectoryTracker {
                       arguments...);
   }
   Task<Status> add_watch(InodeId inode, TimePoint deadline);
-  Task<> close_watch(FileHandle handle);
+  Task<> close_watch(fs::FileHandle handle);
   Task<> renew_each_watch(std::vector<InodeId> inodes);
   Task<> update_entry(InodeId inode, std::vector<std::string> names);
-  // Fails with EAGAIN if it must be repeated.
+  // Fails with kConflict if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
   // From the root down to `inode`.
   Task<Status> update_path(InodeId inode);
@@ -59,7 +59,7 @@ class DirectoryTracker {
   Task<Result<std::string>> find_name(InodeId directory, InodeId inode, std::vector<std::string> candidates);
 
   Environment environment_;
-  Node& node_;
+  fs::Node& node_;
   NodeTable& nodes_;
   KernelAgent agent_;
   absl::flat_hash_map<InodeId, Watch> watches_;

@@ -11,6 +11,6 @@ namespace gyrefs {
 constexpr std::string_view kInspectionAttributePrefix = "system.gyrefs.inspection.";
 
 // Returns the JSON object that docs/commands.md describes.
-std::string format_inspection(InodeId inode, const FileInspection& inspection);
+std::string format_inspection(InodeId inode, const fs::FileInspection& inspection);
 
 }  // namespace gyrefs

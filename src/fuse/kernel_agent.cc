@@ -48,7 +48,7 @@ Task<Result<AgentResult>> KernelAgent::execute_command(AgentCommand command) {
   if (size <= 0) {
     socket_.reset();
     environment_.runtime.post_to_worker([process_id = process_id_] { waitpid(process_id, nullptr, 0); });
-    co_return make_error(EAGAIN, "the agent process has ended");
+    co_return make_error(ClusterError::kConflict, "the agent process has ended");
   }
   if (result.error_number != 0) co_return make_error(result.error_number);
   co_return result;

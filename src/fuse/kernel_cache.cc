@@ -107,7 +107,7 @@ Task<> KernelCache::refresh_attributes(NodeReference node) {
     Result<AgentResult> cached;
     co_await pages_.run_page_operation(node->attributes.inode,
                                        stat_through_agent(node->id, deadline, cached));
-    if (get_error_number(cached.status()) == EAGAIN) continue;
+    if (has_error(cached, ClusterError::kConflict)) continue;
     if (!cached.ok()) {
       // Lookups then give a file a new id, Authorizer repeats the kernel's checks, and read_pages refuses
       // the truncated end.
@@ -117,7 +117,7 @@ Task<> KernelCache::refresh_attributes(NodeReference node) {
       co_return;
     }
     node->size.finish_refresh(cached->size);
-    const Attributes& attributes = node->attributes;
+    const fs::Attributes& attributes = node->attributes;
     node->has_outdated_permissions = cached->mode != attributes.mode ||
                                      cached->user_id != attributes.user_id ||
                                      cached->group_id != attributes.group_id;
@@ -160,7 +160,7 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
   start_size_correction(node);
 }
 
-Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
+fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
   node.size.record_reply(node.size.get_size());
   threads_.get_state(request).add_unapplied_reply(request, node, true);
   return node.get_attributes();

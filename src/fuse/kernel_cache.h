@@ -9,7 +9,7 @@ namespace gyrefs::fuse {
 
 // Keeps the pages, the size and the permissions that the kernel has cached for each node id equal to those of
 // its inode.
-class KernelCache : public KernelCacheListener {
+class KernelCache : public fs::KernelCacheListener {
  public:
   KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
               DirectoryTracker& directories, CallerInspector& callers, MountIdentity mount);
@@ -39,7 +39,7 @@ class KernelCache : public KernelCacheListener {
   Task<> finish_extension(const Request& request, NodeReference node, uint64_t generation, uint64_t end);
   // Returns the attributes for a reply that the kernel applies unconditionally: that to SETATTR, or to a
   // request that adds an entry. The caller replies without a suspension.
-  Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
+  fs::Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
 
   // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
   bool is_agent_request(const Request& request) const { return agent_.is_sender_of(request); }

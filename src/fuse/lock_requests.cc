@@ -29,7 +29,7 @@ Task<Status> fail_after_cancellation(const Environment& environment, std::shared
                                      Request& request) {
   co_await cancellation->wait();
   start_timeout(environment, request);
-  co_await environment.runtime.sleep_for(2 * LockClient::kCancellationTimeout);
+  co_await environment.runtime.sleep_for(2 * token::LockClient::kCancellationTimeout);
   co_return make_error(EIO, "the cancellation of a lock request timed out");
 }
 
@@ -37,39 +37,39 @@ Task<Status> fail_after_cancellation(const Environment& environment, std::shared
 
 Task<Reply> LockRequests::test_lock(const Request& request) {
   const auto input = request.get_argument<fuse_lk_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
-  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
-                      co_await context_.call(request, &FileSystem::find_conflicting_lock, file,
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const std::optional<token::FileLock> conflict,
+                      co_await context_.call(request, &fs::FileSystem::find_conflicting_lock, file,
                                              decode_lock(file.inode, input)));
   co_return make_reply(encode_lock(conflict));
 }
 
 Task<Reply> LockRequests::set_lock(Request& request) {
   const auto input = request.get_argument<fuse_lk_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
-  const FileLock lock = decode_lock(file.inode, input);
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  const token::FileLock lock = decode_lock(file.inode, input);
   Status status;
-  if (request.header.opcode == FUSE_SETLKW && lock.mode != TokenMode::kNone) {
+  if (request.header.opcode == FUSE_SETLKW && lock.mode != token::TokenMode::kNone) {
     request.deadline = TimePoint::max();
     status = co_await wait_for_lock(request, file, lock, TimePoint::max());
     start_timeout(context_, request);
   } else {
-    status = co_await context_.call(request, &FileSystem::set_lock, file, lock, nullptr);
-    if (lock.family == LockFamily::kFlock && get_error_number(status) == EAGAIN) {
+    status = co_await context_.call(request, &fs::FileSystem::set_lock, file, lock, nullptr);
+    if (lock.family == token::LockFamily::kFlock && has_error(status, EAGAIN)) {
       status = co_await wait_for_lock(request, file, lock, context_.runtime.get_time() + kReleaseGracePeriod);
-      if (get_error_number(status) == EINTR) status = make_error(EAGAIN);
+      if (has_error(status, EINTR)) status = make_error(EAGAIN);
     }
   }
   // Without a pending signal, the kernel would return its internal ERESTARTSYS to the application.
-  if (is_shutting_down_ && get_error_number(status) == EINTR) status = make_error(ENOTCONN);
+  if (is_shutting_down_ && has_error(status, EINTR)) status = make_error(ENOTCONN);
   // A call that fails with EIO may have acquired the lock.
-  if (lock.mode != TokenMode::kNone && (status.ok() || get_error_number(status) == EIO)) {
+  if (lock.mode != token::TokenMode::kNone && (status.ok() || has_error(status, EIO))) {
     context_.files.add_lock_owner(input.fh, {lock.family, lock.owner});
   }
   // The position after an append follows from the cached size, which only readers are kept informed of.
-  if (status.ok() && lock.mode != TokenMode::kNone && request.node->reader_count == 0) {
-    const Result<Attributes> attributes =
-        co_await context_.call(request, &FileSystem::get_attributes, file.inode);
+  if (status.ok() && lock.mode != token::TokenMode::kNone && request.node->reader_count == 0) {
+    const Result<fs::Attributes> attributes =
+        co_await context_.call(request, &fs::FileSystem::get_attributes, file.inode);
     // The lock is held by now, so the call must succeed.
     if (attributes.ok()) request.node->record_attributes(*attributes);
     co_await context_.cache.synchronize_size(request.node);
@@ -77,7 +77,7 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   co_return make_empty_reply(status);
 }
 
-Task<Status> LockRequests::wait_for_lock(Request& request, FileHandle file, FileLock lock,
+Task<Status> LockRequests::wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock,
                                          TimePoint cancellation_time) {
   const uint64_t unique = request.header.unique;
   const auto cancellation = std::make_shared<Event>();
@@ -86,18 +86,18 @@ Task<Status> LockRequests::wait_for_lock(Request& request, FileHandle file, File
   const absl::Cleanup end_wait = [this, unique] { lock_waits_.erase(unique); };
   TaskGroup timer(context_.runtime);
   timer.spawn(set_event_at(context_.runtime, cancellation_time, cancellation));
-  const auto request_lock = [=](FileSystem& file_system) {
+  const auto request_lock = [=](fs::FileSystem& file_system) {
     return file_system.set_lock(file, lock, cancellation.get());
   };
   co_return co_await run_until_first(context_.runtime, context_.node.run(request_lock, TimePoint::max()),
                                      fail_after_cancellation(context_, cancellation, request));
 }
 
-Task<Status> LockRequests::release_locks(FileHandle file, OpenFileTable::LockOwner owner,
+Task<Status> LockRequests::release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner,
                                          TimePoint deadline) {
-  const FileLock unlock{.inode = file.inode, .family = owner.first, .owner = owner.second};
+  const token::FileLock unlock{.inode = file.inode, .family = owner.first, .owner = owner.second};
   return context_.node.run(
-      [=](FileSystem& file_system) { return file_system.set_lock(file, unlock, nullptr); }, deadline);
+      [=](fs::FileSystem& file_system) { return file_system.set_lock(file, unlock, nullptr); }, deadline);
 }
 
 void LockRequests::shut_down() {

@@ -13,7 +13,7 @@ class LockRequests {
 
   Task<Reply> test_lock(const Request& request);
   Task<Reply> set_lock(Request& request);
-  Task<Status> release_locks(FileHandle file, OpenFileTable::LockOwner owner, TimePoint deadline);
+  Task<Status> release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner, TimePoint deadline);
   void interrupt_request(uint64_t unique);
   // Makes present and future waits fail with ENOTCONN.
   void shut_down();
@@ -21,7 +21,8 @@ class LockRequests {
  private:
   // Gives up with EINTR at `cancellation_time`, or after an interrupt, which also starts the timeout of
   // `request`.
-  Task<Status> wait_for_lock(Request& request, FileHandle file, FileLock lock, TimePoint cancellation_time);
+  Task<Status> wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock,
+                             TimePoint cancellation_time);
 
   SessionContext context_;
   // The cancellation event of each lock request that waits.

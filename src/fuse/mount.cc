@@ -8,13 +8,12 @@
 #include "fuse/supervisor/supervisor.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
-namespace fuse {
+namespace gyrefs::fuse {
 namespace {
 
 // What serves the connection. The kernel aborts the connection when this is destroyed.
 struct Server {
-  Server(const Environment& environment, Node& node, const std::shared_ptr<Device>& device,
+  Server(const Environment& environment, fs::Node& node, const std::shared_ptr<Device>& device,
          std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount)
       : notifier(std::move(kernel_notifier)),
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
@@ -32,7 +31,7 @@ struct Server {
 
 class KernelMount : public Mount {
  public:
-  KernelMount(Runtime& runtime, Node& node, std::unique_ptr<MountPoint> mount_point,
+  KernelMount(Runtime& runtime, fs::Node& node, std::unique_ptr<MountPoint> mount_point,
               std::unique_ptr<Server> server, std::unique_ptr<LocalLockFilter> lock_filter)
       : runtime_(runtime),
         node_(node),
@@ -68,7 +67,7 @@ class KernelMount : public Mount {
 
  private:
   Runtime& runtime_;
-  Node& node_;
+  fs::Node& node_;
   // Null if the kernel has refused it.
   std::unique_ptr<LocalLockFilter> lock_filter_;
   std::unique_ptr<MountPoint> mount_point_;
@@ -76,24 +75,22 @@ class KernelMount : public Mount {
 };
 
 }  // namespace
-}  // namespace fuse
 
-Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, Node& node,
-                                             fuse::Connection connection) {
-  auto lock_filter = fuse::LocalLockFilter::create();
+Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs::Node& node,
+                                             Connection connection) {
+  auto lock_filter = LocalLockFilter::create();
   if (!lock_filter.ok()) {
     environment.logger.warn("file leases and locks on directories may be local to this node: {}",
                             std::string(lock_filter.status().message()));
   }
   auto& [kernel_mount, device, limit] = connection;
   const int descriptor = device->get_descriptor();
-  ASSIGN_OR_RETURN(auto notifier, fuse::KernelNotifier::create(environment.runtime, descriptor));
-  const fuse::MountIdentity identity{kernel_mount->get_path(), kernel_mount->get_device()};
-  auto server =
-      std::make_unique<fuse::Server>(environment, node, device, std::move(notifier), limit, identity);
+  ASSIGN_OR_RETURN(auto notifier, KernelNotifier::create(environment.runtime, descriptor));
+  const MountIdentity identity{kernel_mount->get_path(), kernel_mount->get_device()};
+  auto server = std::make_unique<Server>(environment, node, device, std::move(notifier), limit, identity);
   RETURN_IF_ERROR(server->supervisor.start());
-  return std::make_unique<fuse::KernelMount>(environment.runtime, node, std::move(kernel_mount),
-                                             std::move(server), std::move(lock_filter).value_or(nullptr));
+  return std::make_unique<KernelMount>(environment.runtime, node, std::move(kernel_mount), std::move(server),
+                                       std::move(lock_filter).value_or(nullptr));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fuse

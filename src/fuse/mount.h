@@ -5,7 +5,7 @@
 #include "fs/node.h"
 #include "fuse/connection.h"
 
-namespace gyrefs {
+namespace gyrefs::fuse {
 
 // Serves a Node to the kernel at one path. Event loop only; environment.runtime must be the Linux runtime.
 //
@@ -14,8 +14,8 @@ namespace gyrefs {
 class Mount {
  public:
   // Serves `node`, which must be ready, on `connection`.
-  static Result<std::unique_ptr<Mount>> create(const Environment& environment, Node& node,
-                                               fuse::Connection connection);
+  static Result<std::unique_ptr<Mount>> create(const Environment& environment, fs::Node& node,
+                                               Connection connection);
   virtual ~Mount() = default;
 
   // Waits until the kernel has ended the connection, as after umount(8).
@@ -26,4 +26,4 @@ class Mount {
   virtual Task<> unmount() = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fuse

@@ -12,8 +12,6 @@
 namespace gyrefs::fuse {
 namespace {
 
-bool has_error(const Status& status, int error_number) { return get_error_number(status) == error_number; }
-
 bool is_creating_call(int64_t number) {
 #ifdef SYS_mkdir
   if (number == SYS_mkdir || number == SYS_mknod || number == SYS_link || number == SYS_symlink) return true;
@@ -46,11 +44,11 @@ Task<Reply> NamespaceRequests::look_up_entry(const Request& request) {
 
 Task<Result<NodeReference>> NamespaceRequests::look_up_node(const Request& request) {
   CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, X_OK));
-  Result<Attributes> result = co_await context_.directories.look_up_entry(request);
+  Result<fs::Attributes> result = co_await context_.directories.look_up_entry(request);
   // Without a target, the kernel still checks the permission to remove the source of a rename.
   if (has_error(result.status(), ENOENT) && request.header.uid != 0)
     CO_RETURN_IF_ERROR(co_await check_rename_target(request, 0));
-  CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(result));
+  CO_ASSIGN_OR_RETURN(fs::Attributes attributes, std::move(result));
   int& retained_lookup_count = context_.threads.get_state(request).retained_lookup_count;
   if (retained_lookup_count > 0 && S_ISREG(attributes.mode)) {
     --retained_lookup_count;
@@ -87,8 +85,8 @@ Task<Result<bool>> NamespaceRequests::check_rename_target(const Request& request
   const NodeReference source_node = context_.nodes.find_node(source.result);
   const NodeReference directory = context_.nodes.find_node(source.location.parent);
   if (source_node == nullptr || directory == nullptr) co_return false;
-  const Result<Attributes> current_source =
-      co_await context_.call(request, &FileSystem::lookup, directory->attributes.inode, source.location.name);
+  const Result<fs::Attributes> current_source = co_await context_.call(
+      request, &fs::FileSystem::lookup, directory->attributes.inode, source.location.name);
   if (has_error(current_source.status(), ENOENT))
     co_return context_.threads.get_state(request).refuse_rename_target();
   if (!current_source.ok()) co_return current_source.status();
@@ -97,7 +95,7 @@ Task<Result<bool>> NamespaceRequests::check_rename_target(const Request& request
   co_return source_node->attributes.inode == target && !are_hard_links;
 }
 
-NodeReference NamespaceRequests::add_lookup(const Request& request, const Attributes& attributes,
+NodeReference NamespaceRequests::add_lookup(const Request& request, const fs::Attributes& attributes,
                                             bool needs_private_id) {
   const Location location{request.header.nodeid, request.get_string()};
   // The threads of another PID namespace all have the id 0, so each of their lookups may be a rename's
@@ -119,18 +117,19 @@ NodeReference NamespaceRequests::add_lookup(const Request& request, const Attrib
 
 // Another node can replace a file between its LOOKUP and its OPEN. The kernel retries after ESTALE, but only
 // once, so the file of the second attempt must stay alive.
-Task<Result<Attributes>> NamespaceRequests::look_up_and_retain(const Request& request) {
+Task<Result<fs::Attributes>> NamespaceRequests::look_up_and_retain(const Request& request) {
   context_.count_event("probe_lookup_after_stale_inode");
   const InodeId directory = request.inode;
   const std::string name = request.get_string();
-  const auto handle = std::make_shared<std::optional<FileHandle>>();
-  Result<Attributes> result =
-      co_await context_.run(request, [=](FileSystem& file_system) -> Task<Result<Attributes>> {
+  const auto handle = std::make_shared<std::optional<fs::FileHandle>>();
+  Result<fs::Attributes> result =
+      co_await context_.run(request, [=](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
         while (true) {
-          CO_ASSIGN_OR_RETURN(Attributes attributes, co_await file_system.lookup(directory, name));
+          CO_ASSIGN_OR_RETURN(fs::Attributes attributes, co_await file_system.lookup(directory, name));
           if (!S_ISREG(attributes.mode)) co_return attributes;
-          const Result<FileHandle> file = co_await file_system.open(attributes.inode, OpenMode::kUnreadable);
-          if (has_error(file.status(), ESTALE)) continue;
+          const Result<fs::FileHandle> file =
+              co_await file_system.open(attributes.inode, fs::OpenMode::kUnreadable);
+          if (has_error(file, ESTALE)) continue;
           CO_ASSIGN_OR_RETURN(*handle, file);
           co_return attributes;
         }
@@ -141,7 +140,7 @@ Task<Result<Attributes>> NamespaceRequests::look_up_and_retain(const Request& re
 
 Task<Reply> NamespaceRequests::create_entry(const Request& request) {
   std::string name;
-  NewInode properties;
+  fs::NewInode properties;
   if (request.header.opcode == FUSE_MKNOD) {
     const auto input = request.get_argument<fuse_mknod_in>();
     name = request.get_string(sizeof(input));
@@ -154,13 +153,13 @@ Task<Reply> NamespaceRequests::create_entry(const Request& request) {
     name = request.get_string();
     properties = {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = request.get_string(name.size() + 1)};
   }
-  CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
-      co_await context_.call_as_caller(request, {}, &FileSystem::create, request.inode, name, properties));
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context_.call_as_caller(request, {}, &fs::FileSystem::create, request.inode,
+                                                       name, properties));
   co_return make_created_entry_reply(request, attributes, name);
 }
 
-Reply NamespaceRequests::make_created_entry_reply(const Request& request, const Attributes& attributes,
+Reply NamespaceRequests::make_created_entry_reply(const Request& request, const fs::Attributes& attributes,
                                                   std::string name) {
   const NodeReference node = context_.nodes.add_lookup(attributes, {request.header.nodeid, std::move(name)});
   return make_reply(encode_entry(node->id, context_.cache.begin_unconditional_reply(request, *node)));
@@ -170,27 +169,27 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
   const InodeId directory = request.inode;
   const std::string name = request.get_string(sizeof(input));
-  const NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS)};
+  const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS)};
   // An iteration is repeated if another node removes the file meanwhile.
   while (context_.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
-    Result<Attributes> attributes =
-        co_await context_.call_as_caller(request, {}, &FileSystem::create, directory, name, properties);
-    if (has_error(attributes.status(), EEXIST) && (input.flags & O_EXCL) == 0) {
+    Result<fs::Attributes> attributes =
+        co_await context_.call_as_caller(request, {}, &fs::FileSystem::create, directory, name, properties);
+    if (has_error(attributes, EEXIST) && (input.flags & O_EXCL) == 0) {
       context_.count_event("probe_create_found_existing_file");
       flags = input.flags;
-      attributes = co_await context_.call(request, &FileSystem::lookup, directory, name);
-      if (has_error(attributes.status(), ENOENT)) continue;
+      attributes = co_await context_.call(request, &fs::FileSystem::lookup, directory, name);
+      if (has_error(attributes, ENOENT)) continue;
       if (attributes.ok())
         CO_RETURN_IF_ERROR(co_await context_.authorizer.check_existing_file(request, *attributes, flags));
     }
     if (attributes.ok() && (flags & O_TRUNC) != 0) {
-      const AttributeChanges truncation{
-          .size = 0, .modification_time = AttributeChanges::kCurrentTime, .has_write_access = true};
+      const fs::AttributeChanges truncation{
+          .size = 0, .modification_time = fs::AttributeChanges::kCurrentTime, .has_write_access = true};
       attributes = co_await context_.call_as_caller(
           request, {.keeps_set_id_bits = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) == 0},
-          &FileSystem::set_attributes, attributes->inode, truncation);
-      if (has_error(attributes.status(), ESTALE)) continue;
+          &fs::FileSystem::set_attributes, attributes->inode, truncation);
+      if (has_error(attributes, ESTALE)) continue;
       if (attributes.ok())
         co_await context_.cache.update_size(attributes->inode, attributes->generation, attributes->size);
     }
@@ -202,7 +201,7 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
                            *file);
     }
     context_.nodes.forget_lookups(node->id, 1);
-    if (!has_error(file.status(), ESTALE)) co_return file.status();
+    if (!has_error(file, ESTALE)) co_return file.status();
   }
   co_return make_error(EIO);
 }
@@ -211,15 +210,15 @@ Task<Reply> NamespaceRequests::link_entry(const Request& request) {
   const auto input = request.get_argument<fuse_link_in>();
   const std::string name = request.get_string(sizeof(input));
   const NodeReference source = context_.nodes.find_node(input.oldnodeid);
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await context_.call_as_caller(request, {.other_node = source}, &FileSystem::link,
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context_.call_as_caller(request, {.other_node = source}, &fs::FileSystem::link,
                                                        source->attributes.inode, request.inode, name));
   co_return make_created_entry_reply(request, attributes, name);
 }
 
 Task<Reply> NamespaceRequests::remove_entry(const Request& request) {
   const auto remove =
-      request.header.opcode == FUSE_RMDIR ? &FileSystem::remove_directory : &FileSystem::unlink;
+      request.header.opcode == FUSE_RMDIR ? &fs::FileSystem::remove_directory : &fs::FileSystem::unlink;
   const std::string name = request.get_string();
   const AuthorizationScope scope{.entries = {{request.inode, name}}};
   CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, remove, request.inode, name));
@@ -241,9 +240,9 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   const size_t argument_size = request.header.opcode == FUSE_RENAME2 ? sizeof(input) : sizeof(fuse_rename_in);
   const uint32_t flags = argument_size == sizeof(input) ? input.flags : 0;
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) co_return make_error(EINVAL);
-  const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
-                          : flags == RENAME_EXCHANGE ? RenameMode::kExchange
-                                                     : RenameMode::kReplace;
+  const fs::RenameMode mode = flags == RENAME_NOREPLACE  ? fs::RenameMode::kNoReplace
+                              : flags == RENAME_EXCHANGE ? fs::RenameMode::kExchange
+                                                         : fs::RenameMode::kReplace;
   const std::string source_name = request.get_string(argument_size);
   const std::string target_name = request.get_string(argument_size + source_name.size() + 1);
   const Location source{request.header.nodeid, source_name};
@@ -253,25 +252,25 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   const InodeId target_directory = target_node->attributes.inode;
   const AuthorizationScope scope{.other_node = target_node,
                                  .entries = {{request.inode, source_name}, {target_directory, target_name}}};
-  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, &FileSystem::rename, request.inode,
+  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, scope, &fs::FileSystem::rename, request.inode,
                                                       source_name, target_directory, target_name, mode));
-  if (mode != RenameMode::kExchange) retire_replaced_directory(request, target);
-  context_.nodes.move_entry(source, target, mode == RenameMode::kExchange);
+  if (mode != fs::RenameMode::kExchange) retire_replaced_directory(request, target);
+  context_.nodes.move_entry(source, target, mode == fs::RenameMode::kExchange);
   co_return make_reply();
 }
 
 Task<Reply> NamespaceRequests::read_directory(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const size_t max_count = input.size / FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1);
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<DirectoryEntry> entries,
-      co_await context_.call(request, &FileSystem::read_directory, request.inode, input.offset, max_count));
+  CO_ASSIGN_OR_RETURN(const std::vector<fs::DirectoryEntry> entries,
+                      co_await context_.call(request, &fs::FileSystem::read_directory, request.inode,
+                                             input.offset, max_count));
   co_return BufferList{Buffer::copy_from(encode_directory_entries(entries, input.size))};
 }
 
 Task<Reply> NamespaceRequests::read_symlink(const Request& request) {
   CO_ASSIGN_OR_RETURN(const std::string target,
-                      co_await context_.call(request, &FileSystem::read_symlink, request.inode));
+                      co_await context_.call(request, &fs::FileSystem::read_symlink, request.inode));
   co_return BufferList{Buffer::copy_from(target)};
 }
 

@@ -25,13 +25,13 @@ class NamespaceRequests {
  private:
   Task<Result<NodeReference>> look_up_node(const Request& request);
   void retire_replaced_directory(const Request& request, const Location& location);
-  Task<Result<Attributes>> look_up_and_retain(const Request& request);
+  Task<Result<fs::Attributes>> look_up_and_retain(const Request& request);
   // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails if the
   // source of the rename is gone.
   Task<Result<bool>> check_rename_target(const Request& request, InodeId target);
   Task<bool> is_creation_at_moved_directory(const Request& request, InodeId inode);
-  NodeReference add_lookup(const Request& request, const Attributes& attributes, bool needs_private_id);
-  Reply make_created_entry_reply(const Request& request, const Attributes& attributes, std::string name);
+  NodeReference add_lookup(const Request& request, const fs::Attributes& attributes, bool needs_private_id);
+  Reply make_created_entry_reply(const Request& request, const fs::Attributes& attributes, std::string name);
 
   SessionContext context_;
   OpenRequests& opens_;

@@ -13,7 +13,7 @@ bool KernelNode::needs_new_id() const {
          (size.may_be_too_high() && pending_change_count == 0);
 }
 
-void KernelNode::record_attributes(const Attributes& latest) {
+void KernelNode::record_attributes(const fs::Attributes& latest) {
   size.record_size(latest.generation, latest.size);
   if (latest.permission_version < attributes.permission_version) return;
   has_outdated_permissions |=
@@ -22,8 +22,8 @@ void KernelNode::record_attributes(const Attributes& latest) {
   attributes = latest;
 }
 
-Attributes KernelNode::get_attributes() const {
-  Attributes newest = attributes;
+fs::Attributes KernelNode::get_attributes() const {
+  fs::Attributes newest = attributes;
   newest.generation = size.get_generation();
   newest.size = size.get_size();
   return newest;
@@ -59,7 +59,7 @@ std::vector<InodeId> NodeTable::list_directories() const {
   return directories;
 }
 
-NodeReference NodeTable::add_lookup(const Attributes& attributes, Location location) {
+NodeReference NodeTable::add_lookup(const fs::Attributes& attributes, Location location) {
   NodeReference node = find_current_node(attributes.inode);
   if (node == nullptr) {
     node = add_node(attributes, std::move(location));
@@ -78,7 +78,7 @@ NodeReference NodeTable::add_lookup(const Attributes& attributes, Location locat
   return node;
 }
 
-NodeReference NodeTable::add_private_lookup(const Attributes& attributes, Location location) {
+NodeReference NodeTable::add_private_lookup(const fs::Attributes& attributes, Location location) {
   NodeReference node = add_node(attributes, std::move(location));
   node->is_superseded = true;
   ++node->lookup_count;
@@ -124,7 +124,7 @@ void NodeTable::remove_location(const KernelNode& node) {
   if (entry != ids_by_location_.end() && entry->second == node.id) ids_by_location_.erase(entry);
 }
 
-NodeReference NodeTable::add_node(const Attributes& attributes, Location location) {
+NodeReference NodeTable::add_node(const fs::Attributes& attributes, Location location) {
   auto node = std::make_shared<KernelNode>();
   node->id = next_id_++;
   node->attributes = attributes;

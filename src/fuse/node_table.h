@@ -35,18 +35,18 @@ struct EntryLookups {
 // One inode object of the kernel: a view of a file system inode, from its first lookup until FORGET.
 struct KernelNode {
   // Merges `latest`, which may be older than what the node has.
-  void record_attributes(const Attributes& latest);
+  void record_attributes(const fs::Attributes& latest);
   // Returns the newest known attributes.
-  Attributes get_attributes() const;
+  fs::Attributes get_attributes() const;
   bool needs_new_id() const;
-  bool is_newer_than(const Attributes& other) const {
+  bool is_newer_than(const fs::Attributes& other) const {
     return attributes.permission_version > other.permission_version ||
            size.get_generation() > other.generation;
   }
 
   NodeId id = 0;
   // The size and the generation are those of `size`.
-  Attributes attributes;
+  fs::Attributes attributes;
   CachedSize size;
   // For a directory, the entry that the kernel has. For other types, the entry of the latest lookup.
   Location location;
@@ -98,9 +98,9 @@ class NodeTable {
   std::vector<InodeId> list_directories() const;
 
   // Counts a lookup for a reply that names the inode of `attributes` at `location`, and returns its node.
-  NodeReference add_lookup(const Attributes& attributes, Location location);
+  NodeReference add_lookup(const fs::Attributes& attributes, Location location);
   // Like add_lookup, with an id that no other lookup gets.
-  NodeReference add_private_lookup(const Attributes& attributes, Location location);
+  NodeReference add_private_lookup(const fs::Attributes& attributes, Location location);
   // Returns the node if that has removed it.
   NodeReference forget_lookups(NodeId id, uint64_t count);
   void set_location(KernelNode& node, Location location);
@@ -109,7 +109,7 @@ class NodeTable {
 
  private:
   void remove_location(const KernelNode& node);
-  NodeReference add_node(const Attributes& attributes, Location location);
+  NodeReference add_node(const fs::Attributes& attributes, Location location);
 
   NodeId next_id_ = FUSE_ROOT_ID;
   uint64_t& node_count_;

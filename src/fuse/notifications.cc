@@ -28,7 +28,7 @@ void write_notification(int descriptor, fuse_notify_code code, Body body, iovec 
 
 void write_invalidation(int descriptor, uint64_t node_id, Range range) {
   // A length of 0 reaches to the end of the file.
-  const int64_t length = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length());
+  const int64_t length = range.end > fs::kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length());
   write_notification(descriptor, FUSE_NOTIFY_INVAL_INODE,
                      fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(range.begin), length});
 }

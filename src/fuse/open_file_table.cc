@@ -25,7 +25,7 @@ std::vector<OpenFileTable::LockOwner> OpenFileTable::remove_file(uint64_t number
   return owners;
 }
 
-Result<FileHandle> OpenFileTable::find_handle(uint64_t number) const {
+Result<fs::FileHandle> OpenFileTable::find_handle(uint64_t number) const {
   const auto file = files_.find(number);
   if (file == files_.end()) return make_error(EBADF);
   return file->second.handle;

@@ -13,10 +13,10 @@ namespace gyrefs::fuse {
 // The files that the kernel has open, under the numbers that it uses in requests, and their lock owners.
 class OpenFileTable {
  public:
-  using LockOwner = std::pair<LockFamily, uint64_t>;
+  using LockOwner = std::pair<token::LockFamily, uint64_t>;
 
   struct OpenFile {
-    FileHandle handle;
+    fs::FileHandle handle;
     // The node through which the file is read, or null if it is not open for reading.
     NodeReference read_node;
     // A lower bound of the kernel's cached size when the file was opened.
@@ -30,7 +30,7 @@ class OpenFileTable {
   // Returns the owners whose last lock call used this file and that have not been removed.
   std::vector<LockOwner> remove_file(uint64_t number);
   // Fails with EBADF.
-  Result<FileHandle> find_handle(uint64_t number) const;
+  Result<fs::FileHandle> find_handle(uint64_t number) const;
   void set_minimum_cached_size(uint64_t number, uint64_t size) {
     files_.at(number).minimum_cached_size = size;
   }

@@ -20,12 +20,14 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
                                                     uint32_t flags) {
   const InodeId inode = node->attributes.inode;
   const bool is_readable = (flags & O_ACCMODE) != O_WRONLY;
-  const OpenMode mode = is_readable ? OpenMode::kReadable : OpenMode::kUnreadable;
-  CO_ASSIGN_OR_RETURN(const FileHandle file, co_await context_.call(request, &FileSystem::open, inode, mode));
+  const fs::OpenMode mode = is_readable ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
+                      co_await context_.call(request, &fs::FileSystem::open, inode, mode));
   const uint64_t number = context_.files.add_file({file, is_readable ? node : nullptr});
   if (is_readable) {
     // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
-    const Result<Attributes> attributes = co_await context_.call(request, &FileSystem::get_attributes, inode);
+    const Result<fs::Attributes> attributes =
+        co_await context_.call(request, &fs::FileSystem::get_attributes, inode);
     if (!attributes.ok()) tasks_.spawn(release_file(number));
     if (!attributes.ok()) co_return attributes.status();
     node->record_attributes(*attributes);
@@ -42,16 +44,16 @@ Task<Reply> OpenRequests::open_directory(const Request& request) {
   CO_RETURN_IF_ERROR(
       co_await context_.authorizer.verify_open(request, request.get_argument<fuse_open_in>().flags));
   CO_ASSIGN_OR_RETURN(
-      const FileHandle directory,
-      co_await context_.call(request, &FileSystem::open, request.inode, OpenMode::kUnreadable));
+      const fs::FileHandle directory,
+      co_await context_.call(request, &fs::FileSystem::open, request.inode, fs::OpenMode::kUnreadable));
   co_return make_reply(fuse_open_out{.fh = context_.files.add_file({.handle = directory})});
 }
 
 Task<Reply> OpenRequests::flush_file(const Request& request) {
   const auto input = request.get_argument<fuse_flush_in>();
-  CO_ASSIGN_OR_RETURN(const FileHandle file, context_.files.find_handle(input.fh));
-  Status status = co_await context_.call(request, &FileSystem::flush, file);
-  const OpenFileTable::LockOwner owner{LockFamily::kFcntl, input.lock_owner};
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  Status status = co_await context_.call(request, &fs::FileSystem::flush, file);
+  const OpenFileTable::LockOwner owner{token::LockFamily::kFcntl, input.lock_owner};
   if (context_.files.remove_lock_owner(input.fh, owner)) {
     if (status.ok()) status = co_await locks_.release_locks(file, owner, request.deadline);
     if (!status.ok()) tasks_.spawn(release_locks(file, owner));
@@ -60,28 +62,28 @@ Task<Reply> OpenRequests::flush_file(const Request& request) {
 }
 
 Task<Reply> OpenRequests::synchronize_file(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const FileHandle file,
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
                       context_.files.find_handle(request.get_argument<fuse_fsync_in>().fh));
-  co_return make_empty_reply(co_await context_.call(request, &FileSystem::flush, file));
+  co_return make_empty_reply(co_await context_.call(request, &fs::FileSystem::flush, file));
 }
 
 // No caller waits for RELEASE, so it has no deadline, and the kernel discards its error.
 Task<> OpenRequests::release_file(uint64_t number) {
-  const Result<FileHandle> file = context_.files.find_handle(number);
+  const Result<fs::FileHandle> file = context_.files.find_handle(number);
   if (!file.ok()) co_return;
   // These owners are the open file description itself: the kernel sends no unlock for OFD and flock locks.
   const std::vector<OpenFileTable::LockOwner> owners = context_.files.remove_file(number);
   if (!context_.files.is_open(file->inode)) context_.pages.forget_pages(file->inode);
   for (const OpenFileTable::LockOwner& owner : owners) co_await release_locks(*file, owner);
-  const auto close = [file = *file](FileSystem& file_system) { return file_system.close(file); };
+  const auto close = [file = *file](fs::FileSystem& file_system) { return file_system.close(file); };
   (co_await context_.node.run(close, TimePoint::max())).IgnoreError();
 }
 
-Task<> OpenRequests::release_locks(FileHandle file, OpenFileTable::LockOwner owner) {
+Task<> OpenRequests::release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner) {
   (co_await locks_.release_locks(file, owner, TimePoint::max())).IgnoreError();
 }
 
-void OpenRequests::retain_file(FileHandle file) {
+void OpenRequests::retain_file(fs::FileHandle file) {
   tasks_.spawn(release_after_delay(context_.files.add_file({.handle = file})));
 }
 

@@ -18,11 +18,11 @@ class OpenRequests {
   Task<Reply> synchronize_file(const Request& request);
   Task<> release_file(uint64_t number);
   // Keeps `file` open for the requests that follow its lookup.
-  void retain_file(FileHandle file);
+  void retain_file(fs::FileHandle file);
 
  private:
   Task<> release_after_delay(uint64_t number);
-  Task<> release_locks(FileHandle file, OpenFileTable::LockOwner owner);
+  Task<> release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner);
 
   SessionContext context_;
   LockRequests& locks_;

@@ -10,18 +10,18 @@ constexpr Duration kLockedUpdateTimeout = 200ms;
 
 }  // namespace
 
-Task<Result<std::shared_ptr<MovePermit>>> RenameSerializer::begin_rename(const Request& request,
-                                                                         std::vector<Location> entries) {
+Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::begin_rename(const Request& request,
+                                                                             std::vector<Location> entries) {
   std::vector<InodeId> directories;
   for (const Location& location : entries) {
     const NodeReference node = context_.nodes.find_entry(location);
     if (node != nullptr && S_ISDIR(node->attributes.mode)) directories.push_back(node->attributes.inode);
   }
-  std::shared_ptr<MovePermit> permit = std::move(context_.threads.get_state(request).move_permit);
+  std::shared_ptr<fs::MovePermit> permit = std::move(context_.threads.get_state(request).move_permit);
   if (permit == nullptr && !directories.empty()) {
-    auto result = co_await context_.call(request, &FileSystem::try_to_get_move_permit, directories);
+    auto result = co_await context_.call(request, &fs::FileSystem::try_to_get_move_permit, directories);
     ThreadState& thread = context_.threads.get_state(request);
-    if (get_error_number(result.status()) != EAGAIN) {
+    if (!has_error(result, ClusterError::kConflict)) {
       CO_ASSIGN_OR_RETURN(permit, std::move(result));
     } else if (request.header.pid != 0 && thread.use_retry()) {
       context_.count_event("probe_rename_waits_for_permit");
@@ -41,7 +41,7 @@ Task<> RenameSerializer::wait_before_retry(const Request& request) {
   ThreadState& thread = context_.threads.get_state(request);
   const std::shared_ptr<Event> update = std::exchange(thread.directory_update, nullptr);
   if (std::exchange(thread.needs_move_permit, false)) {
-    const auto permit = co_await context_.call(request, &FileSystem::get_move_permit);
+    const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit);
     context_.threads.get_state(request).move_permit = permit.value_or(nullptr);
   } else if (update != nullptr && thread.moved_directory != request.header.nodeid) {
     // The kernel could not move a directory for the thread's last lookup.

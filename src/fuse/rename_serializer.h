@@ -14,8 +14,8 @@ class RenameSerializer {
   explicit RenameSerializer(const SessionContext& context) : context_(context) {}
 
   // Returns null if `request` may go on without a permit, or has to because its call has no retry left.
-  Task<Result<std::shared_ptr<MovePermit>>> begin_rename(const Request& request,
-                                                         std::vector<Location> entries);
+  Task<Result<std::shared_ptr<fs::MovePermit>>> begin_rename(const Request& request,
+                                                             std::vector<Location> entries);
   // Precedes each GETATTR.
   Task<> wait_before_retry(const Request& request);
 

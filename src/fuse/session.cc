@@ -29,7 +29,7 @@ bool is_change(uint32_t opcode) {
 
 }  // namespace
 
-Session::Session(const Environment& environment, Node& node, std::shared_ptr<Device> device,
+Session::Session(const Environment& environment, fs::Node& node, std::shared_ptr<Device> device,
                  PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount)
     : environment_(environment),
       device_(std::move(device)),
@@ -114,7 +114,7 @@ bool Session::remove_size_markers() {
   return true;
 }
 
-Task<> Session::shut_down(LeaseListener& supervisor) {
+Task<> Session::shut_down(cluster::LeaseListener& supervisor) {
   is_shutting_down_ = true;
   background_tasks_.cancel();
   locks_.shut_down();
@@ -124,7 +124,7 @@ Task<> Session::shut_down(LeaseListener& supervisor) {
   if (!co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests())) {
     // The operation of a cancelled request would run on, and could take effect after its reply (I14).
     co_await context_.node.shut_down();
-    co_await run_with_timeout(environment_.runtime, LeaseTiming(environment_.config).request,
+    co_await run_with_timeout(environment_.runtime, cluster::LeaseTiming(environment_.config).request,
                               wait_for_requests());
   }
   request_tasks_.cancel();
@@ -153,20 +153,19 @@ Task<> Session::serve_request(Request request) {
                               header.opcode == FUSE_READDIR || header.opcode == FUSE_GETXATTR ||
                               header.opcode == FUSE_SETXATTR || header.opcode == FUSE_LISTXATTR ||
                               header.opcode == FUSE_REMOVEXATTR;
-  if (ignores_handle && get_error_number(reply.status()) == ESTALE && files_.is_open(request.inode))
-    reply = make_error(EIO);
+  if (ignores_handle && has_error(reply, ESTALE) && files_.is_open(request.inode)) reply = make_error(EIO);
   // A shutdown closes the files of the requests that outlast its first timeout.
-  if (is_shutting_down_ && get_error_number(reply.status()) == EBADF) reply = make_error(ENOTCONN);
+  if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
   call_timer_.end_request(request, reply, threads_.get_state(request).call, start_time,
                           environment_.runtime.get_time());
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
-  if (!reply.ok() && get_error_number(reply.status()) == EIO) {
+  if (!reply.ok() && has_error(reply, EIO)) {
     ++io_error_count_;
     if (is_change(header.opcode)) background_tasks_.spawn(refresh_cached_size(get_changed_node(request)));
   }
-  if (!reply.ok() && get_error_number(reply.status()) == ESTALE) {
+  if (!reply.ok() && has_error(reply, ESTALE)) {
     ThreadState& thread = threads_.get_state(request);
     thread.retained_lookup_count = kRetainedLookupCount;
     thread.retry_time = environment_.runtime.get_time();
@@ -196,8 +195,8 @@ NodeReference Session::get_changed_node(const Request& request) const {
 Task<> Session::refresh_cached_size(NodeReference node) {
   if (!S_ISREG(node->attributes.mode)) co_return;
   const InodeId inode = node->attributes.inode;
-  const Result<Attributes> attributes = co_await context_.node.run(
-      [inode](FileSystem& file_system) { return file_system.get_attributes(inode); }, TimePoint::max());
+  const Result<fs::Attributes> attributes = co_await context_.node.run(
+      [inode](fs::FileSystem& file_system) { return file_system.get_attributes(inode); }, TimePoint::max());
   if (attributes.ok()) co_await cache_.update_size(inode, attributes->generation, attributes->size);
 }
 

@@ -11,16 +11,16 @@ namespace gyrefs::fuse {
 // docs/internals/fuse.md explains the kernel's part.
 class Session {
  public:
-  Session(const Environment& environment, Node& node, std::shared_ptr<Device> device, PageCacheTracker& pages,
-          RequestLimit limit, const MountIdentity& mount);
+  Session(const Environment& environment, fs::Node& node, std::shared_ptr<Device> device,
+          PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount);
 
-  KernelCacheListener& get_cache_listener() { return cache_; }
+  fs::KernelCacheListener& get_cache_listener() { return cache_; }
   void dispatch_request(Request request);
   // Called under a valid lease. Returns false if no cached size has been set to kSizeMarker since the last
   // call.
   bool remove_size_markers();
   // Ends the requests in progress and closes all files, in bounded time. Later requests fail with ENOTCONN.
-  Task<> shut_down(LeaseListener& supervisor);
+  Task<> shut_down(cluster::LeaseListener& supervisor);
 
  private:
   void forget_lookups(const Request& request);

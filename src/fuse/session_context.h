@@ -23,15 +23,16 @@ struct SessionContext : Environment {
   template <typename Method, typename... Arguments>
   auto call_as_caller(const Request& request, AuthorizationScope scope, Method method,
                       Arguments... arguments) const {
-    return authorizer.authorize(request, std::move(scope), [=, this, &request](const Credentials& caller) {
-      return call(request, method, arguments..., caller);
-    });
+    return authorizer.authorize(request, std::move(scope),
+                                [=, this, &request](const fs::Credentials& caller) {
+                                  return call(request, method, arguments..., caller);
+                                });
   }
   bool is_agent_request(const Request& request) const {
     return cache.is_agent_request(request) || directories.is_agent_request(request);
   }
 
-  Node& node;
+  fs::Node& node;
   NodeTable& nodes;
   ThreadTable& threads;
   OpenFileTable& files;

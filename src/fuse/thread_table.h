@@ -52,7 +52,7 @@ struct ThreadState {
   std::shared_ptr<Event> directory_update;
   // A RENAME has failed for want of the permit. The retry then holds it until its own RENAME.
   bool needs_move_permit = false;
-  std::shared_ptr<MovePermit> move_permit;
+  std::shared_ptr<fs::MovePermit> move_permit;
   UnappliedReply unapplied_reply;
 };
 

@@ -12,8 +12,7 @@ Task<Result<TransferCall>> TransferContext::identify_call(const Request& request
       request, [transfer](const CallerThread& thread) { return fuse::identify_call(thread, transfer); });
   if (call.ok() && call->has_replaced_entry) replaced_entry_offsets_[key] = transfer.offset;
   if (call.ok()) co_return call;
-  if (get_error_number(call.status()) == ETIMEDOUT)
-    co_return make_error(EIO, "the caller's inspection timed out");
+  if (has_error(call, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
   co_return TransferCall();
 }
 

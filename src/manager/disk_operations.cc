@@ -7,7 +7,7 @@
 #include "cluster/view_codec.h"
 #include "proto/block.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::manager {
 namespace {
 
 using Step = DiskProgress::Step;
@@ -47,7 +47,7 @@ Task<Status> DiskOperations::add_disk(DiskEntry server, bool waits) {
 Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
   // A block server that has just stopped still counts as up.
   const TimePoint deadline =
-      environment_.runtime.get_time() + 2 * LeaseTiming(environment_.config).disk_down_timeout;
+      environment_.runtime.get_time() + 2 * cluster::LeaseTiming(environment_.config).disk_down_timeout;
   while (true) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
     const std::optional<DiskId> disk = view_.disk_table.find_disk(server.name);
@@ -63,8 +63,8 @@ Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
 
 Task<Status> DiskOperations::remove_disk(std::string name) {
   CO_RETURN_IF_ERROR(co_await refresh_view());
-  const Result<DiskId> disk = find_removable_disk(view_.disk_table, name);
-  if (!disk.ok()) co_return get_error_number(disk.status()) == EIDRM ? Status() : disk.status();
+  const Result<DiskId> disk = cluster::find_removable_disk(view_.disk_table, name);
+  if (!disk.ok()) co_return has_error(disk, ClusterError::kDiskRemoved) ? Status() : disk.status();
   if (view_.disk_table.entries[*disk].phase == DiskPhase::kActive) {
     CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk, /*closes_regions=*/true));
     if (contents.unmovable_bytes() > 0) {
@@ -79,13 +79,14 @@ Task<Status> DiskOperations::request_change(proto::ChangeDiskRequest::Action act
                                             Epoch empty_epoch) {
   proto::ChangeDiskRequest request;
   request.set_action(action);
-  *request.mutable_disk() = encode_disk_entry(server);
+  *request.mutable_disk() = cluster::encode_disk_entry(server);
   request.set_empty_epoch(empty_epoch);
-  co_return co_await change_disk(environment_, rpc_, request, get_timeout());
+  co_return co_await cluster::change_disk(environment_, rpc_, request, get_timeout());
 }
 
 Task<Status> DiskOperations::refresh_view() {
-  CO_ASSIGN_OR_RETURN(ClusterView view, co_await fetch_cluster_view(environment_, rpc_, get_timeout()));
+  CO_ASSIGN_OR_RETURN(cluster::ClusterView view,
+                      co_await cluster::fetch_cluster_view(environment_, rpc_, get_timeout()));
   if (view.epoch > view_.epoch) view_ = std::move(view);
   co_return Status();
 }
@@ -95,7 +96,7 @@ Task<Result<proto::SpaceInspectDiskReply>> DiskOperations::inspect_disk(DiskId d
   request.set_disk(disk);
   request.set_closes_regions(closes_regions);
   while (true) {
-    if (const Member* leader = view_.find_active_member(view_.leader)) {
+    if (const cluster::Member* leader = view_.find_active_member(view_.leader)) {
       const auto reply = co_await rpc_.call<proto::SpaceInspectDiskReply>({leader->address}, request,
                                                                           {.timeout = get_timeout()});
       if (reply.ok() && reply->view_epoch() >= view_.epoch) co_return reply;
@@ -110,9 +111,9 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
     const std::optional<DiskId> disk = view_.disk_table.find_disk(name);
     if (!disk) co_return make_error(ECANCELED, fmt::format("{} has been removed meanwhile", name));
-    const auto state = co_await rpc_.call<proto::BlockServerStatusReply>(get_disk_peer(environment_, *disk),
-                                                                         proto::BlockServerStatusRequest());
-    if (!state.ok() || view_.disks[*disk] != DiskState{true, state->boot_id()}) {
+    const auto state = co_await rpc_.call<proto::BlockServerStatusReply>(
+        block::get_disk_peer(environment_, *disk), proto::BlockServerStatusRequest());
+    if (!state.ok() || view_.disks[*disk] != cluster::DiskState{true, state->boot_id()}) {
       report_progress_({Step::kWaitingForServer});
       continue;
     }
@@ -162,4 +163,4 @@ Task<Status> DiskOperations::wait_until_removed(DiskId disk) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::manager

@@ -7,7 +7,7 @@
 #include "proto/space.pb.h"
 #include "rpc/rpc_client.h"
 
-namespace gyrefs {
+namespace gyrefs::manager {
 
 struct DiskProgress {
   enum class Step : uint8_t { kChangingAddress, kWaitingForServer, kCatchingUp, kRebuilding, kDraining };
@@ -47,8 +47,8 @@ class DiskOperations {
 
   Environment environment_;
   std::function<void(const DiskProgress&)> report_progress_;
-  RpcClient rpc_;
-  ClusterView view_;
+  rpc::RpcClient rpc_;
+  cluster::ClusterView view_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::manager

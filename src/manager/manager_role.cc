@@ -3,17 +3,17 @@
 #include "fs/node.h"
 #include "manager/recovery.h"
 #include "proto/manager.pb.h"
-#include "space/space_manager.h"
+#include "space/server/space_manager.h"
 #include "token/token_server.h"
 
-namespace gyrefs {
+namespace gyrefs::manager {
 namespace {
 
 // Waits until every manager that is not active, as each earlier leader is, has reached `state`.
-Task<> wait_for_predecessors(Membership& membership, MemberState state) {
+Task<> wait_for_predecessors(cluster::Membership& membership, cluster::MemberState state) {
   const auto is_pending = [&](const auto& entry) {
-    const Member& member = entry.second;
-    return member.role == MemberRole::kManager && member.state != MemberState::kActive &&
+    const cluster::Member& member = entry.second;
+    return member.role == cluster::MemberRole::kManager && member.state != cluster::MemberState::kActive &&
            member.state < state;
   };
   while (std::ranges::any_of(membership.get_view().members, is_pending)) {
@@ -21,22 +21,24 @@ Task<> wait_for_predecessors(Membership& membership, MemberState state) {
   }
 }
 
-void collect_member_gauges(const ClusterView& view, GaugeList& gauges) {
-  std::array<std::array<uint64_t, kMemberStateNames.size()>, kMemberRoleNames.size()> counts{};
+void collect_member_gauges(const cluster::ClusterView& view, GaugeList& gauges) {
+  std::array<std::array<uint64_t, cluster::kMemberStateNames.size()>, cluster::kMemberRoleNames.size()>
+      counts{};
   for (const auto& [incarnation, member] : view.members) {
     ++counts.at(static_cast<size_t>(member.role)).at(static_cast<size_t>(member.state));
   }
   for (size_t role = 0; role < counts.size(); ++role) {
     for (size_t state = 0; state < counts[role].size(); ++state) {
-      gauges.add("members", counts[role][state],
-                 {{"member_role", kMemberRoleNames[role]}, {"state", kMemberStateNames[state]}});
+      gauges.add(
+          "members", counts[role][state],
+          {{"member_role", cluster::kMemberRoleNames[role]}, {"state", cluster::kMemberStateNames[state]}});
     }
   }
 }
 
 // Brings the stored metadata up to date for fsck.
 struct Quiescer {
-  Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, CallContext&) {
+  Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, rpc::CallContext&) {
     while (node.has_background_work()) {
       co_await node.get_cleaner().run_now();
       co_await node.get_context().runtime.sleep_for(10ms);
@@ -46,13 +48,13 @@ struct Quiescer {
     co_return proto::QuiesceReply();
   }
 
-  NodeInstance& node;
+  fs::NodeInstance& node;
 };
 
-Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& manager) {
-  const NodeContext& context = node.get_context();
-  Membership& membership = context.membership;
-  const TokenServer token_server(context, membership, server);
+Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager) {
+  const fs::NodeContext& context = node.get_context();
+  cluster::Membership& membership = context.membership;
+  const token::TokenServer token_server(context, membership, server);
   while (membership.get_view().leader != membership.get_incarnation())
     co_await membership.get_view_condition().wait();
 
@@ -61,27 +63,28 @@ Task<> serve_incarnation(NodeInstance& node, RpcServer& server, ClusterManager& 
     gauges.add("leader", 1);
     collect_member_gauges(membership.get_view(), gauges);
   });
-  co_await wait_for_predecessors(membership, MemberState::kFenced);
+  co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
   const Recovery recovery(node, manager);
-  co_await wait_for_predecessors(membership, MemberState::kMetadataReplayed);
+  co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
   const Environment& environment = context;
-  const auto space_manager = co_await SpaceManager::open(environment, membership, server, node.get_objects());
+  const auto space_manager =
+      co_await space::SpaceManager::open(environment, membership, server, node.get_objects());
   if (!space_manager.ok())
     context.logger.critical("cannot load the region table: {}", space_manager.status().ToString());
   Quiescer quiescer{node};
-  RpcService service(context, server);
+  rpc::RpcService service(context, server);
   service.add_method(&quiescer, &Quiescer::quiesce);
   co_await context.runtime.sleep_until(TimePoint::max());
 }
 
 }  // namespace
 
-Task<> run_manager(Environment environment, RpcServer& server, std::string name, Event& stop) {
-  ClusterManager manager(environment, server, name);
-  Node node(environment, server, name, MemberRole::kManager,
-            [&](NodeInstance& instance) { return serve_incarnation(instance, server, manager); });
+Task<> run_manager(Environment environment, rpc::RpcServer& server, std::string name, Event& stop) {
+  cluster::ClusterManager manager(environment, server, name);
+  fs::Node node(environment, server, name, cluster::MemberRole::kManager,
+                [&](fs::NodeInstance& instance) { return serve_incarnation(instance, server, manager); });
   co_await stop.wait();
   co_await node.shut_down();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::manager

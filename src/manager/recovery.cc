@@ -4,9 +4,9 @@
 #include "fs/write_replay.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::manager {
 
-Recovery::Recovery(NodeInstance& node, ClusterManager& manager)
+Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
     : node_(node),
       context_(node.get_context()),
       manager_(manager),
@@ -19,31 +19,31 @@ Recovery::Recovery(NodeInstance& node, ClusterManager& manager)
 // member's writes may wait for the metadata of a member that dies later.
 Task<> Recovery::dispatch_members() {
   while (true) {
-    const ClusterView& view = context_.membership.get_view();
+    const cluster::ClusterView& view = context_.membership.get_view();
     std::erase_if(dispatched_states_, [&](const auto& entry) { return !view.members.contains(entry.first); });
-    std::map<MemberState, Members> members_by_state;
+    std::map<cluster::MemberState, Members> members_by_state;
     for (const auto& [incarnation, member] : view.members) {
-      if (member.state < MemberState::kFenced) continue;
+      if (member.state < cluster::MemberState::kFenced) continue;
       if (std::exchange(dispatched_states_[incarnation], member.state) != member.state) {
         members_by_state[member.state].push_back(incarnation);
       }
     }
     for (const auto& [state, members] : members_by_state) {
-      if (state == MemberState::kFenced) tasks_.spawn(replay_metadata(members));
-      if (state == MemberState::kMetadataReplayed) tasks_.spawn(replay_writes(members));
-      if (state == MemberState::kRecovered) tasks_.spawn(retire_logs(members));
+      if (state == cluster::MemberState::kFenced) tasks_.spawn(replay_metadata(members));
+      if (state == cluster::MemberState::kMetadataReplayed) tasks_.spawn(replay_writes(members));
+      if (state == cluster::MemberState::kRecovered) tasks_.spawn(retire_logs(members));
     }
     co_await context_.membership.get_view_condition().wait();
   }
 }
 
 Task<> Recovery::replay_metadata(Members members) {
-  return run_step(std::move(members), &Recovery::replay_member_metadata, MemberState::kMetadataReplayed,
-                  "metadata");
+  return run_step(std::move(members), &Recovery::replay_member_metadata,
+                  cluster::MemberState::kMetadataReplayed, "metadata");
 }
 
 Task<> Recovery::replay_writes(Members members) {
-  co_await run_step(std::move(members), &Recovery::replay_member_writes, MemberState::kRecovered,
+  co_await run_step(std::move(members), &Recovery::replay_member_writes, cluster::MemberState::kRecovered,
                     "dirty writes");
   // A manager is a metanode only for as long as a replay needs one.
   co_await node_.get_inodes().evict_all();
@@ -52,30 +52,32 @@ Task<> Recovery::replay_writes(Members members) {
 Task<> Recovery::retire_logs(Members members) {
   std::vector<Task<>> deletions;
   for (const Incarnation member : members) {
-    deletions.push_back(delete_log(context_.blocks, KeySpace::kWriteLog, member));
-    deletions.push_back(delete_log(context_.blocks, KeySpace::kMetadataLog, member));
+    deletions.push_back(storage::delete_log(context_.blocks, block::KeySpace::kWriteLog, member));
+    deletions.push_back(storage::delete_log(context_.blocks, block::KeySpace::kMetadataLog, member));
   }
   co_await run_all(context_.runtime, std::move(deletions));
   co_await manager_.remove_members(self_, std::move(members));
 }
 
 Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
-  GYREFS_CHECK_INVARIANT(I12, context_.membership.get_view().get_state(member) >= MemberState::kFenced);
-  return replay_metadata_log(context_, context_.blocks, member, epoch);
+  GYREFS_CHECK_INVARIANT(I12,
+                         context_.membership.get_view().get_state(member) >= cluster::MemberState::kFenced);
+  return storage::replay_metadata_log(context_, context_.blocks, member, epoch);
 }
 
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
-  GYREFS_CHECK_INVARIANT(I12,
-                         context_.membership.get_view().get_state(member) >= MemberState::kMetadataReplayed);
-  CO_RETURN_IF_ERROR(co_await replay_write_log(context_, node_.get_inodes(), member, epoch));
-  co_await node_.get_cleaner().adopt(co_await read_cleanup_set(context_, context_.blocks, member, epoch));
+  GYREFS_CHECK_INVARIANT(
+      I12, context_.membership.get_view().get_state(member) >= cluster::MemberState::kMetadataReplayed);
+  CO_RETURN_IF_ERROR(co_await fs::replay_write_log(context_, node_.get_inodes(), member, epoch));
+  co_await node_.get_cleaner().adopt(
+      co_await storage::read_cleanup_set(context_, context_.blocks, member, epoch));
   co_return Status();
 }
 
 Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch),
-                          MemberState state, std::string_view description) {
+                          cluster::MemberState state, std::string_view description) {
   const TimePoint start_time = context_.runtime.get_time();
-  const ClusterView& view = context_.membership.get_view();
+  const cluster::ClusterView& view = context_.membership.get_view();
   while (true) {
     const Epoch epoch = co_await manager_.allocate_epoch(self_);
     std::vector<Task<Status>> steps;
@@ -100,4 +102,4 @@ Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarn
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::manager

@@ -5,14 +5,14 @@
 #include "cluster/cluster_manager.h"
 #include "fs/node_instance.h"
 
-namespace gyrefs {
+namespace gyrefs::manager {
 
 // Takes fenced members through the remaining steps of recovery, on the leader. Each step is recorded in the
 // cluster record, and a successor repeats the step that was in progress (I12).
 class Recovery {
  public:
   // Every earlier leader is fenced.
-  Recovery(NodeInstance& node, ClusterManager& manager);
+  Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager);
 
  private:
   using Members = std::vector<Incarnation>;
@@ -24,16 +24,16 @@ class Recovery {
   Task<Status> replay_member_metadata(Incarnation member, Epoch epoch);
   Task<Status> replay_member_writes(Incarnation member, Epoch epoch);
   // Runs `step` for each member, until it has succeeded, and then advances the member to `state`.
-  Task<> run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch), MemberState state,
-                  std::string_view description);
+  Task<> run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch),
+                  cluster::MemberState state, std::string_view description);
 
-  NodeInstance& node_;
-  const NodeContext& context_;
-  ClusterManager& manager_;
+  fs::NodeInstance& node_;
+  const fs::NodeContext& context_;
+  cluster::ClusterManager& manager_;
   Incarnation self_;
   // The state from which each member's latest step started.
-  std::map<Incarnation, MemberState> dispatched_states_;
+  std::map<Incarnation, cluster::MemberState> dispatched_states_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::manager

@@ -2,7 +2,7 @@
 
 #include "rpc/handshake.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 constexpr Duration kTickInterval = 1s;
@@ -44,7 +44,7 @@ Task<Status> ClientChannel::connect() {
   hello.set_connection_number(++client_.connection_count_);
   hello.set_incarnation(client_.incarnation_);
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
-  if (get_error_number(status) == EACCES) {
+  if (has_error(status, EACCES)) {
     client_.connection_log_.add_refusal(
         fmt::format("The handshake with {} failed: {}", address.to_string(), std::string(status.message())));
   }
@@ -75,7 +75,7 @@ bool ClientChannel::handle_frame(Frame frame) {
   if (prefix->type != FrameType::kReply) return false;
   const auto call = calls_.find(prefix->call_id);
   if (call == calls_.end()) return true;
-  if (prefix->error_number != 0) call->status = make_error(prefix->error_number, get_body(frame.header));
+  if (prefix->error_code != 0) call->status = make_error(prefix->error_code, get_body(frame.header));
   call->frame = std::move(frame);
   call->finished.notify_all();
   calls_.erase(call);
@@ -120,7 +120,8 @@ void ClientChannel::send_ping() {
 void ClientChannel::close(std::string_view reason) {
   if (std::exchange(is_closed_, true)) return;
   client_.channels_.erase(key_);
-  const Status status = make_error(ECONNRESET, fmt::format("{}: {}", key_.first.to_string(), reason));
+  const Status status =
+      make_error(ClusterError::kUnreachable, fmt::format("{}: {}", key_.first.to_string(), reason));
   calls_.clear_and_dispose([&](PendingCall* call) {
     call->status = status;
     call->finished.notify_all();
@@ -129,4 +130,4 @@ void ClientChannel::close(std::string_view reason) {
   activity_.notify_all();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -2,7 +2,7 @@
 
 #include "rpc/rpc_client.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 // A call that waits for its reply. It lives in the caller's frame, so cancellation withdraws it.
 struct PendingCall
@@ -63,4 +63,4 @@ class ClientChannel {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

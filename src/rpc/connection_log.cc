@@ -1,12 +1,12 @@
 #include "rpc/connection_log.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 void ConnectionLog::add_receive_error(std::string_view peer_name, const Connection& connection) {
   const Status error = connection.get_receive_error();
   if (error.ok()) return;
-  (get_error_number(error) == EBADMSG ? corrupt_frames_ : refusals_)
+  (has_error(error, EBADMSG) ? corrupt_frames_ : refusals_)
       .add_error(fmt::format("Closed the connection with {}: {}", peer_name, std::string(error.message())));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

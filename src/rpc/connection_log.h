@@ -3,7 +3,7 @@
 #include "runtime/network.h"
 #include "runtime/rate_limited_log.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 // Counts and logs the connections of one client or server that were refused or carried a corrupt frame.
 class ConnectionLog {
@@ -21,4 +21,4 @@ class ConnectionLog {
   RateLimitedLog corrupt_frames_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

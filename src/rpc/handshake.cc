@@ -7,7 +7,7 @@
 #include "base/config_keys.h"
 #include "rpc/wire_format.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 constexpr size_t kNonceSize = 16;
@@ -49,7 +49,7 @@ Status make_refusal(std::string reason) {
 Task<Result<std::string>> receive_message(Connection& connection, FrameType type,
                                           google::protobuf::MessageLite& message) {
   std::optional<Frame> frame = co_await connection.receive();
-  if (!frame) co_return make_error(ECONNRESET, "the connection broke during the handshake");
+  if (!frame) co_return make_error(ClusterError::kUnreachable, "the connection broke during the handshake");
   if (!parse_frame(*frame, type, message)) co_return make_refusal("malformed handshake frame");
   co_return std::move(frame->header);
 }
@@ -142,4 +142,4 @@ void send_refusal(Connection& connection, const Status& reason) {
   connection.send({encode_message({.type = FrameType::kHelloReply}, reply)});
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

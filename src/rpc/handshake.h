@@ -5,8 +5,8 @@
 #include "runtime/network.h"
 
 // The mutual proof of the cluster key that starts every connection (docs/security.md). A refusal by either
-// side is EACCES with a printable reason, and a broken connection is ECONNRESET.
-namespace gyrefs {
+// side is EACCES with a printable reason, and a broken connection is kUnreachable.
+namespace gyrefs::rpc {
 
 // The frame size limit of a connection until its peer is authenticated.
 constexpr size_t kMaxHandshakeFrameSize = 4 * kKiB;
@@ -26,4 +26,4 @@ Task<Result<AuthenticatedClient>> authenticate_client(Environment environment, C
 void send_acceptance(Connection& connection, const AuthenticatedClient& client);
 void send_refusal(Connection& connection, const Status& reason);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -2,7 +2,7 @@
 
 #include "rpc/client_channel.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 RpcClient::RpcClient(const Environment& environment, Incarnation incarnation)
     : environment_(environment),
@@ -20,8 +20,8 @@ Task<Status> RpcClient::drain(Address address, Lane lane) {
 
 Task<Result<std::string>> RpcClient::exchange_frames(Address address, std::string header,
                                                      CallOptions options) {
-  if (tasks_.is_cancelled()) co_return make_error(ECONNRESET, "the client has shut down");
-  if (address.port == 0) co_return make_error(ECONNRESET, "the peer has no address");
+  if (tasks_.is_cancelled()) co_return make_error(ClusterError::kUnreachable, "the client has shut down");
+  if (address.port == 0) co_return make_error(ClusterError::kUnreachable, "the peer has no address");
   PendingCall call;
   call.frame = {std::move(header), std::move(options.payload), options.payload_check};
   CO_RETURN_IF_ERROR(check_frame_size(call.frame));
@@ -43,4 +43,4 @@ ClientChannel& RpcClient::get_channel(ChannelKey key) {
   return result;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -7,7 +7,7 @@
 #include "runtime/environment.h"
 #include "runtime/network.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 class ClientChannel;
 
@@ -29,11 +29,11 @@ struct CallOptions {
 // Calls other processes. A method is identified by the Protocol Buffers type of its request.
 //
 // Calls to one peer on one lane start their handlers in call order. A call is sent once and never retried.
-// It fails with ECONNRESET, in doubt, if the connection is refused, breaks or carries a corrupt frame, if the
-// peer's event loop has been silent for kPeerTimeout (keepalives run while calls are outstanding), or if the
-// peer does not serve the method or the incarnation; and with ETIMEDOUT after CallOptions::timeout. Otherwise
-// it waits for the handler, however long that takes, and returns its reply or its error with the errno value.
-// Connections open on demand and close when idle. A call to the process's own server is allowed.
+// It fails with kUnreachable, in doubt, if the connection is refused, breaks or carries a corrupt frame, if
+// the peer's event loop has been silent for kPeerTimeout (keepalives run while calls are outstanding), or if
+// the peer does not serve the method or the incarnation; and with ETIMEDOUT after CallOptions::timeout.
+// Otherwise it waits for the handler, however long that takes, and returns its reply or its error with the
+// errno value. Connections open on demand and close when idle. A call to the process's own server is allowed.
 class RpcClient {
  public:
   static constexpr Duration kPeerTimeout = 4s;
@@ -87,4 +87,4 @@ class RpcClient {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -7,7 +7,7 @@
 #include "rpc/handshake.h"
 #include "rpc/server_session.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 constexpr size_t kMaxSessionCalls = 65536;
@@ -69,7 +69,7 @@ Task<> RpcServer::serve_connection(Connection* connection) {
 
 Task<Result<AuthenticatedClient>> RpcServer::run_handshake(Connection& connection) {
   auto client = co_await authenticate_client(environment_, connection, address_);
-  if (get_error_number(client.status()) == EACCES) {
+  if (has_error(client, EACCES)) {
     connection_log_.add_refusal(fmt::format("Refused a connection from {}: {}", connection.get_peer_host(),
                                             std::string(client.status().message())));
     send_refusal(connection, client.status());
@@ -115,7 +115,7 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
 
   auto call = std::make_unique<ServerCall>(session, prefix->call_id, frame);
   if (session->call_count > kMaxSessionCalls) {
-    call->send_error(make_error(ECONNRESET, "the client has too many calls in progress"));
+    call->send_error(make_error(ClusterError::kUnreachable, "the client has too many calls in progress"));
   } else if (prefix->type == FrameType::kDrain) {
     tasks_.spawn(ServerCall::run_drain(std::move(call)));
   } else if (const auto method = find_method(*session, *prefix); method.ok()) {
@@ -131,20 +131,21 @@ Result<const RpcServer::Method*> RpcServer::find_method(const ServerSession& ses
                                                         const FramePrefix& prefix) const {
   if (GYREFS_GUARD(settings_digest) && !session.has_equal_settings &&
       prefix.method_id != get_method_id<proto::FetchSettingsRequest>()) {
-    return make_error(ECONNRESET, "the peer has other cluster settings");
+    return make_error(ClusterError::kUnreachable, "the peer has other cluster settings");
   }
   const auto method = methods_.find(prefix.method_id);
   // A cancelled incarnation may have destroyed what is_fenced_ refers to.
   if (method == methods_.end() || method->second.service->tasks_.is_cancelled()) {
-    return make_error(ECONNRESET, "the peer does not serve the method");
+    return make_error(ClusterError::kUnreachable, "the peer does not serve the method");
   }
   if (prefix.incarnation == kNoIncarnation) return &method->second;
   if (prefix.incarnation != incarnation_) {
-    return make_error(ECONNRESET, fmt::format("the peer does not run incarnation {}", prefix.incarnation));
+    return make_error(ClusterError::kUnreachable,
+                      fmt::format("the peer does not run incarnation {}", prefix.incarnation));
   }
   if (is_fenced_ && is_fenced_(session.caller)) {
     environment_.count_event("probe_rpc_fenced_caller");
-    return make_error(ECONNRESET, fmt::format("incarnation {} is fenced", session.caller));
+    return make_error(ClusterError::kUnreachable, fmt::format("incarnation {} is fenced", session.caller));
   }
   return &method->second;
 }
@@ -162,4 +163,4 @@ void RpcService::add_handler(uint64_t method_id, RpcServer::Handler handler) {
   method = {this, std::move(handler)};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

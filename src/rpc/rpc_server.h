@@ -9,11 +9,11 @@
 #include "runtime/handshake_limiter.h"
 #include "runtime/network.h"
 
-namespace gyrefs {
-
-namespace proto {
+namespace gyrefs::proto {
 class RpcHello;
-}  // namespace proto
+}  // namespace gyrefs::proto
+
+namespace gyrefs::rpc {
 
 class RpcService;
 struct AuthenticatedClient;
@@ -38,7 +38,7 @@ class RpcServer {
 
   Incarnation get_incarnation() const { return incarnation_; }
   // Sets the incarnation that Peer::incarnation is compared with, and the predicate for its callers: a
-  // request that names the incarnation fails with ECONNRESET if is_fenced(caller) when it arrives.
+  // request that names the incarnation fails with kUnreachable if is_fenced(caller) when it arrives.
   void set_incarnation(Incarnation incarnation, std::function<bool(Incarnation)> is_fenced);
 
  private:
@@ -79,7 +79,7 @@ class RpcServer {
 };
 
 // A set of methods. Destruction, or cancellation of environment.tasks, withdraws them and cancels the running
-// handlers, whose calls fail with ECONNRESET. A broken connection does not cancel a handler.
+// handlers, whose calls fail with kUnreachable. A broken connection does not cancel a handler.
 class RpcService {
  public:
   RpcService(const Environment& environment, RpcServer& server);
@@ -123,4 +123,4 @@ class RpcService {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

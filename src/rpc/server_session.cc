@@ -1,6 +1,6 @@
 #include "rpc/server_session.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 ServerCall::ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, const Frame& request)
     : session_(std::move(session)),
@@ -14,7 +14,7 @@ ServerCall::ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id,
 }
 
 ServerCall::~ServerCall() {
-  if (!has_replied_) send_error(make_error(ECONNRESET, "the service has shut down"));
+  if (!has_replied_) send_error(make_error(ClusterError::kUnreachable, "the service has shut down"));
   unlink();
   --session_->call_count;
   session_->request_size -= request_size_;
@@ -38,9 +38,9 @@ Task<> ServerCall::run_drain(std::unique_ptr<ServerCall> call) {
 }
 
 void ServerCall::send_error(const Status& status) {
-  const auto error_number = static_cast<uint16_t>(get_error_number(status));
-  send_reply({encode_header({.type = FrameType::kReply, .error_number = error_number},
-                            std::string(status.message()))});
+  const auto error_code = static_cast<uint16_t>(get_error_code(status).get_value());
+  send_reply(
+      {encode_header({.type = FrameType::kReply, .error_code = error_code}, std::string(status.message()))});
 }
 
 void ServerCall::send_reply(Frame frame) {
@@ -50,4 +50,4 @@ void ServerCall::send_reply(Frame frame) {
   session_->connection->send(std::move(frame));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

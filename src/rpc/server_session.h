@@ -2,9 +2,9 @@
 
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
-// A request in progress. Destruction without a reply fails the call with ECONNRESET.
+// A request in progress. Destruction without a reply fails the call with kUnreachable.
 class ServerCall : public ListHook {
  public:
   ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id, const Frame& request);
@@ -46,4 +46,4 @@ struct ServerSession {
   Condition call_finished;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -8,19 +8,19 @@
 
 #include "base/checksum.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 struct EncodedPrefix {
   boost::endian::little_uint64_t call_id;
   boost::endian::little_uint64_t method_id;
   boost::endian::little_uint32_t incarnation;
-  boost::endian::little_uint16_t error_number;
+  boost::endian::little_uint16_t error_code;
   FrameType type;
 };
 
 std::string allocate_header(const FramePrefix& prefix, size_t body_size) {
-  const EncodedPrefix encoded{prefix.call_id, prefix.method_id, prefix.incarnation, prefix.error_number,
+  const EncodedPrefix encoded{prefix.call_id, prefix.method_id, prefix.incarnation, prefix.error_code,
                               prefix.type};
   std::string header(sizeof encoded + body_size, '\0');
   std::memcpy(header.data(), &encoded, sizeof encoded);
@@ -48,7 +48,7 @@ std::optional<FramePrefix> decode_prefix(std::string_view header) {
   if (header.size() < sizeof encoded) return std::nullopt;
   std::memcpy(&encoded, header.data(), sizeof encoded);
   return FramePrefix{encoded.type, encoded.call_id, encoded.method_id, encoded.incarnation,
-                     encoded.error_number};
+                     encoded.error_code};
 }
 
 std::string_view get_body(std::string_view header) { return header.substr(sizeof(EncodedPrefix)); }
@@ -75,4 +75,4 @@ uint64_t hash_type_name(const google::protobuf::MessageLite& message) {
   return compute_crc64(name.data(), name.size());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -7,7 +7,7 @@
 
 #include "runtime/network.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 constexpr uint32_t kProtocolVersion = 3;
 
@@ -15,7 +15,7 @@ enum class FrameType : uint8_t {
   kHello = 1,       // Body: RpcHello.
   kHelloReply = 2,  // Body: RpcHelloReply.
   kRequest = 3,     // Body: the request message.
-  kReply = 4,       // Body: the reply message, or the error text if error_number is not 0.
+  kReply = 4,       // Body: the reply message, or the error text if error_code is not 0.
   kDrain = 5,       // Answered by kReply once the earlier calls of the session have finished.
   kPing = 6,
   kPong = 7,
@@ -29,7 +29,7 @@ struct FramePrefix {
   uint64_t method_id = 0;
   // Peer::incarnation.
   Incarnation incarnation = kNoIncarnation;
-  uint16_t error_number = 0;
+  uint16_t error_code = 0;
 };
 
 std::string encode_header(const FramePrefix& prefix, std::string_view body = {});
@@ -54,4 +54,4 @@ uint64_t get_method_id() {
   return method_id;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -7,7 +7,7 @@
 
 #include "runtime/task_group.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace internal {
 
 template <typename T>
@@ -93,4 +93,4 @@ Task<T> run_on_worker(Runtime& runtime, Work work) {
   co_return std::move(state->result).value();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

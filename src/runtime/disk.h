@@ -5,7 +5,7 @@
 #include "base/types.h"
 #include "runtime/task.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // A disk file or raw device. Offsets, sizes and buffer addresses are multiples of kSectorSize.
 // An operation whose Task is cancelled may still complete. After a power loss, each sector that was
@@ -33,4 +33,4 @@ class Disk {
   }
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

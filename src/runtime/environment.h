@@ -8,7 +8,7 @@
 #include "base/metrics.h"
 #include "runtime/task_group.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // What every protocol class needs from its process. Copied freely; the referents outlive the copies.
 struct Environment {
@@ -27,4 +27,4 @@ struct Environment {
   void count_event(std::string_view counter_name) const { ++metrics.get_counter(counter_name); }
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 HandshakeLimiter::Entry::Entry(HandshakeLimiter& owner, std::string peer_host)
     : limiter(owner), host(std::move(peer_host)), arrival_number(++owner.arrival_count_) {
@@ -28,4 +28,4 @@ void HandshakeLimiter::remove_entry(const Entry& entry) {
   if (host->second.empty()) hosts_.erase(host);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

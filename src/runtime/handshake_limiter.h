@@ -5,7 +5,7 @@
 
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Bounds the number and the duration of handshakes with unauthenticated peers. At the limit, a new handshake
 // evicts the oldest one of the host that has the most, so a host that opens many connections displaces only
@@ -56,4 +56,4 @@ class HandshakeLimiter {
   uint64_t arrival_count_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "runtime/task.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Each lane has its own connections, so that file data cannot delay control messages.
 enum class Lane : uint8_t {
@@ -81,4 +81,4 @@ class Network {
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address, Lane lane) = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

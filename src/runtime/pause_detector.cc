@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // Smaller differences are noise, such as the skew between the cycle counters of two CPUs.
@@ -60,4 +60,4 @@ void PauseDetector::record_pause(Pause pause) {
   pauses_.pop_front();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -7,7 +7,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // A clock that may advance, at once or later, over a time in which the monotonic clock stands still.
 struct ReferenceClock {
@@ -49,4 +49,4 @@ class PauseDetector {
   std::deque<Pause> pauses_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

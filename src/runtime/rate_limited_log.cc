@@ -1,6 +1,6 @@
 #include "runtime/rate_limited_log.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 void RateLimitedLog::add_error(const std::string& message) {
   ++error_count_;
@@ -19,4 +19,4 @@ void RateLimitedLog::add_error(const std::string& message) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -4,7 +4,7 @@
 
 #include "runtime/environment.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Counts and logs errors of one kind. In each interval it logs a message once, and a bounded number of them.
 class RateLimitedLog {
@@ -30,4 +30,4 @@ class RateLimitedLog {
   uint64_t suppressed_count_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

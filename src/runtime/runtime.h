@@ -6,7 +6,7 @@
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 class Network;
 
@@ -58,4 +58,4 @@ class Runtime : public Scheduler {
   WaitOperation yield() { return sleep_until(TimePoint::min()); }
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

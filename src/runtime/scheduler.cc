@@ -1,6 +1,6 @@
 #include "runtime/scheduler.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 void Scheduler::schedule(Waiter& waiter) {
   waiter.unlink();
@@ -36,4 +36,4 @@ TimePoint Scheduler::get_next_deadline() const {
   return timers_.empty() ? TimePoint::max() : timers_.begin()->deadline;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

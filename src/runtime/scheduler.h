@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Membership in an IntrusiveList, which ends when the element or the list is destroyed.
 using ListHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -56,4 +56,4 @@ class Scheduler {
       timers_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 Task<Semaphore::Permit> Semaphore::acquire(uint64_t count) {
   count = std::min(count, capacity_);
@@ -31,4 +31,4 @@ void Semaphore::release(uint64_t count) {
   if (!requests_.empty()) requests_.front().condition.notify_all();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

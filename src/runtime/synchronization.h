@@ -6,7 +6,7 @@
 #include "runtime/runtime.h"
 
 // Synchronization between the coroutines of one event loop. Nothing here resumes a coroutine inline.
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 class Condition {
  public:
@@ -75,4 +75,4 @@ class Semaphore {
 // A Semaphore with its default capacity of 1.
 using Mutex = Semaphore;
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

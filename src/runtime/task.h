@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 class Runtime;
 
@@ -136,4 +136,4 @@ class MayWaitForResources {
   bool result_ = true;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

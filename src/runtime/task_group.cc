@@ -1,6 +1,6 @@
 #include "runtime/task_group.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // A coroutine that destroys its own frame when it finishes.
 struct TaskGroup::Root {
@@ -55,4 +55,4 @@ Task<> TaskGroup::join() {
   while (!is_empty()) co_await finished_.wait();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

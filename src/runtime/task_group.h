@@ -2,7 +2,7 @@
 
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Owns background coroutines. Groups form a tree, and cancelling one cancels its descendants.
 //
@@ -40,4 +40,4 @@ class TaskGroup : public ListHook {
   Condition finished_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

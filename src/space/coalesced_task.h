@@ -4,7 +4,7 @@
 
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // Runs one coroutine at a time on behalf of any number of callers, none of which is cancelled alone.
 class CoalescedTask {
@@ -26,4 +26,4 @@ class CoalescedTask {
   Mutex mutex_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -1,6 +1,6 @@
 #include "space/disk_health.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr Duration kWriteRetryDelay = 1s;
@@ -13,7 +13,8 @@ constexpr Duration kMaxHedgeDelay = 1s;
 
 }  // namespace
 
-DiskHealth::DiskHealth(const Environment& environment, Membership& membership, BlockClient& blocks)
+DiskHealth::DiskHealth(const Environment& environment, cluster::Membership& membership,
+                       block::BlockClient& blocks)
     : environment_(environment), membership_(membership), blocks_(blocks), tasks_(environment.tasks) {}
 
 void DiskHealth::record_write_failure(DiskId disk) {
@@ -64,7 +65,7 @@ void DiskHealth::record_read_latency(Duration latency) {
 }
 
 bool DiskHealth::should_avoid_reading(DiskId disk) const {
-  const std::vector<DiskState>& states = membership_.get_view().disks;
+  const std::vector<cluster::DiskState>& states = membership_.get_view().disks;
   const Observations observations = get_observations(disk);
   return disk >= states.size() || !states[disk].is_up || observations.has_failed ||
          environment_.runtime.get_time() < std::max(observations.unreadable_until, observations.slow_until);
@@ -85,4 +86,4 @@ Task<> DiskHealth::clear_failure_after_drain(DiskId disk) {
   disks_[disk].has_failed = false;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

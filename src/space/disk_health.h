@@ -2,15 +2,15 @@
 
 #include <span>
 
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "cluster/membership.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // This node's own observations of the disks, which precede those in the cluster view.
 class DiskHealth {
  public:
-  DiskHealth(const Environment& environment, Membership& membership, BlockClient& blocks);
+  DiskHealth(const Environment& environment, cluster::Membership& membership, block::BlockClient& blocks);
 
   // The disk counts as failed until shortly after this node's writes to it have drained.
   void record_write_failure(DiskId disk);
@@ -42,11 +42,11 @@ class DiskHealth {
   Task<> clear_failure_after_drain(DiskId disk);
 
   Environment environment_;
-  Membership& membership_;
-  BlockClient& blocks_;
+  cluster::Membership& membership_;
+  block::BlockClient& blocks_;
   std::map<DiskId, Observations> disks_;
   Duration mean_read_latency_{};
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

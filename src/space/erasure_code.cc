@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr size_t kTableSizePerCoefficient = 32;
@@ -68,4 +68,4 @@ void ShardTransform::apply(std::span<uint8_t* const> inputs, std::span<uint8_t* 
                  multiplication_tables_.data(), sources.data(), targets.data());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

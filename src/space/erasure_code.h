@@ -5,7 +5,7 @@
 
 #include "space/region_layout.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // Computes the payloads of some shards of a row from the payloads of data_shard_count other shards.
 // The code is systematic Reed-Solomon over GF(256) with a Cauchy matrix, or copies with one data shard.
@@ -28,4 +28,4 @@ class ShardTransform {
   std::vector<uint8_t> multiplication_tables_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // A byte range of a region. Region ids are never reused and each byte of a region is written at most once,
 // so an extent names the same bytes forever: caches need no invalidation and frees are idempotent.
@@ -17,4 +17,4 @@ struct Extent {
   auto operator<=>(const Extent&) const = default;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -4,7 +4,7 @@
 
 #include "space/region_layout.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr std::string_view kFillerPrefix = "GyreFS filler 01";
@@ -26,4 +26,4 @@ bool contains_filler(const Buffer& payloads) {
   return false;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 bool RegionLayout::uses_disk(DiskId disk) const {
   return std::ranges::find(shards, disk, &Shard::disk) != shards.end();
@@ -55,4 +55,4 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
   return layout;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -9,7 +9,7 @@
 #include "proto/space.pb.h"
 #include "space/extent.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 constexpr uint64_t kSectorTrailerSize = 16;
 constexpr uint64_t kSectorPayloadSize = kSectorSize - kSectorTrailerSize;
@@ -66,4 +66,4 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout);
 // whose view may not list a new disk yet.
 Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t disk_count = kMaxDiskCount);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 size_t get_rotation_length(const Config& config, const DiskTable& disks) {
   constexpr size_t kMaxRotationLength = 4;
@@ -11,7 +11,7 @@ size_t get_rotation_length(const Config& config, const DiskTable& disks) {
                                                          config.max_data_shards + config.fault_tolerance));
 }
 
-RegionPlacement::RegionPlacement(const Config& config, const ClusterView& view, RegionTable& table)
+RegionPlacement::RegionPlacement(const Config& config, const cluster::ClusterView& view, RegionTable& table)
     : config_(config), view_(view), table_(table) {}
 
 const std::vector<std::vector<DiskId>>& RegionPlacement::get_groups() const {
@@ -182,4 +182,4 @@ size_t RegionPlacement::get_max_width() const {
   return std::min<size_t>(config_.max_data_shards + config_.fault_tolerance, kMaxShardCount);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

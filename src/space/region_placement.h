@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "space/region_table.h"
+#include "space/server/region_table.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // Indexed by DiskId.
 using DiskMask = std::vector<bool>;
@@ -21,7 +21,7 @@ struct RegionTarget {
 // Chooses disks and sectors. It changes nothing.
 class RegionPlacement {
  public:
-  RegionPlacement(const Config& config, const ClusterView& view, RegionTable& table);
+  RegionPlacement(const Config& config, const cluster::ClusterView& view, RegionTable& table);
 
   // Returns the disks that are active, up and not in `excluded_disks`.
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
@@ -57,11 +57,11 @@ class RegionPlacement {
   bool is_active(DiskId disk) const { return view_.disk_table.entries[disk].phase == DiskPhase::kActive; }
 
   const Config& config_;
-  const ClusterView& view_;
+  const cluster::ClusterView& view_;
   RegionTable& table_;
   // Derived from the disk table of groups_epoch_.
   mutable std::vector<std::vector<DiskId>> groups_;
   mutable Epoch groups_epoch_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

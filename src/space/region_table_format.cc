@@ -5,7 +5,7 @@
 
 #include "base/key_encoding.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr char kQuarantinePrefix = 'q';
@@ -28,7 +28,7 @@ uint64_t get_key_number(const std::string& key, size_t index) {
   return decode_key_number(key, 1 + index * kNumberSize);
 }
 
-bool parse_region(const DiskTable& disks, const ObjectEntry& entry, RegionTableContents& table) {
+bool parse_region(const DiskTable& disks, const storage::ObjectEntry& entry, RegionTableContents& table) {
   proto::SpaceRegionRecord record;
   if (!record.ParseFromString(entry.value)) return false;
   Result<RegionLayout> layout = decode_layout(record.layout(), disks.entries.size());
@@ -39,7 +39,7 @@ bool parse_region(const DiskTable& disks, const ObjectEntry& entry, RegionTableC
 }
 
 // Parses a range of live bytes or of lost bytes. The keys of all live ranges precede those of the lost ones.
-bool parse_byte_range(const ObjectEntry& entry, RegionTableContents& table) {
+bool parse_byte_range(const storage::ObjectEntry& entry, RegionTableContents& table) {
   const auto found = table.regions.find(get_key_number(entry.key, 0));
   if (found == table.regions.end() || entry.value.size() != kNumberSize) return false;
   Region& region = found->second;
@@ -62,7 +62,7 @@ bool parse_quarantine(const DiskTable& disks, const std::string& key, RegionTabl
   return true;
 }
 
-bool parse_entry(const DiskTable& disks, const ObjectEntry& entry, RegionTableContents& table) {
+bool parse_entry(const DiskTable& disks, const storage::ObjectEntry& entry, RegionTableContents& table) {
   if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(disks, entry, table);
   if (has_key_format(entry.key, kRegionPrefix, 2) || has_key_format(entry.key, kLostRangePrefix, 2)) {
     return parse_byte_range(entry, table);
@@ -70,9 +70,9 @@ bool parse_entry(const DiskTable& disks, const ObjectEntry& entry, RegionTableCo
   return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(disks, entry.key, table);
 }
 
-Status parse_entries(const DiskTable& disks, std::span<const ObjectEntry> entries,
+Status parse_entries(const DiskTable& disks, std::span<const storage::ObjectEntry> entries,
                      RegionTableContents& table) {
-  for (const ObjectEntry& entry : entries) {
+  for (const storage::ObjectEntry& entry : entries) {
     if (!parse_entry(disks, entry, table)) {
       return make_error(EIO,
                         absl::StrCat("malformed region table entry ", absl::BytesToHexString(entry.key)));
@@ -121,7 +121,7 @@ std::string make_quarantine_key(const Quarantine& quarantine) {
 }
 
 Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
-                                               std::span<const ObjectEntry> entries) {
+                                               std::span<const storage::ObjectEntry> entries) {
   proto::SpaceTableHeader message;
   if (!message.ParseFromString(header) || message.next_region() == 0) {
     return make_error(EIO, "malformed region table header");
@@ -131,13 +131,13 @@ Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std
   return table;
 }
 
-Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, Object& object) {
+Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object) {
   const Mutex::Permit permit = co_await object.lock();
   if (!object.exists()) co_return RegionTableContents{};
   CO_ASSIGN_OR_RETURN(RegionTableContents table, parse_region_table(disks, object.get_header(), {}));
-  const std::string end_key(Object::kMaxKeySize, '\xff');
+  const std::string end_key(storage::Object::kMaxKeySize, '\xff');
   for (std::string begin_key;;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<ObjectEntry> entries,
+    CO_ASSIGN_OR_RETURN(const std::vector<storage::ObjectEntry> entries,
                         co_await object.scan(begin_key, end_key, kScanEntryCount));
     CO_RETURN_IF_ERROR(parse_entries(disks, entries, table));
     if (entries.size() < kScanEntryCount) co_return table;
@@ -145,4 +145,4 @@ Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, Obje
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -8,7 +8,7 @@
 #include "storage/object_store.h"
 
 // The contents of the object kRegionTableObject, and their encoding.
-namespace gyrefs {
+namespace gyrefs::space {
 
 struct Region {
   RegionLayout layout;
@@ -57,8 +57,8 @@ std::string make_quarantine_key(const Quarantine& quarantine);
 
 // `entries` are in ascending order. Fails with EIO if one is malformed or inconsistent with its region.
 Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
-                                               std::span<const ObjectEntry> entries);
+                                               std::span<const storage::ObjectEntry> entries);
 // Reads and parses all of `object`. An object that does not exist is an empty table.
-Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, Object& object);
+Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -7,7 +7,7 @@
 #include "base/checksum.h"
 #include "space/erasure_code.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr size_t kRegionOffset = kSectorPayloadSize;
@@ -204,4 +204,4 @@ RangeSet find_parity_mismatches(const RowBatch& batch) {
   return mismatches;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

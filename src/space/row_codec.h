@@ -7,7 +7,7 @@
 
 // Conversion between the bytes of a region and its sectors. Thread-safe. Each function makes one pass, row by
 // row, so that copying, coding and checksums share the CPU cache.
-namespace gyrefs {
+namespace gyrefs::space {
 
 // The sectors of consecutive rows.
 struct RowBatch {
@@ -63,4 +63,4 @@ Task<T> run_codec(Runtime& runtime, uint64_t size, Work work) {
   co_return co_await run_on_worker(runtime, std::move(work));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

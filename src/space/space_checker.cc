@@ -2,9 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "space/row_repairer.h"
+#include "space/repair/row_repairer.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 // A broken connection is no damage, so a shard counts as unreadable only after several attempts.
@@ -54,7 +54,7 @@ std::vector<std::string> check_region_table(const DiskTable& disks, const Region
       }
       for (const Range& rows : live_rows) {
         const Range sectors = shard.get_sectors(rows);
-        if (sectors.is_empty() || sectors.end > get_data_sector_count(server.size)) {
+        if (sectors.is_empty() || sectors.end > block::get_data_sector_count(server.size)) {
           problems.push_back(describe_rows(id, rows, absl::StrCat("outside of disk ", shard.disk)));
         } else if (claimed_sectors[shard.disk].overlaps(sectors)) {
           problems.push_back(describe_rows(
@@ -67,7 +67,8 @@ std::vector<std::string> check_region_table(const DiskTable& disks, const Region
   return problems;
 }
 
-Task<std::vector<std::string>> check_region_data(Runtime& runtime, BlockClient& blocks, Region region) {
+Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockClient& blocks,
+                                                 Region region) {
   const RegionLayout& layout = region.layout;
   std::vector<std::string> problems;
   for (Range rows : region.get_live_rows().get_ranges()) {
@@ -84,4 +85,4 @@ Task<std::vector<std::string>> check_region_data(Runtime& runtime, BlockClient& 
   co_return problems;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

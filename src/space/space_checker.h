@@ -1,11 +1,11 @@
 #pragma once
 
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "space/region_table_format.h"
 
 // Read-only checks for fsck, on the result of load_region_table or parse_region_table.
 // Each returns one description for each problem.
-namespace gyrefs {
+namespace gyrefs::space {
 
 // Finds sectors that two rows claim or that are outside of their disk, shards that share a failure group, and
 // closed regions without live bytes.
@@ -13,6 +13,6 @@ std::vector<std::string> check_region_table(const DiskTable& disks, const Region
 
 // Verifies the checksum, the identity and the parity of every sector of the live rows. The live bytes of an
 // open region include unwritten ones, so the caller first restricts them to those that files refer to.
-Task<std::vector<std::string>> check_region_data(Runtime& runtime, BlockClient& blocks, Region region);
+Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockClient& blocks, Region region);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -1,13 +1,14 @@
 #include "space/space_client.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
-Task<Status> request_region_return(Membership& membership, Incarnation member, bool is_short_of_space) {
+Task<Status> request_region_return(cluster::Membership& membership, Incarnation member,
+                                   bool is_short_of_space) {
   constexpr Duration kReturnTimeout = 2s;
-  const ClusterView& view = membership.get_view();
+  const cluster::ClusterView& view = membership.get_view();
   const auto found = view.members.find(member);
-  if (found == view.members.end() || found->second.state != MemberState::kActive) {
-    co_return make_error(ECONNRESET, "the member is not active");
+  if (found == view.members.end() || found->second.state != cluster::MemberState::kActive) {
+    co_return make_error(ClusterError::kUnreachable, "the member is not active");
   }
   proto::SpaceReturnRequest request;
   request.set_is_short_of_space(is_short_of_space);
@@ -16,11 +17,12 @@ Task<Status> request_region_return(Membership& membership, Incarnation member, b
   co_return reply.status();
 }
 
-Task<> request_region_closure(Runtime& runtime, Membership& membership, std::set<Incarnation> owners) {
+Task<> request_region_closure(Runtime& runtime, cluster::Membership& membership,
+                              std::set<Incarnation> owners) {
   std::vector<Task<Status>> calls;
   calls.reserve(owners.size());
   for (const Incarnation owner : owners) calls.push_back(request_region_return(membership, owner, false));
   co_await collect_all(runtime, std::move(calls));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -6,7 +6,7 @@
 #include "cluster/membership.h"
 #include "proto/space.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 // Calls the SpaceManager at ClusterView::leader. Tools use it for SpaceStatusRequest and SpaceScrubRequest.
 //
@@ -14,15 +14,15 @@ namespace gyrefs {
 // table, which is no reason to report it as unreachable.
 class SpaceClient {
  public:
-  SpaceClient(const Environment& environment, Membership& membership)
+  SpaceClient(const Environment& environment, cluster::Membership& membership)
       : runtime_(environment.runtime), membership_(membership) {}
 
   // One attempt. After a failure it returns with a delay, or once the view changes.
   template <typename Reply, typename Request>
   Task<Result<Reply>> call_once(const Request& request) {
-    const ClusterView& view = membership_.get_view();
+    const cluster::ClusterView& view = membership_.get_view();
     const Incarnation leader = view.leader;
-    Result<Reply> reply = make_error(ECONNRESET, "the cluster has no leader");
+    Result<Reply> reply = make_error(ClusterError::kUnreachable, "the cluster has no leader");
     if (const auto member = view.members.find(leader); member != view.members.end()) {
       // A deposed leader may still answer keepalives, and never the request.
       reply = co_await run_until_first(
@@ -53,17 +53,19 @@ class SpaceClient {
   template <typename Reply>
   Task<Result<Reply>> fail_on_leader_change(Incarnation leader) {
     while (membership_.get_view().leader == leader) co_await membership_.get_view_condition().wait();
-    co_return make_error(ECONNRESET, "the leader has changed");
+    co_return make_error(ClusterError::kUnreachable, "the leader has changed");
   }
 
   Runtime& runtime_;
-  Membership& membership_;
+  cluster::Membership& membership_;
   Duration retry_delay_ = kMinRetryDelay;
 };
 
 // Asks the active member `member` to release its regions. One attempt of bounded duration.
-Task<Status> request_region_return(Membership& membership, Incarnation member, bool is_short_of_space);
+Task<Status> request_region_return(cluster::Membership& membership, Incarnation member,
+                                   bool is_short_of_space);
 // Makes that attempt for all `owners` at once.
-Task<> request_region_closure(Runtime& runtime, Membership& membership, std::set<Incarnation> owners);
+Task<> request_region_closure(Runtime& runtime, cluster::Membership& membership,
+                              std::set<Incarnation> owners);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -5,7 +5,7 @@
 
 #include "runtime/task_group.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // Awaits `make_task(index)` for each index below `count`, at most `concurrency` at a time.
 inline Task<> run_for_each_index(Runtime& runtime, size_t count, size_t concurrency,
@@ -20,4 +20,4 @@ inline Task<> run_for_each_index(Runtime& runtime, size_t count, size_t concurre
   co_await workers.join();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -9,7 +9,7 @@
 
 // The encoding of a key and a value, in tree nodes and in logged operations: the key's size (2 bytes) and
 // the value's size (4 bytes), both little-endian, then the key and the value.
-namespace gyrefs {
+namespace gyrefs::storage {
 
 constexpr size_t kEntryPrefixSize = 6;
 
@@ -47,4 +47,4 @@ inline std::optional<EntryView> consume_entry(std::string_view& bytes) {
   return entry;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -5,24 +5,25 @@
 #include "storage/log_layout.h"
 #include "storage/recovery_log.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 constexpr uint64_t kInitialReadAhead = 4;
 constexpr uint64_t kMaxReadAhead = 256;
 
 // Returns the values of the blocks in `indexes`, up to the first absent one.
-Task<std::vector<std::string>> read_consecutive_blocks(Runtime& runtime, VersionedStore& store, KeySpace ring,
-                                                       Incarnation owner, Range indexes) {
+Task<std::vector<std::string>> read_consecutive_blocks(Runtime& runtime, block::VersionedStore& store,
+                                                       block::KeySpace ring, Incarnation owner,
+                                                       Range indexes) {
   std::vector<std::string> values;
   for (uint64_t read_ahead = kInitialReadAhead; !indexes.is_empty();
        read_ahead = std::min(2 * read_ahead, kMaxReadAhead)) {
-    std::vector<Task<VersionedValue>> reads;
+    std::vector<Task<block::VersionedValue>> reads;
     while (reads.size() < read_ahead && !indexes.is_empty()) {
       reads.push_back(store.read({ring, owner, indexes.begin++}));
     }
-    std::vector<VersionedValue> blocks = co_await collect_all(runtime, std::move(reads));
-    for (VersionedValue& block : blocks) {
+    std::vector<block::VersionedValue> blocks = co_await collect_all(runtime, std::move(reads));
+    for (block::VersionedValue& block : blocks) {
       if (!block.value) co_return values;
       values.push_back(std::move(*block.value));
     }
@@ -56,7 +57,7 @@ bool assemble_records(const Environment& environment, const std::vector<std::str
 
 }  // namespace
 
-Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, KeySpace ring,
+Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner, Epoch epoch) {
   SealedLog log;
   const auto report_damage = [&](const char* description) {
@@ -65,9 +66,9 @@ Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, 
     environment.logger.error("{}", log.status.ToString());
   };
 
-  const BlockKey header_key{ring, owner, kLogHeaderBlock};
-  const VersionedValue stored_header = co_await store.read(header_key);
-  const bool is_deleted = !stored_header.value && stored_header.version != Version{};
+  const block::BlockKey header_key{ring, owner, kLogHeaderBlock};
+  const block::VersionedValue stored_header = co_await store.read(header_key);
+  const bool is_deleted = !stored_header.value && stored_header.version != block::Version{};
   if (is_deleted) co_return log;
   proto::LogHeader header;
   header.set_begin_block(kFirstRecordBlock);
@@ -107,4 +108,4 @@ Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, 
   co_return log;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -4,7 +4,7 @@
 #include "storage/concurrency.h"
 #include "storage/object_state.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 using ChangeList = std::vector<proto::MetadataChange>;
@@ -16,9 +16,9 @@ struct MetadataLog {
   Status status;
 };
 
-Task<MetadataLog> seal_metadata_log(const Environment& environment, VersionedStore& store, Incarnation owner,
-                                    Epoch epoch) {
-  const SealedLog sealed = co_await seal_log(environment, store, KeySpace::kMetadataLog, owner, epoch);
+Task<MetadataLog> seal_metadata_log(const Environment& environment, block::VersionedStore& store,
+                                    Incarnation owner, Epoch epoch) {
+  const SealedLog sealed = co_await seal_log(environment, store, block::KeySpace::kMetadataLog, owner, epoch);
   MetadataLog log{.status = sealed.status};
   const Status parse_error =
       make_error(EIO, absl::StrCat("the metadata ring of incarnation ", owner, " is malformed"));
@@ -43,20 +43,21 @@ Task<MetadataLog> seal_metadata_log(const Environment& environment, VersionedSto
 
 // Rewrites the root block under `epoch`, which supersedes a root write in doubt, and lists as garbage every
 // page that an interrupted checkpoint may have written. Only then is the garbage safe to delete.
-Task<Result<ObjectRoot>> take_over_object(VersionedStore& store, ObjectId id, Epoch epoch) {
+Task<Result<ObjectRoot>> take_over_object(block::VersionedStore& store, ObjectId id, Epoch epoch) {
   CO_ASSIGN_OR_RETURN(ObjectRoot root, co_await read_object_root(store, id));
   if (root.is_deleted)
     co_return make_error(EIO, absl::StrCat("object ", id, " is deleted but has logged changes"));
   if (root.version.epoch > epoch) {
-    co_return make_error(ESTALE, absl::StrCat("object ", id, " has epoch ", root.version.epoch,
-                                              ", which is above the replay's epoch ", epoch));
+    co_return make_error(ClusterError::kSuperseded,
+                         absl::StrCat("object ", id, " has epoch ", root.version.epoch,
+                                      ", which is above the replay's epoch ", epoch));
   }
   const Range window{root.next_page_id, root.next_page_id + kPageIdWindow};
   root.next_page_id = window.end;
   root.garbage.pages.insert(window);
   root.inline_garbage.insert(window);
   root.version = {epoch, root.version.counter + 1};
-  co_await store.write({KeySpace::kObject, id, kRootBlock}, root.version, serialize_object_root(root));
+  co_await store.write({block::KeySpace::kObject, id, kRootBlock}, root.version, serialize_object_root(root));
   co_return root;
 }
 
@@ -82,7 +83,7 @@ Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList
                       parse_operations(changes.back().operations()));
   if (!last_operations.empty() && last_operations.back().type == OperationType::kRemove) {
     context.environment.count_event("probe_replay_removal");
-    co_await context.store.erase(KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
+    co_await context.store.erase(block::KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
     co_return Status();
   }
 
@@ -102,8 +103,8 @@ Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList
 
 }  // namespace
 
-Task<Status> replay_metadata_log(const Environment& environment, VersionedStore& store, Incarnation owner,
-                                 Epoch epoch) {
+Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
+                                 Incarnation owner, Epoch epoch) {
   const MetadataLog log = co_await seal_metadata_log(environment, store, owner, epoch);
   // The unreadable part may hold close markers, so no part of a damaged ring is safe to apply.
   CO_RETURN_IF_ERROR(log.status);
@@ -120,9 +121,9 @@ Task<Status> replay_metadata_log(const Environment& environment, VersionedStore&
   co_return status;
 }
 
-Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, VersionedStore& store,
+Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,
                                           Incarnation owner, Epoch epoch) {
   co_return (co_await seal_metadata_log(environment, store, owner, epoch)).cleanup_set;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

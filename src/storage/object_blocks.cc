@@ -4,7 +4,7 @@
 
 #include "proto/storage.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 // Rejects root blocks that would cost an unreasonable number of reads or overflow the page ids.
@@ -65,17 +65,17 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
 
 }  // namespace
 
-Task<Result<ObjectRoot>> read_object_root(VersionedStore& store, ObjectId id) {
-  const VersionedValue block = co_await store.read({KeySpace::kObject, id, kRootBlock});
+Task<Result<ObjectRoot>> read_object_root(block::VersionedStore& store, ObjectId id) {
+  const block::VersionedValue block = co_await store.read({block::KeySpace::kObject, id, kRootBlock});
   ObjectRoot root;
   root.version = block.version;
-  root.is_deleted = !block.value && block.version != Version{};
+  root.is_deleted = !block.value && block.version != block::Version{};
   if (block.value && !parse_root_block(*block.value, root))
     co_return make_block_error(id, kRootBlock, "malformed");
 
   const Range overflow_pages = root.garbage.overflow_pages;
   for (PageId page_id = overflow_pages.begin; page_id < overflow_pages.end; ++page_id) {
-    const VersionedValue page = co_await store.read({KeySpace::kObject, id, page_id});
+    const block::VersionedValue page = co_await store.read({block::KeySpace::kObject, id, page_id});
     // An overflow page is deleted only after all garbage, so the rest of the list is obsolete too.
     if (!page.value) break;
     proto::PageRangeList list;
@@ -86,9 +86,9 @@ Task<Result<ObjectRoot>> read_object_root(VersionedStore& store, ObjectId id) {
   co_return root;
 }
 
-Task<Result<TreeNode>> read_tree_page(VersionedStore& store, ObjectId id, PageId page_id, uint8_t level,
-                                      PageId end_page_id) {
-  VersionedValue page = co_await store.read({KeySpace::kObject, id, page_id});
+Task<Result<TreeNode>> read_tree_page(block::VersionedStore& store, ObjectId id, PageId page_id,
+                                      uint8_t level, PageId end_page_id) {
+  block::VersionedValue page = co_await store.read({block::KeySpace::kObject, id, page_id});
   if (!page.value) co_return make_block_error(id, page_id, "missing");
   std::optional<TreeNode> node = TreeNode::parse(std::move(*page.value), end_page_id);
   if (!node || node->get_level() != level || node->get_entry_count() == 0) {
@@ -114,4 +114,4 @@ std::string serialize_overflow_page(std::span<const Range> ranges) {
   return encode_ranges(ranges).SerializeAsString();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -6,7 +6,7 @@
 #include "storage/tree_node.h"
 
 // The stored form of an object: its root block, tree pages and garbage overflow pages.
-namespace gyrefs {
+namespace gyrefs::storage {
 
 constexpr uint64_t kRootBlock = 0;
 constexpr PageId kFirstPageId = 1;
@@ -22,7 +22,7 @@ struct Garbage {
 
 struct ObjectRoot {
   // Zero if the block is absent.
-  Version version;
+  block::Version version;
   bool is_deleted = false;
   std::optional<std::string> header;
   uint64_t change_counter = 0;
@@ -34,12 +34,12 @@ struct ObjectRoot {
 };
 
 // Reads a root block and its garbage overflow pages. Fails with EIO if one is malformed.
-Task<Result<ObjectRoot>> read_object_root(VersionedStore& store, ObjectId id);
+Task<Result<ObjectRoot>> read_object_root(block::VersionedStore& store, ObjectId id);
 // Fails with EIO unless the page is a non-empty node of `level` whose children are below `end_page_id`.
-Task<Result<TreeNode>> read_tree_page(VersionedStore& store, ObjectId id, PageId page_id, uint8_t level,
-                                      PageId end_page_id);
+Task<Result<TreeNode>> read_tree_page(block::VersionedStore& store, ObjectId id, PageId page_id,
+                                      uint8_t level, PageId end_page_id);
 
 std::string serialize_object_root(const ObjectRoot& root);
 std::string serialize_overflow_page(std::span<const Range> ranges);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -5,7 +5,7 @@
 #include "storage/concurrency.h"
 #include "storage/object_blocks.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 constexpr size_t kMaxPageReads = 32;
@@ -64,7 +64,7 @@ struct TreeInspector {
   }
 
   Runtime& runtime;
-  VersionedStore& store;
+  block::VersionedStore& store;
   ObjectId id;
   PageId end_page_id;
   std::function<void(ObjectEntry)> visit_entry;
@@ -73,7 +73,7 @@ struct TreeInspector {
 
 }  // namespace
 
-Task<ObjectInspection> inspect_object(Runtime& runtime, VersionedStore& store, ObjectId id,
+Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& store, ObjectId id,
                                       std::function<void(ObjectEntry)> visit_entry) {
   ObjectInspection inspection;
   const Result<ObjectRoot> root = co_await read_object_root(store, id);
@@ -93,4 +93,4 @@ Task<ObjectInspection> inspect_object(Runtime& runtime, VersionedStore& store, O
   co_return inspection;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

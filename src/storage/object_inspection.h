@@ -5,7 +5,7 @@
 #include "base/range_set.h"
 #include "storage/object_store.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // The stored state of an object, without the changes that are only in a log.
 struct ObjectInspection {
@@ -24,7 +24,7 @@ struct ObjectInspection {
 
 // Reads and checks every reachable block of an object that no incarnation is changing. Modifies nothing.
 // If `visit_entry` is given, it receives the entries in order and ObjectInspection::entries stays empty.
-Task<ObjectInspection> inspect_object(Runtime& runtime, VersionedStore& store, ObjectId id,
+Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& store, ObjectId id,
                                       std::function<void(ObjectEntry)> visit_entry = nullptr);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -6,13 +6,13 @@
 #include "base/invariant.h"
 #include "storage/concurrency.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 constexpr size_t kMaxRangesPerBlock = 8192;
 constexpr size_t kMaxPageWritesPerObject = 64;
 // Each page is written once.
-constexpr Version kPageVersion{0, 1};
+constexpr block::Version kPageVersion{0, 1};
 
 void insert_ranges(RangeSet& target, const RangeSet& source) {
   for (const Range& range : source.get_ranges()) target.insert(range);
@@ -71,7 +71,7 @@ Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
   const uint64_t change_counter = change_counter_;
   if (is_removed_) {
     if (log != nullptr) co_await log->wait_until_durable(position);
-    if (stored_version_ != Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
+    if (stored_version_ != block::Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
     garbage_ = {};
     stored_change_counter_ = change_counter;
     co_return;
@@ -103,11 +103,12 @@ Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
     context_.environment.count_event("page_write_count");
     if (index < tree_page_count) {
       const auto& [page_id, node] = snapshot.new_pages[index];
-      co_await context_.store.write({KeySpace::kObject, id_, page_id}, kPageVersion, node->serialize());
+      co_await context_.store.write({block::KeySpace::kObject, id_, page_id}, kPageVersion,
+                                    node->serialize());
     } else {
       const size_t part = index - tree_page_count;
       co_await context_.store.write(
-          {KeySpace::kObject, id_, root.garbage.overflow_pages.begin + part}, kPageVersion,
+          {block::KeySpace::kObject, id_, root.garbage.overflow_pages.begin + part}, kPageVersion,
           serialize_overflow_page(get_part(garbage_ranges, part, ranges_per_block)));
     }
   };
@@ -127,7 +128,7 @@ Task<> ObjectState::write_root(const ObjectRoot& root) {
   const Semaphore::Permit slot = co_await context_.request_slots.acquire();
   context_.environment.count_event("root_write_count");
   ++stored_version_.counter;
-  co_await context_.store.write({KeySpace::kObject, id_, kRootBlock}, stored_version_,
+  co_await context_.store.write({block::KeySpace::kObject, id_, kRootBlock}, stored_version_,
                                 serialize_object_root(root));
   stored_change_counter_ = root.change_counter;
   stored_next_page_id_ = root.next_page_id;
@@ -147,8 +148,8 @@ Task<> ObjectState::erase_blocks(std::vector<Range> ranges) {
   for (size_t index = 0; index * kMaxRangesPerBlock < ranges.size(); ++index) {
     const std::span<const Range> part = get_part(ranges, index, kMaxRangesPerBlock);
     const Semaphore::Permit slot = co_await context_.request_slots.acquire();
-    co_await context_.store.erase(KeySpace::kObject, id_, {part.begin(), part.end()});
+    co_await context_.store.erase(block::KeySpace::kObject, id_, {part.begin(), part.end()});
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

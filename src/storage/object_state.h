@@ -4,7 +4,7 @@
 #include "storage/recovery_log.h"
 #include "storage/tree.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // The contents of an object in memory, and their checkpoints. Used by its owner and by replay.
 class ObjectState {
@@ -48,11 +48,11 @@ class ObjectState {
   uint64_t change_counter_;
 
   // Of the stored root block.
-  Version stored_version_;
+  block::Version stored_version_;
   uint64_t stored_change_counter_;
   // The part of its garbage that is not known to be deleted.
   Garbage garbage_;
   PageId stored_next_page_id_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

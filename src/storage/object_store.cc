@@ -9,7 +9,7 @@
 #include "storage/concurrency.h"
 #include "storage/object_state.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 // Half of the request slots, so that a close does not queue behind a background checkpoint of many objects.
@@ -49,9 +49,9 @@ Task<Status> Object::visit_lower_bounds(std::span<const std::string> keys, Lower
 
 Task<> Object::wait_until_durable() { co_await log_.wait_until_durable(last_position_); }
 
-ObjectStore::ObjectStore(const Environment& environment, VersionedStore& store, Incarnation owner)
+ObjectStore::ObjectStore(const Environment& environment, block::VersionedStore& store, Incarnation owner)
     : context_(std::make_unique<ObjectContext>(environment, store)),
-      log_(environment, store, KeySpace::kMetadataLog, owner),
+      log_(environment, store, block::KeySpace::kMetadataLog, owner),
       tasks_(environment.tasks) {}
 
 ObjectStore::~ObjectStore() = default;
@@ -232,4 +232,4 @@ Task<> ObjectStore::run_checkpoints() {
   checkpoint_finished_.notify_all();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -12,15 +12,15 @@
 #include "base/result.h"
 #include "storage/recovery_log.h"
 
-namespace gyrefs {
+namespace gyrefs::proto {
+class MetadataRecord;
+}  // namespace gyrefs::proto
+
+namespace gyrefs::storage {
 
 class ObjectState;
 struct ObjectContext;
 enum class OperationType : uint8_t;
-namespace proto {
-class MetadataRecord;
-}  // namespace proto
-
 struct ObjectEntry {
   std::string key;
   std::string value;
@@ -110,7 +110,7 @@ class Transaction {
 // and Object::lock.
 class ObjectStore {
  public:
-  ObjectStore(const Environment& environment, VersionedStore& store, Incarnation owner);
+  ObjectStore(const Environment& environment, block::VersionedStore& store, Incarnation owner);
   ~ObjectStore();
 
   // Loads an object that is not open. The result may be !exists(). It stays valid until close returns.
@@ -171,11 +171,11 @@ class ObjectStore {
 // Seals the metadata ring of the fenced incarnation `owner`, applies it, and rewrites under `epoch` each
 // object that `owner` had changed and not closed, which supersedes its writes in doubt. Touches no other
 // object. Repeatable with a higher epoch until another incarnation opens one of those objects.
-Task<Status> replay_metadata_log(const Environment& environment, VersionedStore& store, Incarnation owner,
-                                 Epoch epoch);
+Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
+                                 Incarnation owner, Epoch epoch);
 
 // Returns the cleanup set in the sealed metadata ring of `owner`.
-Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, VersionedStore& store,
+Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,
                                           Incarnation owner, Epoch epoch);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

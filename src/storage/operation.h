@@ -4,7 +4,7 @@
 
 #include "storage/entry_encoding.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 enum class OperationType : uint8_t { kPut = 1, kErase = 2, kSetHeader = 3, kRemove = 4 };
 
@@ -19,4 +19,4 @@ struct Operation {
 // Decodes a sequence of operations. The result refers to `bytes`. Fails with EIO if they are malformed.
 Result<std::vector<Operation>> parse_operations(std::string_view bytes);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -1,6 +1,6 @@
 #include "storage/page_cache.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 std::shared_ptr<const TreeNode> PageCache::find(ObjectId object_id, PageId page_id) {
   const auto found = entry_by_key_.find(Key{object_id, page_id});
@@ -36,4 +36,4 @@ void PageCache::evict_excess_pages() {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -7,7 +7,7 @@
 
 #include "storage/tree_node.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // A least-recently-used cache of the stored pages of all objects. Pages are immutable and their ids are never
 // reused, so entries stay valid while another incarnation owns the object.
@@ -41,4 +41,4 @@ class PageCache {
   absl::flat_hash_map<Key, std::list<Entry>::iterator> entry_by_key_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -6,20 +6,20 @@
 #include "storage/concurrency.h"
 #include "storage/log_layout.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 constexpr size_t kMaxBlocksInFlight = 4;
 constexpr uint64_t kMinBlockSize = 1 * kKiB;
-constexpr uint64_t kMaxBlockSize = VersionedStore::kMaxValueSize / 2;
+constexpr uint64_t kMaxBlockSize = block::VersionedStore::kMaxValueSize / 2;
 // Upper bound of the tag and the length that precede a fragment.
 constexpr size_t kFragmentOverhead = 4;
 // The owner writes under epoch 0, so that every recovery attempt supersedes it.
-constexpr Version kBlockVersion{0, 1};
+constexpr block::Version kBlockVersion{0, 1};
 
 }  // namespace
 
-RecoveryLog::RecoveryLog(const Environment& environment, VersionedStore& store, KeySpace ring,
+RecoveryLog::RecoveryLog(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner)
     : environment_(environment),
       store_(store),
@@ -135,8 +135,8 @@ Task<> RecoveryLog::trim(LogPosition position, std::string snapshot) {
   if (!obsolete_blocks.empty()) co_await store_.erase(ring_, owner_, std::move(obsolete_blocks));
 }
 
-Task<> delete_log(VersionedStore& store, KeySpace ring, Incarnation owner) {
+Task<> delete_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner) {
   co_await store.erase(ring, owner, std::vector<Range>(1, kWholeRange));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -8,7 +8,7 @@
 #include "block/versioned_store.h"
 #include "runtime/environment.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // Records are numbered from 1.
 using LogPosition = uint64_t;
@@ -18,7 +18,8 @@ using LogPosition = uint64_t;
 class RecoveryLog {
  public:
   // `ring` is kWriteLog or kMetadataLog. The ring is empty at first, and costs no I/O until it is used.
-  RecoveryLog(const Environment& environment, VersionedStore& store, KeySpace ring, Incarnation owner);
+  RecoveryLog(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
+              Incarnation owner);
   ~RecoveryLog();
 
   // Adds a record and starts its commit. Never refuses: callers that can wait use wait_for_space first.
@@ -51,8 +52,8 @@ class RecoveryLog {
   void mark_block_durable(uint64_t block_index);
 
   Environment environment_;
-  VersionedStore& store_;
-  KeySpace ring_;
+  block::VersionedStore& store_;
+  block::KeySpace ring_;
   Incarnation owner_;
   size_t block_size_;
 
@@ -91,10 +92,10 @@ struct SealedLog {
 // Fixes the end of a ring whose owner is fenced, durably, and returns its contents. Every call for one ring
 // returns the same. `epoch` is unique to this recovery attempt and higher than that of each earlier attempt.
 // Attempts do not overlap: each earlier one has returned, or its process is fenced.
-Task<SealedLog> seal_log(const Environment& environment, VersionedStore& store, KeySpace ring,
+Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner, Epoch epoch);
 
 // Deletes a ring that no recovery will read again. Repeatable.
-Task<> delete_log(VersionedStore& store, KeySpace ring, Incarnation owner);
+Task<> delete_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -3,7 +3,7 @@
 #include "storage/object_store.h"
 #include "storage/operation.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 // Initial capacities that spare a typical transaction any reallocation.
@@ -57,4 +57,4 @@ Result<std::vector<Operation>> parse_operations(std::string_view bytes) {
   return operations;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -4,7 +4,7 @@
 #include "storage/concurrency.h"
 #include "storage/object_blocks.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 // In MissingPages, in place of a level: the page has keys outside the range that its parent assigns to it.
@@ -358,4 +358,4 @@ Range Tree::reserve_page_ids(uint64_t count) {
   return {next_page_id_ - count, next_page_id_};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -6,7 +6,7 @@
 #include "storage/object_context.h"
 #include "storage/operation.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // Immutable pages that one operation keeps in memory, whatever the cache evicts.
 using PinnedPages = absl::flat_hash_map<PageId, std::shared_ptr<const TreeNode>>;
@@ -107,4 +107,4 @@ class Tree {
   uint64_t dirty_bytes_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

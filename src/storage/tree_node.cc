@@ -4,7 +4,7 @@
 
 #include "base/key_encoding.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 // An ascending search tries this many entries after the previous result before the rest of the node.
@@ -156,4 +156,4 @@ void TreeNode::clear_first_key() {
   insert_child(0, "", child);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

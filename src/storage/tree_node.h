@@ -4,7 +4,7 @@
 
 #include "storage/entry_encoding.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // The index of a page among the blocks of its object. Never reused.
 using PageId = uint64_t;
@@ -69,4 +69,4 @@ class TreeNode {
   size_t live_size_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

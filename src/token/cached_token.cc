@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 PinRequest::~PinRequest() {
   if (!is_linked()) return;
@@ -231,4 +231,4 @@ TokenMessage CachedToken::make_message(MessageType type, TokenMode mode, Range r
   return {.type = type, .inode = key_.inode, .kind = key_.kind, .mode = mode, .range = range};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

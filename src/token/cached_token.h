@@ -6,7 +6,7 @@
 #include "token/mode_ranges.h"
 #include "token/token_client.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 class CachedToken;
 
@@ -123,4 +123,4 @@ class CachedToken {
   UsageHistory write_usage_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 // A file is quiet after this time without a conflict and without a change of the requesting node.
@@ -78,4 +78,4 @@ bool UsageHistory::record_revoke(TokenPolicy policy, TimePoint now) {
          (revoke_count_ >= kIdleRevokeCount || now - last_use_time_ >= kIdlePeriod);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -5,7 +5,7 @@
 #include "token/token.h"
 
 // The policy that selects the ranges of kData grants and revokes. It affects only performance.
-namespace gyrefs {
+namespace gyrefs::token {
 
 // What the policy knows about one holder of a file.
 struct GrantHistory {
@@ -54,4 +54,4 @@ class UsageHistory {
   uint32_t revoke_count_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

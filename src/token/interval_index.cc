@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "token/token_message.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 bool IntervalIndex::Node::is_before(uint64_t other_begin, uint64_t other_id) const {
   return range.begin != other_begin ? range.begin < other_begin : id > other_id;
@@ -99,4 +99,4 @@ void IntervalIndex::find_max_end(const Node* node, uint64_t limit, uint64_t igno
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

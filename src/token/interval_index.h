@@ -6,7 +6,7 @@
 
 #include "base/range.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // A set of possibly overlapping, non-empty ranges, each with an id. No two entries have the same begin and
 // id. It is a treap in which each node knows the maximum end in its subtree, so a query takes logarithmic
@@ -52,4 +52,4 @@ class IntervalIndex {
   Tree root_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -3,7 +3,7 @@
 #include "token/mode_ranges.h"
 #include "token/pending_calls.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 using OwnerKey = std::tuple<InodeId, LockFamily, uint64_t>;
@@ -26,7 +26,7 @@ TokenMessage make_message(MessageType type, const FileLock& lock) {
 // nodes send to a new server never conflict.
 class LockClient::Implementation : ShardClient::Handler {
  public:
-  Implementation(const Environment& environment, Membership& membership, RpcServer& server)
+  Implementation(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server)
       : environment_(environment),
         shards_(environment, membership, server, StreamEndpoint::kLockClient, *this),
         calls_(environment, shards_) {}
@@ -173,7 +173,8 @@ class LockClient::Implementation : ShardClient::Handler {
   std::map<OwnerKey, Owner> owners_;
 };
 
-LockClient::LockClient(const Environment& environment, Membership& membership, RpcServer& server)
+LockClient::LockClient(const Environment& environment, cluster::Membership& membership,
+                       rpc::RpcServer& server)
     : implementation_(std::make_unique<Implementation>(environment, membership, server)) {}
 
 LockClient::~LockClient() = default;
@@ -190,4 +191,4 @@ bool LockClient::has_locks(InodeId inode, LockFamily family, uint64_t owner) con
   return implementation_->has_owner({inode, family, owner});
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -7,7 +7,7 @@
 #include "cluster/membership.h"
 #include "token/token.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 struct FileLock {
   InodeId inode = 0;
@@ -27,7 +27,7 @@ class LockClient {
  public:
   static constexpr Duration kCancellationTimeout = 1s;
 
-  LockClient(const Environment& environment, Membership& membership, RpcServer& server);
+  LockClient(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
   ~LockClient();
 
   // Sets, converts, splits or removes the owner's lock on the range. Without `cancellation`, a conflict
@@ -47,4 +47,4 @@ class LockClient {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

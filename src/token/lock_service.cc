@@ -1,6 +1,6 @@
 #include "token/lock_service.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 // A request that conflicts with no lock yields to earlier waiters for about this long. Without a limit,
@@ -29,7 +29,8 @@ void LockService::File::release_lock(OwnerKey owner, Range range, TokenMode reta
   owner_ids.erase(id);
 }
 
-LockService::LockService(const Environment& environment, Membership& membership, RpcServer& server)
+LockService::LockService(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server)
     : environment_(environment),
       shards_(environment, membership, server, StreamEndpoint::kLockServer, *this),
       tasks_(environment.tasks) {}
@@ -158,4 +159,4 @@ Task<> LockService::serve_waiters_later(FileKey key) {
   serve_waiters(key);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

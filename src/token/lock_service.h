@@ -3,13 +3,13 @@
 #include "token/range_table.h"
 #include "token/shard_server.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // The lock half of a TokenServer. kAcquire only raises an owner's mode and kRelease only lowers it, so a
 // client never holds more than its server knows.
 class LockService : ShardServer::Handler {
  public:
-  LockService(const Environment& environment, Membership& membership, RpcServer& server);
+  LockService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
 
   std::vector<WaiterDescription> list_waiters() const;
 
@@ -46,7 +46,9 @@ class LockService : ShardServer::Handler {
 
   void handle_message(Incarnation client, const TokenMessage& message) override;
   void handle_view_change() override;
-  MemberState get_release_state(TokenKind) const override { return MemberState::kRecovered; }
+  cluster::MemberState get_release_state(TokenKind) const override {
+    return cluster::MemberState::kRecovered;
+  }
 
   void add_request(File& file, Incarnation client, const TokenMessage& request);
   void grant_request(File& file, Incarnation client, const TokenMessage& request);
@@ -61,4 +63,4 @@ class LockService : ShardServer::Handler {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

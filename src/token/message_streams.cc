@@ -2,7 +2,7 @@
 
 #include "proto/token.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 constexpr size_t kMaxBatchMessageCount = 1024;
@@ -10,8 +10,8 @@ constexpr Duration kRejectedBatchDelay = 100ms;
 
 }  // namespace
 
-MessageStreams::MessageStreams(const Environment& environment, Membership& membership, RpcServer& server,
-                               StreamEndpoint endpoint, Receiver receiver)
+MessageStreams::MessageStreams(const Environment& environment, cluster::Membership& membership,
+                               rpc::RpcServer& server, StreamEndpoint endpoint, Receiver receiver)
     : environment_(environment),
       membership_(membership),
       receiver_(std::move(receiver)),
@@ -40,7 +40,7 @@ void MessageStreams::bind_batch_types() {
 }
 
 template <typename Outgoing, typename Incoming>
-Task<Result<Outgoing>> MessageStreams::serve_batch(const Incoming& request, CallContext& context) {
+Task<Result<Outgoing>> MessageStreams::serve_batch(const Incoming& request, rpc::CallContext& context) {
   const uint64_t previous_count = get_received_count(context.caller);
   CO_RETURN_IF_ERROR(receive_batch(context.caller, request.batch()));
   Outgoing reply;
@@ -73,7 +73,7 @@ uint64_t MessageStreams::get_received_count(Incarnation peer) const {
 }
 
 bool MessageStreams::is_active(Incarnation peer) const {
-  return peer != kNoIncarnation && membership_.get_view().get_state(peer) == MemberState::kActive;
+  return peer != kNoIncarnation && membership_.get_view().get_state(peer) == cluster::MemberState::kActive;
 }
 
 void MessageStreams::remove_inactive_peers() {
@@ -94,7 +94,7 @@ Task<> MessageStreams::transmit_messages(Incarnation peer) {
     has_failed = !status.ok();
     if (!has_failed) continue;
     environment_.count_event("probe_token_batch_retry");
-    if (get_error_number(status) != ECONNRESET) {
+    if (!has_error(status, ClusterError::kUnreachable)) {
       environment_.logger.warn("token batch for incarnation {} failed: {}", peer, status.ToString());
       co_await environment_.runtime.sleep_for(kRejectedBatchDelay);
     }
@@ -113,7 +113,8 @@ uint64_t MessageStreams::fill_batch(Incarnation peer, proto::TokenStreamBatch& b
 }
 
 Status MessageStreams::receive_batch(Incarnation peer, const proto::TokenStreamBatch& batch) {
-  if (!is_active(peer)) return make_error(ECONNRESET, "the sender of a token batch is not an active member");
+  if (!is_active(peer))
+    return make_error(ClusterError::kUnreachable, "the sender of a token batch is not an active member");
   Stream& stream = streams_[peer];
   if (batch.first_sequence() > stream.received_count || batch.received_count() > stream.get_sent_count()) {
     return make_error(EINVAL, "first_sequence or received_count of a token batch is ahead of its stream");
@@ -130,4 +131,4 @@ Status MessageStreams::receive_batch(Incarnation peer, const proto::TokenStreamB
   return {};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -7,11 +7,11 @@
 #include "cluster/membership.h"
 #include "token/token_message.h"
 
-namespace gyrefs {
-namespace proto {
+namespace gyrefs::proto {
 class TokenStreamBatch;
-}
+}  // namespace gyrefs::proto
 
+namespace gyrefs::token {
 enum class StreamEndpoint : uint8_t { kTokenClient, kTokenServer, kLockClient, kLockServer };
 
 // One message stream to, and one from, the opposite endpoint of each peer. Messages are delivered exactly
@@ -21,7 +21,7 @@ class MessageStreams {
  public:
   using Receiver = std::function<void(Incarnation peer, const TokenMessage& message)>;
 
-  MessageStreams(const Environment& environment, Membership& membership, RpcServer& server,
+  MessageStreams(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
                  StreamEndpoint endpoint, Receiver receiver);
 
   // Returns the zero-based sequence number of the message. Discards it if `peer` is not active.
@@ -46,7 +46,7 @@ class MessageStreams {
   template <typename Outgoing, typename Incoming>
   void bind_batch_types();
   template <typename Outgoing, typename Incoming>
-  Task<Result<Outgoing>> serve_batch(const Incoming& request, CallContext& context);
+  Task<Result<Outgoing>> serve_batch(const Incoming& request, rpc::CallContext& context);
   template <typename Outgoing, typename Incoming>
   Task<Status> exchange_batches(Incarnation peer);
 
@@ -56,12 +56,12 @@ class MessageStreams {
   Status receive_batch(Incarnation peer, const proto::TokenStreamBatch& batch);
 
   Environment environment_;
-  Membership& membership_;
+  cluster::Membership& membership_;
   Receiver receiver_;
   Task<Status> (MessageStreams::*exchange_batches_)(Incarnation) = nullptr;
   std::map<Incarnation, Stream> streams_;
-  RpcService service_;
+  rpc::RpcService service_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

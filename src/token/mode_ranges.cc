@@ -1,6 +1,6 @@
 #include "token/mode_ranges.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 void ModeRanges::raise_mode(Range range, TokenMode mode) {
   if (mode >= TokenMode::kRead) readable_.insert(range);
@@ -40,4 +40,4 @@ ModeRanges ReleaseLog::apply_to_grant(const Environment& environment, const Toke
   return granted;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -5,7 +5,7 @@
 #include "base/range_set.h"
 #include "token/shard_client.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // The ranges of one token or one lock that one holder holds.
 class ModeRanges {
@@ -56,4 +56,4 @@ class ReleaseLog {
   std::vector<Release> releases_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

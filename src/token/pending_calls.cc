@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 Task<TokenMessage> PendingCalls::call(TokenMessage request, Event* cancellation) {
   request.request_id = next_request_id_++;
@@ -51,4 +51,4 @@ Task<> PendingCalls::cancel_on_event(Call& call, Event& cancellation) {
   cancel_call(call);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,7 +2,7 @@
 
 #include "token/shard_client.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // A client's unanswered requests, for those that one coroutine awaits and that a new server can simply be
 // sent again.
@@ -37,4 +37,4 @@ class PendingCalls {
   std::map<uint64_t, std::shared_ptr<Call>> calls_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -1,6 +1,6 @@
 #include "token/range_table.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 // Returns the maximal ranges of `ranges` that overlap or adjoin `window`.
@@ -109,4 +109,4 @@ uint64_t RangeTable::get_end(HolderId holder, TokenMode mode) const {
   return mode == TokenMode::kWrite ? write_end : std::max(write_end, reads_.get_ranges(holder).get_end());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

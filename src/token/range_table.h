@@ -8,7 +8,7 @@
 #include "token/interval_index.h"
 #include "token/token.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Identifies a holder within one RangeTable. Never zero.
 using HolderId = uint64_t;
@@ -61,4 +61,4 @@ class RangeTable {
   Layer writes_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,10 +2,10 @@
 
 #include "base/check.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
-ShardClient::ShardClient(const Environment& environment, Membership& membership, RpcServer& server,
-                         StreamEndpoint endpoint, Handler& handler)
+ShardClient::ShardClient(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server, StreamEndpoint endpoint, Handler& handler)
     : membership_(membership),
       handler_(handler),
       shards_(membership.get_view().token_shards),
@@ -31,7 +31,7 @@ Task<> ShardClient::watch_view() {
   }
 }
 
-void ShardClient::adopt_shard(size_t shard_index, TokenShard shard) {
+void ShardClient::adopt_shard(size_t shard_index, cluster::TokenShard shard) {
   if (shard.epoch <= shards_[shard_index].epoch) return;
   shards_[shard_index] = shard;
   handler_.report_shard(shard_index);
@@ -49,4 +49,4 @@ void ShardClient::receive_message(Incarnation server, const TokenMessage& messag
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

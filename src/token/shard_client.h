@@ -2,7 +2,7 @@
 
 #include "token/message_streams.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Routes a client's messages to the server of each inode's shard, and follows shards to new servers. Messages
 // from a shard's earlier servers are discarded (I13).
@@ -17,23 +17,23 @@ class ShardClient {
     virtual void report_shard(size_t shard_index) = 0;
   };
 
-  ShardClient(const Environment& environment, Membership& membership, RpcServer& server,
+  ShardClient(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
               StreamEndpoint endpoint, Handler& handler);
 
   // Returns the sequence number of the message in the stream to the shard's server.
   uint64_t send(TokenMessage message);
-  size_t get_shard_index(InodeId inode) const { return gyrefs::get_shard_index(inode, shards_.size()); }
+  size_t get_shard_index(InodeId inode) const { return token::get_shard_index(inode, shards_.size()); }
 
  private:
   Task<> watch_view();
-  void adopt_shard(size_t shard_index, TokenShard shard);
+  void adopt_shard(size_t shard_index, cluster::TokenShard shard);
   void receive_message(Incarnation server, const TokenMessage& message);
 
-  Membership& membership_;
+  cluster::Membership& membership_;
   Handler& handler_;
-  std::vector<TokenShard> shards_;
+  std::vector<cluster::TokenShard> shards_;
   MessageStreams streams_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

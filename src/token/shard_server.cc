@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 bool is_request(MessageType type) {
@@ -13,8 +13,8 @@ bool is_request(MessageType type) {
 
 }  // namespace
 
-ShardServer::ShardServer(const Environment& environment, Membership& membership, RpcServer& server,
-                         StreamEndpoint endpoint, Handler& handler)
+ShardServer::ShardServer(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server, StreamEndpoint endpoint, Handler& handler)
     : environment_(environment),
       membership_(membership),
       handler_(handler),
@@ -79,7 +79,7 @@ Task<> ShardServer::watch_view() {
 // A member that joins after this view knows the assignment from its first view, so it holds nothing.
 void ShardServer::start_rebuild(uint32_t shard_index) {
   environment_.count_event("probe_token_shard_rebuild");
-  const ClusterView& view = membership_.get_view();
+  const cluster::ClusterView& view = membership_.get_view();
   shards_[shard_index].is_assigned = true;
   for (const auto& [incarnation, member] : view.members) {
     shards_[shard_index].unreported_members.insert(incarnation);
@@ -91,17 +91,17 @@ void ShardServer::start_rebuild(uint32_t shard_index) {
 
 void ShardServer::advance_rebuild(Shard& shard) {
   if (!shard.is_assigned) return;
-  MemberState state = MemberState::kRecovered;
+  cluster::MemberState state = cluster::MemberState::kRecovered;
   for (const Incarnation member : shard.unreported_members) {
-    const MemberState member_state = membership_.get_view().get_state(member);
-    if (member_state != MemberState::kActive && !GYREFS_GUARD(rebuild_gate)) continue;
+    const cluster::MemberState member_state = membership_.get_view().get_state(member);
+    if (member_state != cluster::MemberState::kActive && !GYREFS_GUARD(rebuild_gate)) continue;
     state = std::min(state, member_state);
-    if (state == MemberState::kActive) break;
+    if (state == cluster::MemberState::kActive) break;
   }
   if (std::exchange(shard.rebuild_state, state) == state) return;
-  if (state == MemberState::kRecovered) {
+  if (state == cluster::MemberState::kRecovered) {
     std::erase_if(shard.unreported_members, [&](Incarnation member) {
-      return membership_.get_view().get_state(member) == MemberState::kRecovered;
+      return membership_.get_view().get_state(member) == cluster::MemberState::kRecovered;
     });
   } else {
     environment_.count_event("probe_token_rebuild_waits_for_recovery");
@@ -139,4 +139,4 @@ void ShardServer::receive_message(Incarnation client, const TokenMessage& messag
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

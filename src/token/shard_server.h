@@ -6,7 +6,7 @@
 #include "token/message_streams.h"
 #include "token/waiter_list.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Rebuilds the shards that this incarnation is assigned, and defers each request until no member can hold an
 // unknown token that conflicts with it (I13). Claims and releases are delivered at once.
@@ -19,10 +19,10 @@ class ShardServer {
     virtual void handle_message(Incarnation client, const TokenMessage& message) = 0;
     virtual void handle_view_change() = 0;
     // Returns the state in which a dead member loses its tokens of `kind`, or its locks.
-    virtual MemberState get_release_state(TokenKind kind) const = 0;
+    virtual cluster::MemberState get_release_state(TokenKind kind) const = 0;
   };
 
-  ShardServer(const Environment& environment, Membership& membership, RpcServer& server,
+  ShardServer(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
               StreamEndpoint endpoint, Handler& handler);
 
   void send(Incarnation client, TokenMessage message) { streams_.send(client, std::move(message)); }
@@ -43,7 +43,7 @@ class ShardServer {
     bool is_assigned = false;
     std::set<Incarnation> unreported_members;
     // The lowest state among unreported_members, once the shard is assigned.
-    MemberState rebuild_state = MemberState::kActive;
+    cluster::MemberState rebuild_state = cluster::MemberState::kActive;
     std::list<DeferredRequest> deferred_requests;
   };
 
@@ -54,11 +54,11 @@ class ShardServer {
   void receive_message(Incarnation client, const TokenMessage& message);
 
   Environment environment_;
-  Membership& membership_;
+  cluster::Membership& membership_;
   Handler& handler_;
   std::vector<Shard> shards_;
   MessageStreams streams_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

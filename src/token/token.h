@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Tokens are acquired in the order of their kinds, and within a kind in object order.
 enum class TokenKind : uint8_t {
@@ -44,4 +44,4 @@ inline TokenMode get_compatible_mode(TokenMode requested) {
   return requested == TokenMode::kWrite ? TokenMode::kNone : TokenMode::kRead;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -5,7 +5,7 @@
 #include "token/cached_token.h"
 #include "token/pending_calls.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 // A remote wait explains an overdue revoke only if it has lasted this long.
@@ -28,7 +28,7 @@ void TokenPin::reset() { request_.reset(); }
 
 class TokenClient::Implementation : ShardClient::Handler {
  public:
-  Implementation(const Environment& environment, Membership& membership, RpcServer& server,
+  Implementation(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
                  RevokeHandler& handler)
       : membership_(membership),
         revoke_count_(environment.metrics.get_counter("revoke_count")),
@@ -116,7 +116,7 @@ class TokenClient::Implementation : ShardClient::Handler {
   CachedToken& get_token(TokenKey key) { return tokens_.try_emplace(key, context_, key).first->second; }
   TimePoint get_time() const { return context_.environment.runtime.get_time(); }
 
-  Membership& membership_;
+  cluster::Membership& membership_;
   uint64_t& revoke_count_;
   Histogram& wait_histogram_;
   ShardClient shards_;
@@ -126,8 +126,8 @@ class TokenClient::Implementation : ShardClient::Handler {
   TaskGroup tasks_;
 };
 
-TokenClient::TokenClient(const Environment& environment, Membership& membership, RpcServer& server,
-                         RevokeHandler& handler)
+TokenClient::TokenClient(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server, RevokeHandler& handler)
     : implementation_(std::make_unique<Implementation>(environment, membership, server, handler)) {}
 
 TokenClient::~TokenClient() = default;
@@ -190,4 +190,4 @@ const IntrusiveList<RemoteWait>& TokenClient::get_remote_waits() const {
   return implementation_->get_remote_waits();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -8,7 +8,7 @@
 #include "cluster/membership.h"
 #include "token/token.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 struct PinRequest;
 
@@ -59,7 +59,7 @@ struct RemoteWait : ListHook {
 // TokenClient, because a new token server waits for its report.
 class TokenClient {
  public:
-  TokenClient(const Environment& environment, Membership& membership, RpcServer& server,
+  TokenClient(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
               RevokeHandler& handler);
   ~TokenClient();
 
@@ -106,4 +106,4 @@ class TokenClient {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,7 +2,7 @@
 
 #include "proto/token.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 template <typename Enum>
@@ -66,4 +66,4 @@ Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
   return message;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

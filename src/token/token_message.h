@@ -6,11 +6,11 @@
 #include "base/result.h"
 #include "token/token.h"
 
-namespace gyrefs {
-namespace proto {
+namespace gyrefs::proto {
 class TokenStreamMessage;
-}
+}  // namespace gyrefs::proto
 
+namespace gyrefs::token {
 enum class MessageType : uint8_t {
   // From a client.
   kClaim,         // The sender holds `range` in `mode` from an earlier server.
@@ -78,4 +78,4 @@ constexpr uint64_t mix_bits(uint64_t value) {
 
 constexpr size_t get_shard_index(InodeId inode, size_t shard_count) { return mix_bits(inode) % shard_count; }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

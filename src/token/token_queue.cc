@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 TokenQueue::TokenQueue(TokenQueueContext& context, TokenKey key)
     : context_(context),
@@ -267,4 +267,4 @@ void TokenQueue::remove_waiter(Waiter& waiter) {
   waiters_.erase(id);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

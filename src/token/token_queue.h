@@ -6,7 +6,7 @@
 #include "token/range_table.h"
 #include "token/shard_server.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // What the queues of one token server share.
 struct TokenQueueContext {
@@ -98,4 +98,4 @@ class TokenQueue {
   WaiterList ready_waiters_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -4,11 +4,11 @@
 #include "token/lock_service.h"
 #include "token/token_service.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 class TokenServer::Implementation {
  public:
-  Implementation(const Environment& environment, Membership& membership, RpcServer& server)
+  Implementation(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server)
       : tokens_(environment, membership, server),
         locks_(environment, membership, server),
         gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
@@ -22,7 +22,7 @@ class TokenServer::Implementation {
 
  private:
   Task<Result<proto::ListTokenWaitersReply>> list_waiters(const proto::ListTokenWaitersRequest&,
-                                                          CallContext&) {
+                                                          rpc::CallContext&) {
     std::vector<WaiterDescription> waiters = tokens_.list_waiters();
     std::ranges::move(locks_.list_waiters(), std::back_inserter(waiters));
     proto::ListTokenWaitersReply reply;
@@ -38,7 +38,7 @@ class TokenServer::Implementation {
   }
 
   Task<Result<proto::ListTokenHoldersReply>> list_holders(const proto::ListTokenHoldersRequest& request,
-                                                          CallContext&) {
+                                                          rpc::CallContext&) {
     proto::ListTokenHoldersReply reply;
     for (const HolderDescription& holder : tokens_.list_holders(request.inode())) {
       proto::ListTokenHoldersReply::Entry& entry = *reply.add_entries();
@@ -53,12 +53,13 @@ class TokenServer::Implementation {
   TokenService tokens_;
   LockService locks_;
   GaugeRegistration gauges_;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-TokenServer::TokenServer(const Environment& environment, Membership& membership, RpcServer& server)
+TokenServer::TokenServer(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server)
     : implementation_(std::make_unique<Implementation>(environment, membership, server)) {}
 
 TokenServer::~TokenServer() = default;
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -4,14 +4,14 @@
 
 #include "cluster/membership.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Serves the tokens and locks of the shards that ClusterView::token_shards assigns to this incarnation, from
 // memory. A new shard is rebuilt from the members (I13). The tokens of a dead node are released as its
 // MemberState advances (I12).
 class TokenServer {
  public:
-  TokenServer(const Environment& environment, Membership& membership, RpcServer& server);
+  TokenServer(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
   ~TokenServer();
 
  private:
@@ -20,4 +20,4 @@ class TokenServer {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 // Overdue revokes are measured in checks and not in time, so that a pause of the server blames no holder.
@@ -12,7 +12,8 @@ constexpr uint32_t kCheckCountBeforeReport = 20s / kCheckInterval;
 
 }  // namespace
 
-TokenService::TokenService(const Environment& environment, Membership& membership, RpcServer& server)
+TokenService::TokenService(const Environment& environment, cluster::Membership& membership,
+                           rpc::RpcServer& server)
     : environment_(environment),
       membership_(membership),
       shards_(environment, membership, server, StreamEndpoint::kTokenServer, *this),
@@ -50,9 +51,9 @@ void TokenService::handle_view_change() {
   release_dead_holders();
 }
 
-MemberState TokenService::get_release_state(TokenKind kind) const {
+cluster::MemberState TokenService::get_release_state(TokenKind kind) const {
   const bool needs_write_replay = kind == TokenKind::kData || kind == TokenKind::kOpen;
-  return needs_write_replay ? MemberState::kRecovered : MemberState::kMetadataReplayed;
+  return needs_write_replay ? cluster::MemberState::kRecovered : cluster::MemberState::kMetadataReplayed;
 }
 
 void TokenService::release_dead_holders() {
@@ -122,4 +123,4 @@ void TokenService::check_stalled_holders() {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -2,13 +2,13 @@
 
 #include "token/token_queue.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // The token half of a TokenServer: one TokenQueue for each key in use, the release of dead members' tokens,
 // and the detection of stalled holders.
 class TokenService : ShardServer::Handler {
  public:
-  TokenService(const Environment& environment, Membership& membership, RpcServer& server);
+  TokenService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
 
   std::vector<WaiterDescription> list_waiters() const;
   std::vector<HolderDescription> list_holders(InodeId inode) const;
@@ -16,7 +16,7 @@ class TokenService : ShardServer::Handler {
  private:
   void handle_message(Incarnation client, const TokenMessage& message) override;
   void handle_view_change() override;
-  MemberState get_release_state(TokenKind kind) const override;
+  cluster::MemberState get_release_state(TokenKind kind) const override;
 
   void release_dead_holders();
   // Runs `update` on the queue of `key`, which is created and deleted as needed.
@@ -25,7 +25,7 @@ class TokenService : ShardServer::Handler {
   void check_stalled_holders();
 
   Environment environment_;
-  Membership& membership_;
+  cluster::Membership& membership_;
   ShardServer shards_;
   TokenQueueContext context_;
   std::map<TokenKey, TokenQueue> queues_;
@@ -38,4 +38,4 @@ class TokenService : ShardServer::Handler {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

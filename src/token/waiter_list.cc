@@ -4,18 +4,18 @@
 
 #include "proto/token.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
-Task<Result<std::vector<WaiterDescription>>> list_token_waiters(RpcClient& client, ClusterView view,
-                                                                Duration timeout) {
+Task<Result<std::vector<WaiterDescription>>> list_token_waiters(rpc::RpcClient& client,
+                                                                cluster::ClusterView view, Duration timeout) {
   std::set<Incarnation> servers;
-  for (const TokenShard& shard : view.token_shards) {
+  for (const cluster::TokenShard& shard : view.token_shards) {
     if (view.members.contains(shard.server)) servers.insert(shard.server);
   }
   std::vector<WaiterDescription> waiters;
   const proto::ListTokenWaitersRequest request;
   for (const Incarnation server : servers) {
-    const Peer peer{view.members.at(server).address};
+    const rpc::Peer peer{view.members.at(server).address};
     const auto reply =
         co_await client.call<proto::ListTokenWaitersReply>(peer, request, {.timeout = timeout});
     if (!reply.ok()) continue;
@@ -32,11 +32,12 @@ Task<Result<std::vector<WaiterDescription>>> list_token_waiters(RpcClient& clien
   co_return waiters;
 }
 
-Task<Result<std::vector<HolderDescription>>> list_token_holders(Membership& membership, InodeId inode) {
-  const ClusterView& view = membership.get_view();
+Task<Result<std::vector<HolderDescription>>> list_token_holders(cluster::Membership& membership,
+                                                                InodeId inode) {
+  const cluster::ClusterView& view = membership.get_view();
   const Incarnation server = view.token_shards[get_shard_index(inode, view.token_shards.size())].server;
-  const Member* member = view.find_active_member(server);
-  if (member == nullptr) co_return make_error(EAGAIN, "the token shard has no server");
+  const cluster::Member* member = view.find_active_member(server);
+  if (member == nullptr) co_return make_error(ClusterError::kUnavailable, "the token shard has no server");
   proto::ListTokenHoldersRequest request;
   request.set_inode(inode);
   CO_ASSIGN_OR_RETURN(const auto reply,
@@ -53,4 +54,4 @@ Task<Result<std::vector<HolderDescription>>> list_token_holders(Membership& memb
   co_return holders;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

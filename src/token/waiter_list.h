@@ -5,7 +5,7 @@
 #include "cluster/membership.h"
 #include "token/token_message.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // A token or lock request that waits at a token server.
 struct WaiterDescription {
@@ -35,11 +35,13 @@ constexpr size_t kMaxListedHolderCount = 16;
 
 // Returns the waiters of all token servers in `view`, in descending order of their wait times. The caller
 // need not be a member. Omits a token server that does not answer within `timeout`.
-Task<Result<std::vector<WaiterDescription>>> list_token_waiters(RpcClient& client, ClusterView view,
+Task<Result<std::vector<WaiterDescription>>> list_token_waiters(rpc::RpcClient& client,
+                                                                cluster::ClusterView view,
                                                                 Duration timeout = 2s);
 
 // Returns the holders of the tokens of `inode`, the metanode first. Fails if its token server does not
 // answer.
-Task<Result<std::vector<HolderDescription>>> list_token_holders(Membership& membership, InodeId inode);
+Task<Result<std::vector<HolderDescription>>> list_token_holders(cluster::Membership& membership,
+                                                                InodeId inode);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -38,15 +38,15 @@ struct Progress {
   std::atomic<uint64_t> update_count;
 };
 
-Task<> take_token(const NodeContext& context, TokenKey key, Range range) {
-  co_await context.tokens.acquire(key, TokenMode::kWrite, range);
+Task<> take_token(const fs::NodeContext& context, token::TokenKey key, Range range) {
+  co_await context.tokens.acquire(key, token::TokenMode::kWrite, range);
 }
 
 // Sends at most 10 batches per second, as the flush timer does.
-Task<> send_updates(NodeInstance& node, const Options& options, uint64_t rank, Progress& progress) {
-  const NodeContext& context = node.get_context();
-  const InodeReference inode = node.get_inodes().get(options.inode);
-  const TokenKey key = inode->get_key(TokenKind::kData);
+Task<> send_updates(fs::NodeInstance& node, const Options& options, uint64_t rank, Progress& progress) {
+  const fs::NodeContext& context = node.get_context();
+  const fs::InodeReference inode = node.get_inodes().get(options.inode);
+  const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   ++progress.ready_count;
   while (progress.ready_count < options.writer_count) co_await context.runtime.sleep_for(20ms);
   for (uint64_t index = rank; index < options.extent_count;) {
@@ -55,17 +55,17 @@ Task<> send_updates(NodeInstance& node, const Options& options, uint64_t rank, P
     std::vector<Task<>> acquisitions;
     for (; index < options.extent_count && records.size() < options.batch_size;
          index += options.writer_count) {
-      const Extent extent{kFirstUnusedRegion + index / 64, index % 64 * kExtentSize, kExtentSize};
-      const std::vector<Mapping> mappings = map_extents(index * kExtentSize, {extent});
+      const space::Extent extent{kFirstUnusedRegion + index / 64, index % 64 * kExtentSize, kExtentSize};
+      const std::vector<fs::Mapping> mappings = fs::map_extents(index * kExtentSize, {extent});
       if (options.takes_tokens) acquisitions.push_back(take_token(context, key, mappings[0].range));
       proto::WriteRecord& record = records.emplace_back();
       record.set_sequence(index + 1);
       record.set_minimum_size(mappings[0].range.end);
-      serialize_mappings(mappings, *record.mutable_mappings());
+      fs::serialize_mappings(mappings, *record.mutable_mappings());
     }
     co_await run_all(context.runtime, std::move(acquisitions));
     const uint64_t record_count = records.size();
-    co_await send_write_batch(context, *inode, context.membership.get_incarnation(), std::move(records));
+    co_await fs::send_write_batch(context, *inode, context.membership.get_incarnation(), std::move(records));
     progress.update_count += record_count;
     co_await context.tokens.release(key);
     co_await context.runtime.sleep_until(next_time);
@@ -74,20 +74,20 @@ Task<> send_updates(NodeInstance& node, const Options& options, uint64_t rank, P
 
 Task<> run_writer(Environment environment, const Options& options, uint64_t rank, Progress& progress) {
   const auto server =
-      RpcServer::create(environment, {find_local_host(environment.config).value(), 0}).value();
+      rpc::RpcServer::create(environment, {cli::find_local_host(environment.config).value(), 0}).value();
   Event finished;
-  Node node(environment, *server, fmt::format("writer-{}", rank), MemberRole::kNode,
-            [&](NodeInstance& instance) -> Task<> {
-              co_await send_updates(instance, options, rank, progress);
-              finished.set();
-            });
+  fs::Node node(environment, *server, fmt::format("writer-{}", rank), cluster::MemberRole::kNode,
+                [&](fs::NodeInstance& instance) -> Task<> {
+                  co_await send_updates(instance, options, rank, progress);
+                  finished.set();
+                });
   co_await finished.wait();
   while (progress.update_count < options.extent_count) co_await environment.runtime.sleep_for(200ms);
   co_await node.shut_down();
 }
 
 void run_writers(const Options& options, uint64_t process_index, Progress& progress) {
-  ProcessContext context(load_config(options.config_path).value(), "writers");
+  cli::ProcessContext context(cli::load_config(options.config_path).value(), "writers");
   context.get_environment().logger.set_level(spdlog::level::warn);
   std::vector<Task<>> writers;
   for (uint64_t rank = process_index; rank < options.writer_count; rank += options.process_count) {
@@ -118,7 +118,7 @@ void print_progress(const Options& options, const Progress& progress) {
 int run_benchmark(int argument_count, char** arguments) {
   Options options;
   CLI::App app("Measures one metanode at protocol level");
-  add_config_argument(app, options.config_path);
+  cli::add_config_argument(app, options.config_path);
   app.add_option("INODE", options.inode, "The inode number of an empty file")->required();
   app.add_option("--writers", options.writer_count);
   app.add_option("--processes", options.process_count);

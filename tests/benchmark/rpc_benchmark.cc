@@ -44,14 +44,14 @@ int64_t get_page_fault_count() {
   return usage.ru_minflt;
 }
 
-Task<> repeat_calls(Runtime& runtime, RpcClient& client, Address address, Workload workload,
+Task<> repeat_calls(Runtime& runtime, rpc::RpcClient& client, Address address, Workload workload,
                     Histogram& latencies) {
   // Each call sends the payload that the previous one received.
   Buffer payload = Buffer::allocate_zeroed(workload.payload_size);
   for (const TimePoint end = runtime.get_time() + kWorkloadDuration; runtime.get_time() < end;) {
     const TimePoint start = runtime.get_time();
     const auto reply =
-        co_await call_echo(client, {address}, make_echo_request("text"),
+        co_await call_echo(client, {address}, rpc::make_echo_request("text"),
                            {.lane = workload.lane, .payload = {payload}, .reply_payload = &payload});
     GYREFS_CHECK(reply.ok() && *reply == "text" && payload.size() == workload.payload_size);
     latencies.record(runtime.get_time() - start);
@@ -60,11 +60,11 @@ Task<> repeat_calls(Runtime& runtime, RpcClient& client, Address address, Worklo
 
 Task<> run_workload(Environment environment, Address address, Workload workload) {
   Histogram latencies;
-  std::vector<std::unique_ptr<RpcClient>> clients;
+  std::vector<std::unique_ptr<rpc::RpcClient>> clients;
   std::vector<Task<>> tasks;
   for (int index = 0; index < workload.client_count * workload.calls_per_client; ++index) {
     if (index % workload.calls_per_client == 0)
-      clients.push_back(std::make_unique<RpcClient>(environment, 1));
+      clients.push_back(std::make_unique<rpc::RpcClient>(environment, 1));
     tasks.push_back(repeat_calls(environment.runtime, *clients.back(), address, workload, latencies));
   }
   const int64_t initial_fault_count = get_page_fault_count();
@@ -88,9 +88,9 @@ void print_idle_footprint(LinuxRuntime& runtime) {
 
 // Both processes run this. `address_pipe` carries the port of the child's server to the parent.
 void run_benchmark(pid_t child, const std::array<int, 2>& address_pipe) {
-  LinuxProcess process;
-  const auto server = RpcServer::create(process.environment, {"127.0.0.1", 0}).value();
-  const EchoService service(process.environment, *server);
+  rpc::LinuxProcess process;
+  const auto server = rpc::RpcServer::create(process.environment, {"127.0.0.1", 0}).value();
+  const rpc::EchoService service(process.environment, *server);
   Address address = server->get_address();
   if (child == 0) {
     GYREFS_CHECK(write(address_pipe[1], &address.port, sizeof address.port) > 0);

@@ -11,7 +11,7 @@ namespace gyrefs {
 namespace {
 
 struct CountingService {
-  Task<Result<proto::RpcHello>> handle_request(const proto::RpcHello& request, CallContext&) {
+  Task<Result<proto::RpcHello>> handle_request(const proto::RpcHello& request, rpc::CallContext&) {
     ++call_count;
     co_return request;
   }
@@ -31,7 +31,7 @@ std::list<Frame> decode_stream(FuzzInput& input) {
   const std::string text = input.damage(std::string(encoded.begin(), encoded.end()));
   const std::vector<uint8_t> stream(text.begin(), text.end());
   std::array<FrameDecoder, 2> decoders;
-  for (FrameDecoder& decoder : decoders) decoder.set_max_part_size(kMaxHandshakeFrameSize);
+  for (FrameDecoder& decoder : decoders) decoder.set_max_part_size(rpc::kMaxHandshakeFrameSize);
   std::list<Frame> frames;
   std::list<Frame> split_frames;
   const bool is_valid = decoders[0].copy_from(stream, frames).ok();
@@ -43,7 +43,7 @@ std::list<Frame> decode_stream(FuzzInput& input) {
   }
   GYREFS_CHECK(is_valid == is_split_valid);
   GYREFS_CHECK(std::ranges::equal(frames, split_frames, [](const Frame& first, const Frame& second) {
-    return first.header == second.header && first.header.size() <= kMaxHandshakeFrameSize &&
+    return first.header == second.header && first.header.size() <= rpc::kMaxHandshakeFrameSize &&
            concatenate_buffers(first.payload).get_view() == concatenate_buffers(second.payload).get_view();
   }));
   return frames;
@@ -53,32 +53,32 @@ Frame make_frame(FuzzInput& input, const Address& address) {
   proto::RpcHello body;
   body.set_protocol_version(input.consume_number());
   body.set_server_address(address.to_string());
-  const FramePrefix prefix{.type = static_cast<FrameType>(input.consume_number()),
-                           .method_id = get_method_id<proto::RpcHello>(),
-                           .incarnation = static_cast<Incarnation>(input.consume_number())};
+  const rpc::FramePrefix prefix{.type = static_cast<rpc::FrameType>(input.consume_number()),
+                                .method_id = get_method_id<proto::RpcHello>(),
+                                .incarnation = static_cast<Incarnation>(input.consume_number())};
   return {input.damage(encode_message(prefix, body))};
 }
 
 Task<> send_frames(Simulator& simulator, FuzzInput& input) {
   const Environment environment = simulator.get_environment();
   const Address address{"driver", 7000};
-  const auto server = RpcServer::create(environment, address).value();
+  const auto server = rpc::RpcServer::create(environment, address).value();
   CountingService counter;
-  RpcService service(environment, *server);
+  rpc::RpcService service(environment, *server);
   service.add_method(&counter, &CountingService::handle_request);
 
   const auto connection =
       (co_await environment.runtime.get_network().connect(address, Lane::kControl)).value();
   const bool is_authenticated = input.ConsumeBool();
   if (is_authenticated)
-    GYREFS_CHECK((co_await authenticate_to_server(environment, *connection, address, {})).ok());
+    GYREFS_CHECK((co_await rpc::authenticate_to_server(environment, *connection, address, {})).ok());
   for (size_t count = input.consume_count(4); count > 0; --count)
     connection->send(make_frame(input, address));
   for (Frame& frame : decode_stream(input)) connection->send(std::move(frame));
   co_await simulator.sleep_for(1s);
   GYREFS_CHECK(is_authenticated || counter.call_count == 0);
 
-  RpcClient client(environment, 1);
+  rpc::RpcClient client(environment, 1);
   GYREFS_CHECK((co_await client.call<proto::RpcHello>({address}, proto::RpcHello())).ok());
 }
 

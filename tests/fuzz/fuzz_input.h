@@ -60,8 +60,8 @@ class FuzzInput : public FuzzedDataProvider {
     std::set<std::string> keys{level > 0 ? "" : consume_key()};
     for (size_t count = consume_count(5); count > 0; --count) keys.insert(consume_key());
     for (const std::string& key : keys) {
-      append_entry(page, {key, level > 0 ? encode_key_number(1 + consume_number())
-                                         : std::string(consume_count(64), 'v')});
+      storage::append_entry(page, {key, level > 0 ? encode_key_number(1 + consume_number())
+                                                  : std::string(consume_count(64), 'v')});
     }
     return damage(page);
   }

@@ -20,41 +20,42 @@ std::string make_header(FuzzInput& input) {
   return input.damage(record);
 }
 
-ObjectEntry make_mapping_entry(FuzzInput& input) {
+storage::ObjectEntry make_mapping_entry(FuzzInput& input) {
   proto::FileMapping mapping;
   mapping.set_offset(input.consume_number());
   mapping.set_length(input.consume_number());
   mapping.set_region_offset(input.consume_number());
   if (input.ConsumeBool()) mapping.set_region(input.consume_number());
   if (input.ConsumeBool()) mapping.set_data(std::string(input.consume_count(16), 'd'));
-  return {input.damage(make_key(KeyPrefix::kMapping, mapping.offset() + mapping.length())),
+  return {input.damage(fs::make_key(fs::KeyPrefix::kMapping, mapping.offset() + mapping.length())),
           input.damage(mapping)};
 }
 
-ObjectEntry make_directory_entry(FuzzInput& input) {
+storage::ObjectEntry make_directory_entry(FuzzInput& input) {
   proto::DirectoryRecord record;
   record.set_inode(input.consume_number());
   record.set_type(input.ConsumeBool() ? S_IFDIR : S_IFREG);
   record.set_cookie(input.consume_number());
-  const std::string key = input.ConsumeBool() ? make_key(KeyPrefix::kCookie, record.cookie())
-                                              : make_key(KeyPrefix::kName, input.consume_key());
+  const std::string key = input.ConsumeBool() ? fs::make_key(fs::KeyPrefix::kCookie, record.cookie())
+                                              : fs::make_key(fs::KeyPrefix::kName, input.consume_key());
   return {input.damage(key), input.damage(record)};
 }
 
 // What the reader returns must be usable: not empty, in order, and within the range that was requested.
-Task<Status> check_block_map(ObjectStore& objects, InodeId id, std::vector<ObjectEntry> entries,
-                             Range range) {
-  LockedInode inode{.object = objects.open_new(id)};
+Task<Status> check_block_map(storage::ObjectStore& objects, InodeId id,
+                             std::vector<storage::ObjectEntry> entries, Range range) {
+  fs::LockedInode inode{.object = objects.open_new(id)};
   inode.lock = co_await inode.object->lock();
-  Transaction transaction;
+  storage::Transaction transaction;
   transaction.set_header(*inode.object, "");
-  for (const ObjectEntry& entry : entries) transaction.put(*inode.object, entry.key, entry.value);
+  for (const storage::ObjectEntry& entry : entries) transaction.put(*inode.object, entry.key, entry.value);
   CO_RETURN_IF_ERROR(co_await objects.apply(std::move(transaction)));
 
-  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await read_block_map(inode, range, 1000));
+  CO_ASSIGN_OR_RETURN(const std::vector<fs::Mapping> mappings,
+                      co_await fs::read_block_map(inode, range, 1000));
   uint64_t previous_end = 0;
-  MappingSet set;
-  for (const Mapping& mapping : mappings) {
+  fs::MappingSet set;
+  for (const fs::Mapping& mapping : mappings) {
     GYREFS_CHECK(mapping.range.overlaps(range) && mapping.range.begin >= previous_end);
     previous_end = mapping.range.end;
     set.overwrite(mapping);
@@ -68,21 +69,21 @@ Task<Status> check_block_map(ObjectStore& objects, InodeId id, std::vector<Objec
 void run_fuzz_case(FuzzInput& input) {
   Simulator simulator;
   MemoryStore store(simulator);
-  ObjectStore objects(simulator.get_environment(), store, 1);
+  storage::ObjectStore objects(simulator.get_environment(), store, 1);
   std::vector<std::string> problems;
-  InodeChecker checker(problems);
+  fsck::InodeChecker checker(problems);
   for (InodeId id = kRootInode; id < 8 && input.has_bytes(); ++id) {
-    std::vector<ObjectEntry> entries(input.consume_count(6));
-    for (ObjectEntry& entry : entries) {
+    std::vector<storage::ObjectEntry> entries(input.consume_count(6));
+    for (storage::ObjectEntry& entry : entries) {
       entry = input.ConsumeBool() ? make_directory_entry(input) : make_mapping_entry(input);
     }
-    std::ranges::sort(entries, {}, &ObjectEntry::key);
+    std::ranges::sort(entries, {}, &storage::ObjectEntry::key);
     const size_t problem_count = problems.size();
     checker.add_inode(id, make_header(input), entries);
     const Range range{input.consume_number(), input.consume_number()};
     const Status status = simulator.run(check_block_map(objects, id, entries, range));
     // fsck reports every block map that a node refuses.
-    GYREFS_CHECK(get_error_number(status) != EIO || problems.size() > problem_count);
+    GYREFS_CHECK(!has_error(status, EIO) || problems.size() > problem_count);
   }
   checker.check_namespace();
   checker.check_allocation({});

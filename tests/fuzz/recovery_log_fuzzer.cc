@@ -19,7 +19,7 @@ std::string make_record(FuzzInput& input) {
     for (size_t count = input.consume_count(8); count > 0; --count) {
       operations += static_cast<char>(input.consume_count(5));
       const std::string key = input.consume_key();
-      append_entry(operations, {key, input.consume_string()});
+      storage::append_entry(operations, {key, input.consume_string()});
     }
     change.set_operations(input.damage(operations));
   }
@@ -29,7 +29,7 @@ std::string make_record(FuzzInput& input) {
 
 void store_ring(FuzzInput& input, MemoryStore& store) {
   const auto store_block = [&](uint64_t index, const google::protobuf::MessageLite& message) {
-    store.get_blocks()[{KeySpace::kMetadataLog, kOwner, index}] = {{0, 1}, input.damage(message)};
+    store.get_blocks()[{block::KeySpace::kMetadataLog, kOwner, index}] = {{0, 1}, input.damage(message)};
   };
   if (input.ConsumeBool()) {
     proto::LogHeader header;
@@ -51,11 +51,13 @@ void store_ring(FuzzInput& input, MemoryStore& store) {
 }
 
 Task<> replay_ring(Environment environment, MemoryStore& store) {
-  const SealedLog first = co_await seal_log(environment, store, KeySpace::kMetadataLog, kOwner, 1);
-  const SealedLog second = co_await seal_log(environment, store, KeySpace::kMetadataLog, kOwner, 2);
+  const storage::SealedLog first =
+      co_await storage::seal_log(environment, store, block::KeySpace::kMetadataLog, kOwner, 1);
+  const storage::SealedLog second =
+      co_await storage::seal_log(environment, store, block::KeySpace::kMetadataLog, kOwner, 2);
   GYREFS_CHECK(!first.status.ok() ||
                (second.status.ok() && first.records == second.records && first.snapshot == second.snapshot));
-  const Status status = co_await replay_metadata_log(environment, store, kOwner, 3);
+  const Status status = co_await storage::replay_metadata_log(environment, store, kOwner, 3);
   GYREFS_CHECK(second.status.ok() || !status.ok());
 }
 

@@ -7,25 +7,26 @@
 namespace gyrefs {
 namespace {
 
-void add_region(FuzzInput& input, RegionId id, std::vector<ObjectEntry>& entries) {
-  Region region{.layout = {.id = id,
-                           .row_count = input.consume_number(),
-                           .data_shard_count = static_cast<uint32_t>(input.consume_number())},
-                .owner = static_cast<Incarnation>(input.consume_count(1))};
+void add_region(FuzzInput& input, RegionId id, std::vector<storage::ObjectEntry>& entries) {
+  space::Region region{.layout = {.id = id,
+                                  .row_count = input.consume_number(),
+                                  .data_shard_count = static_cast<uint32_t>(input.consume_number())},
+                       .owner = static_cast<Incarnation>(input.consume_count(1))};
   for (size_t count = input.consume_count(4); count > 0; --count) {
     region.layout.shards.push_back(
         {static_cast<DiskId>(input.consume_count(4)), static_cast<int64_t>(input.consume_number())});
   }
-  entries.push_back({input.damage(make_region_key(id)), input.damage(encode_region_record(region))});
+  entries.push_back(
+      {input.damage(space::make_region_key(id)), input.damage(space::encode_region_record(region))});
   for (size_t count = input.consume_count(3); count > 0; --count) {
     const auto make_range_key = input.ConsumeBool() ? make_live_range_key : make_lost_range_key;
     entries.push_back({make_range_key(id, input.consume_number() * kKiB),
                        input.damage(encode_key_number(input.consume_number() * kKiB))});
   }
   if (input.ConsumeBool()) {
-    const Quarantine quarantine{
+    const space::Quarantine quarantine{
         1, id, static_cast<DiskId>(input.consume_count(4)), {input.consume_number(), input.consume_number()}};
-    entries.push_back({input.damage(make_quarantine_key(quarantine)), ""});
+    entries.push_back({input.damage(space::make_quarantine_key(quarantine)), ""});
   }
 }
 
@@ -36,15 +37,15 @@ void run_fuzz_case(FuzzInput& input) {
   for (const char* group : {"a", "b", "c", "c"}) {
     disks.entries.push_back({.failure_group = group, .size = 16 * kMiB});
   }
-  std::vector<ObjectEntry> entries;
+  std::vector<storage::ObjectEntry> entries;
   for (RegionId id = 1; id < 8 && input.has_bytes(); ++id) add_region(input, id, entries);
-  std::ranges::sort(entries, {}, &ObjectEntry::key);
-  const auto table = parse_region_table(disks, input.damage(encode_table_header(8)), entries);
+  std::ranges::sort(entries, {}, &storage::ObjectEntry::key);
+  const auto table = space::parse_region_table(disks, input.damage(space::encode_table_header(8)), entries);
   if (!table.ok()) return;
   for (const auto& [id, region] : table->regions) {
     GYREFS_CHECK(region.live_bytes.is_empty() || region.live_bytes.get_end() <= region.layout.get_size());
   }
-  check_region_table(disks, *table);
+  space::check_region_table(disks, *table);
 }
 
 }  // namespace gyrefs

@@ -11,7 +11,7 @@ namespace {
 constexpr ObjectId kObjectId = 5;
 
 void check_page(const std::string& bytes) {
-  const std::optional<TreeNode> node = TreeNode::parse(bytes, 16);
+  const std::optional<storage::TreeNode> node = storage::TreeNode::parse(bytes, 16);
   if (!node) return;
   GYREFS_CHECK(node->serialize() == bytes);
   for (size_t index = 0; index < node->get_entry_count(); ++index) {
@@ -29,25 +29,27 @@ void store_object(FuzzInput& input, MemoryStore& store) {
   }
   root.set_overflow_begin_page(input.consume_number());
   root.set_overflow_end_page(input.consume_number());
-  store.get_blocks()[{KeySpace::kObject, kObjectId, 0}] = {{0, 1}, input.damage(root)};
-  for (PageId page_id = input.consume_count(6); page_id > 0; --page_id) {
-    store.get_blocks()[{KeySpace::kObject, kObjectId, page_id}] = {{0, 1}, input.consume_tree_page()};
+  store.get_blocks()[{block::KeySpace::kObject, kObjectId, 0}] = {{0, 1}, input.damage(root)};
+  for (storage::PageId page_id = input.consume_count(6); page_id > 0; --page_id) {
+    store.get_blocks()[{block::KeySpace::kObject, kObjectId, page_id}] = {{0, 1}, input.consume_tree_page()};
   }
 }
 
 // Damage that no read has visited can affect a later read, so only a tree that `is_readable` must act as a
 // map.
-Task<Status> change_key(ObjectStore& objects, Object& object, bool is_readable, FuzzInput& input) {
+Task<Status> change_key(storage::ObjectStore& objects, storage::Object& object, bool is_readable,
+                        FuzzInput& input) {
   const Mutex::Permit permit = co_await object.lock();
   // Callers continue a scan after its last key, so keys out of order would make them loop.
   const std::string key = input.consume_key();
   CO_ASSIGN_OR_RETURN(const auto entries, co_await object.scan(key, "~", 1000));
   GYREFS_CHECK(entries.empty() || entries.front().key >= key);
-  GYREFS_CHECK(std::ranges::adjacent_find(entries, std::greater_equal(), &ObjectEntry::key) == entries.end());
+  GYREFS_CHECK(std::ranges::adjacent_find(entries, std::greater_equal(), &storage::ObjectEntry::key) ==
+               entries.end());
 
   std::optional<std::string> value;
   if (input.ConsumeBool()) value.emplace(input.consume_count(200), 'v');
-  Transaction transaction;
+  storage::Transaction transaction;
   value ? transaction.put(object, key, *value) : transaction.erase(object, key);
   CO_RETURN_IF_ERROR(co_await objects.apply(std::move(transaction)));
   CO_ASSIGN_OR_RETURN(const auto stored_value, co_await object.get(key));
@@ -56,10 +58,10 @@ Task<Status> change_key(ObjectStore& objects, Object& object, bool is_readable, 
 }
 
 Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& input) {
-  ObjectStore objects(environment, store, 1);
-  CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kObjectId));
+  storage::ObjectStore objects(environment, store, 1);
+  CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kObjectId));
   const bool is_readable =
-      (co_await object->scan("", std::string(Object::kMaxKeySize + 1, '\xff'), SIZE_MAX)).ok();
+      (co_await object->scan("", std::string(storage::Object::kMaxKeySize + 1, '\xff'), SIZE_MAX)).ok();
   for (size_t count = input.consume_count(16); count > 0; --count) {
     const Status status = co_await change_key(objects, *object, is_readable, input);
     GYREFS_CHECK(status.ok() || !is_readable);
@@ -77,7 +79,7 @@ void run_fuzz_case(FuzzInput& input) {
   MemoryStore store(simulator);
   store_object(input, store);
   const Status status = simulator.run(use_object(simulator.get_environment(), store, input));
-  GYREFS_CHECK(status.ok() || get_error_number(status) == EIO);
+  GYREFS_CHECK(status.ok() || has_error(status, EIO));
 }
 
 }  // namespace gyrefs

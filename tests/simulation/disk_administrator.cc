@@ -41,7 +41,7 @@ void DiskAdministrator::restart_process(Server& server, bool is_enabled) {
 }
 
 Task<> DiskAdministrator::run(Environment environment) {
-  DiskOperations operations(environment, [](const DiskProgress&) {});
+  manager::DiskOperations operations(environment, [](const manager::DiskProgress&) {});
   const Duration lease = environment.config.lease_duration;
   while (!is_stopping_) {
     Server& server = servers_[simulator_.get_random_below(servers_.size())];
@@ -63,7 +63,7 @@ Task<> DiskAdministrator::run(Environment environment) {
   is_finished_ = true;
 }
 
-Task<> DiskAdministrator::add_disk(DiskOperations& operations, Server& server) {
+Task<> DiskAdministrator::add_disk(manager::DiskOperations& operations, Server& server) {
   while (!(co_await operations.add_disk(make_disk_entry(server.get_settings()), false)).ok()) {
     co_await process_.sleep_for(1s);
   }
@@ -71,7 +71,7 @@ Task<> DiskAdministrator::add_disk(DiskOperations& operations, Server& server) {
   restart_process(server, true);
 }
 
-Task<> DiskAdministrator::change_address(DiskOperations& operations, Server& server) {
+Task<> DiskAdministrator::change_address(manager::DiskOperations& operations, Server& server) {
   restart_process(server, false);
   DiskEntry entry = make_disk_entry(server.get_settings());
   ++entry.address.port;
@@ -79,14 +79,14 @@ Task<> DiskAdministrator::change_address(DiskOperations& operations, Server& ser
   bool is_in_doubt = false;
   while (true) {
     const Status status = co_await operations.replace_disk(entry, false);
-    const int error_number = get_error_number(status);
-    is_in_doubt |= error_number == ETIMEDOUT;
-    if (status.ok() || error_number == EIDRM || !is_in_doubt) {
+    const ErrorCode error = get_error_code(status);
+    is_in_doubt |= error == ETIMEDOUT;
+    if (status.ok() || error == ClusterError::kDiskRemoved || !is_in_doubt) {
       if (status.ok()) {
         server.get_settings().address = entry.address;
         process_.get_environment().count_event("probe_disk_address_changed");
       }
-      co_return restart_process(server, error_number != EIDRM);
+      co_return restart_process(server, error != ClusterError::kDiskRemoved);
     }
     co_await process_.sleep_for(1s);
   }

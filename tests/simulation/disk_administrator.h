@@ -33,8 +33,8 @@ class DiskAdministrator {
   static void restart_process(Server& server, bool is_enabled);
 
   Task<> run(Environment environment);
-  Task<> add_disk(DiskOperations& operations, Server& server);
-  Task<> change_address(DiskOperations& operations, Server& server);
+  Task<> add_disk(manager::DiskOperations& operations, Server& server);
+  Task<> change_address(manager::DiskOperations& operations, Server& server);
 
   Simulator& simulator_;
   SimulatedProcess& process_;

@@ -46,19 +46,19 @@ class FileWorkload final : public Workload {
   Task<> run_operation(Client& client) override {
     const bool is_readable = client.simulator.get_random_bool(readable_fraction_);
     if (co_await sizes_.ensure_open(client, inode_,
-                                    is_readable ? OpenMode::kReadable : OpenMode::kUnreadable))
+                                    is_readable ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable))
       co_await (this->*steps_[client.get_random_below(steps_.size())])(client, client.files[inode_]);
   }
 
   Task<> read_final_state(Client& client) override {
-    FileHandle& file = client.files[inode_];
+    fs::FileHandle& file = client.files[inode_];
     if (!co_await ensure_readable(client, file)) co_return client.report_violation("cannot open " + name_);
     co_await stat(client, file);
     co_await read_range(client, file, {0, last_size_ + span_ + 64});
   }
 
-  void observe_view(const ClusterView& view) override {
-    end_calls([&](Incarnation caller) { return view.get_state(caller) == MemberState::kRecovered; });
+  void observe_view(const cluster::ClusterView& view) override {
+    end_calls([&](Incarnation caller) { return view.get_state(caller) == cluster::MemberState::kRecovered; });
   }
 
   std::optional<std::string> find_violation(uint64_t& incomplete_count) const override {
@@ -69,7 +69,7 @@ class FileWorkload final : public Workload {
   }
 
  private:
-  using Step = Task<> (FileWorkload::*)(Client&, FileHandle&);
+  using Step = Task<> (FileWorkload::*)(Client&, fs::FileHandle&);
 
   void end_calls(const std::function<bool(Incarnation)>& has_ended) {
     history_.end_calls(has_ended);
@@ -96,18 +96,18 @@ class FileWorkload final : public Workload {
     return cells;
   }
 
-  Task<bool> ensure_readable(Client& client, FileHandle& file) {
+  Task<bool> ensure_readable(Client& client, fs::FileHandle& file) {
     if (!client.watchers.contains(inode_)) co_await client.close(file);
-    co_return co_await sizes_.ensure_open(client, inode_, OpenMode::kReadable);
+    co_return co_await sizes_.ensure_open(client, inode_, fs::OpenMode::kReadable);
   }
 
   // Like Client::call, for an operation that changes the times.
   template <typename Operation>
-  std::invoke_result_t<Operation, FileSystem&> call_change(Client& client, TimeHistory::Change kind,
-                                                           Operation operation,
-                                                           std::function<void(Incarnation)> on_start) {
+  std::invoke_result_t<Operation, fs::FileSystem&> call_change(Client& client, TimeHistory::Change kind,
+                                                               Operation operation,
+                                                               std::function<void(Incarnation)> on_start) {
     std::optional<size_t> index;
-    const SizeVersion announced = sizes_.get_announced_version();
+    const fs::SizeVersion announced = sizes_.get_announced_version();
     auto result = co_await client.call(operation, [&](Incarnation incarnation) {
       index = times_.begin_change(kind);
       changes_in_doubt_[*index] = incarnation;
@@ -117,7 +117,7 @@ class FileWorkload final : public Workload {
       changes_in_doubt_.erase(*index);
       times_.end_change(*index, result.ok());
     }
-    if constexpr (std::is_same_v<decltype(result), Result<Attributes>>) {
+    if constexpr (std::is_same_v<decltype(result), Result<fs::Attributes>>) {
       if (result.ok()) sizes_.check_attributes(client, *result, announced);
     }
     co_return result;
@@ -128,7 +128,7 @@ class FileWorkload final : public Workload {
   Task<> modify(History<State>& history, Client& client, std::string description, Operation operation,
                 typename History<State>::Transition transition, uint64_t end_size = 0,
                 TimeHistory::Change kind = TimeHistory::Change::kContents) {
-    const SizeVersion version{sizes_.get_generation(), end_size * cell_size_};
+    const fs::SizeVersion version{sizes_.get_generation(), end_size * cell_size_};
     const size_t id = history.begin(client.name + " " + description);
     const Status status =
         get_status(co_await call_change(client, kind, operation, [&](Incarnation incarnation) {
@@ -147,7 +147,7 @@ class FileWorkload final : public Workload {
     return error_number != EIO;
   }
 
-  Task<> write(Client& client, FileHandle& file) {
+  Task<> write(Client& client, fs::FileHandle& file) {
     const Range range = pick_range(client);
     const Cells cells = make_cells(range.get_length());
     const size_t id = history_.get_next_id();
@@ -155,7 +155,7 @@ class FileWorkload final : public Workload {
     const auto end_id = std::make_shared<size_t>(SIZE_MAX);
     co_await modify(
         history_, client, fmt::format("write [{}, {}) from {}", range.begin, range.end, cells[0]),
-        [&](FileSystem& fs) {
+        [&](fs::FileSystem& fs) {
           return fs.write(file, range.begin * cell_size_, encode_cells(cells, cell_size_));
         },
         [this, range, cells, end_id](FileState& state) {
@@ -174,7 +174,7 @@ class FileWorkload final : public Workload {
     if (history_.has_returned(id)) *end_id = history_.get_next_id();
   }
 
-  Task<> append(Client& client, FileHandle& file) {
+  Task<> append(Client& client, fs::FileHandle& file) {
     const Cells cells = make_cells(pick_range(client).get_length());
     const auto make_transition = [&](std::optional<uint64_t> offset) {
       return [cells, offset, cell_size = cell_size_](FileState& state) {
@@ -187,7 +187,7 @@ class FileWorkload final : public Workload {
     const uint64_t generation = sizes_.get_generation();
     const auto offset = co_await call_change(
         client, TimeHistory::Change::kContents,
-        [&](FileSystem& fs) { return fs.append(file, encode_cells(cells, cell_size_)); },
+        [&](fs::FileSystem& fs) { return fs.append(file, encode_cells(cells, cell_size_)); },
         [&](Incarnation incarnation) { history_.mark_in_doubt(id, incarnation, make_transition({})); });
     if (offset.ok()) {
       sizes_.check_watchers(client, {generation, *offset + cells.size() * cell_size_});
@@ -199,23 +199,23 @@ class FileWorkload final : public Workload {
     }
   }
 
-  Task<> truncate(Client& client, FileHandle& /*file*/) {
+  Task<> truncate(Client& client, fs::FileHandle& /*file*/) {
     const uint64_t size = pick_range(client).begin;
     co_await modify(
         history_, client, fmt::format("truncate {}", size),
-        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = size * cell_size_}); },
+        [&](fs::FileSystem& fs) { return fs.set_attributes(inode_, {.size = size * cell_size_}); },
         [=](FileState& state) {
           state.cells.resize(size);
           return true;
         });
   }
 
-  Task<> allocate(Client& client, FileHandle& file) {
+  Task<> allocate(Client& client, fs::FileHandle& file) {
     const Range range = pick_range(client);
     const bool punches = client.get_random_below(3) > 0;
     co_await modify(
         history_, client, fmt::format("{} [{}, {})", punches ? "punch" : "allocate", range.begin, range.end),
-        [&](FileSystem& fs) {
+        [&](fs::FileSystem& fs) {
           return fs.allocate(file, {range.begin * cell_size_, range.end * cell_size_}, punches, punches);
         },
         [=](FileState& state) {
@@ -229,11 +229,11 @@ class FileWorkload final : public Workload {
         punches ? 0 : range.end);
   }
 
-  Task<> change_mode(Client& client, FileHandle& /*file*/) {
+  Task<> change_mode(Client& client, fs::FileHandle& /*file*/) {
     const uint32_t mode = client.get_random_below(0777);
     co_await modify(
         mode_history_, client, fmt::format("chmod {:o}", mode),
-        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.mode = mode}); },
+        [&](fs::FileSystem& fs) { return fs.set_attributes(inode_, {.mode = mode}); },
         [=](uint32_t& state) {
           state = mode;
           return true;
@@ -241,29 +241,29 @@ class FileWorkload final : public Workload {
         0, TimeHistory::Change::kMode);
   }
 
-  Task<> set_time(Client& client, FileHandle& /*file*/) {
+  Task<> set_time(Client& client, fs::FileHandle& /*file*/) {
     const WallTime time = ++last_explicit_time_;
     co_await modify(
         mode_history_, client, "utimes",
-        [&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = time}); }, nullptr, 0,
-        TimeHistory::Change::kExplicitTime);
+        [&](fs::FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = time}); }, nullptr,
+        0, TimeHistory::Change::kExplicitTime);
   }
 
-  Task<> reopen(Client& client, FileHandle& file) {
-    check_status(client, co_await client.call([&](FileSystem& fs) { return fs.flush(file); }));
+  Task<> reopen(Client& client, fs::FileHandle& file) {
+    check_status(client, co_await client.call([&](fs::FileSystem& fs) { return fs.flush(file); }));
     co_await client.close(file);
   }
 
-  Task<> read(Client& client, FileHandle& file) {
+  Task<> read(Client& client, fs::FileHandle& file) {
     if (!co_await ensure_readable(client, file)) co_return;
     co_await read_range(client, file, pick_range(client));
     if (!client.simulator.get_random_bool(readable_fraction_)) co_await client.close(file);
   }
 
-  Task<> read_range(Client& client, FileHandle& file, Range range) {
+  Task<> read_range(Client& client, fs::FileHandle& file, Range range) {
     const auto id = history_.begin(fmt::format("{} read [{}, {})", client.name, range.begin, range.end));
     const uint64_t generation = sizes_.get_generation();
-    const auto data = co_await client.call([&](FileSystem& fs) {
+    const auto data = co_await client.call([&](fs::FileSystem& fs) {
       return fs.read(file, range.begin * cell_size_, range.get_length() * cell_size_);
     });
     check_status(client, data.status());
@@ -283,12 +283,13 @@ class FileWorkload final : public Workload {
     history_.finish(id, transition, true, fmt::format("{}", *cells));
   }
 
-  Task<> stat(Client& client, FileHandle& /*file*/) {
+  Task<> stat(Client& client, fs::FileHandle& /*file*/) {
     const auto id = history_.begin(client.name + " size");
     const TimeHistory::Moment begin = times_.get_moment();
-    const SizeVersion announced = sizes_.get_announced_version();
+    const fs::SizeVersion announced = sizes_.get_announced_version();
     const auto mode_id = mode_history_.begin(client.name + " mode");
-    const auto attributes = co_await client.call([&](FileSystem& fs) { return fs.get_attributes(inode_); });
+    const auto attributes =
+        co_await client.call([&](fs::FileSystem& fs) { return fs.get_attributes(inode_); });
     check_status(client, attributes.status());
     if (!attributes.ok()) co_return;
     if (attributes->size % cell_size_ != 0) client.report_violation(name_ + ": the size splits a cell");

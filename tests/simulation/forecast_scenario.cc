@@ -41,8 +41,8 @@ class ForecastScenario {
  private:
   Task<> create_files(SimulatedProcess& process) {
     const auto server = create_server(process);
-    Node node(process.get_environment(), *server, process.get_host());
-    record_failure(co_await node.run([&](FileSystem& fs) -> Task<Status> {
+    fs::Node node(process.get_environment(), *server, process.get_host());
+    record_failure(co_await node.run([&](fs::FileSystem& fs) -> Task<Status> {
       CO_ASSIGN_OR_RETURN(const auto checkpoint,
                           co_await fs.create(kRootInode, "checkpoint", {.mode = S_IFREG}));
       CO_ASSIGN_OR_RETURN(const auto log, co_await fs.create(kRootInode, "log", {.mode = S_IFREG}));
@@ -55,15 +55,16 @@ class ForecastScenario {
 
   Task<> run_node(SimulatedProcess& process, size_t rank) {
     const auto server = create_server(process);
-    Node node(process.get_environment(), *server, process.get_host());
-    record_failure(co_await node.run([&](FileSystem& fs) { return run_rank(fs, rank); }, TimePoint::max()));
+    fs::Node node(process.get_environment(), *server, process.get_host());
+    record_failure(
+        co_await node.run([&](fs::FileSystem& fs) { return run_rank(fs, rank); }, TimePoint::max()));
     ++verified_count_;
     co_await wait_forever();
   }
 
-  Task<Status> run_rank(FileSystem& fs, size_t rank) {
-    CO_ASSIGN_OR_RETURN(const FileHandle checkpoint, co_await fs.open(checkpoint_));
-    CO_ASSIGN_OR_RETURN(const FileHandle log, co_await fs.open(log_, OpenMode::kUnreadable));
+  Task<Status> run_rank(fs::FileSystem& fs, size_t rank) {
+    CO_ASSIGN_OR_RETURN(const fs::FileHandle checkpoint, co_await fs.open(checkpoint_));
+    CO_ASSIGN_OR_RETURN(const fs::FileHandle log, co_await fs.open(log_, fs::OpenMode::kUnreadable));
     for (uint32_t index = rank; index < node_count_ * kStepCount; index += node_count_) {
       CO_RETURN_IF_ERROR(
           co_await fs.write(checkpoint, index * kRegionSize, encode_cells({index + 1}, kRegionSize)));
@@ -75,7 +76,7 @@ class ForecastScenario {
       CO_ASSIGN_OR_RETURN(const auto data, co_await fs.read(checkpoint, index * kRegionSize, kRegionSize));
       if (decode_cells(data, kRegionSize) != Cells{index + 1}) co_return make_error(EIO, "a region is wrong");
     }
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fs.get_attributes(checkpoint_));
+    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, co_await fs.get_attributes(checkpoint_));
     if (attributes.size != write_count_ * kRegionSize) co_return make_error(EIO, "the size is wrong");
     if (rank > 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto data, co_await fs.read(log, 0, (write_count_ + 1) * kRecordSize));

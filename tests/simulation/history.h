@@ -53,8 +53,8 @@ class History {
   }
 
   // Ends the operations in doubt whose incarnation is recovered in `view`.
-  void observe_view(const ClusterView& view) {
-    end_calls([&](Incarnation caller) { return view.get_state(caller) == MemberState::kRecovered; });
+  void observe_view(const cluster::ClusterView& view) {
+    end_calls([&](Incarnation caller) { return view.get_state(caller) == cluster::MemberState::kRecovered; });
   }
 
   // Ends the operations in doubt of the incarnations for which `has_ended` is true.

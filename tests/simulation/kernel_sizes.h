@@ -9,13 +9,13 @@
 namespace gyrefs {
 
 // A model of the file sizes that one node's kernel has cached.
-class KernelSizes final : public KernelCacheListener {
+class KernelSizes final : public fs::KernelCacheListener {
  public:
   KernelSizes(Simulator& simulator, Runtime& runtime) : simulator_(simulator), runtime_(runtime) {}
 
-  SizeVersion get_version(InodeId inode) { return versions_[inode]; }
+  fs::SizeVersion get_version(InodeId inode) { return versions_[inode]; }
   // Excludes what the node has recorded for its own calls.
-  SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
+  fs::SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
   std::shared_ptr<Event> start_directory_update(InodeId, std::vector<std::string>) override {
@@ -37,8 +37,8 @@ class KernelSizes final : public KernelCacheListener {
  private:
   Simulator& simulator_;
   Runtime& runtime_;
-  std::map<InodeId, SizeVersion> versions_;
-  std::map<InodeId, SizeVersion> announced_versions_;
+  std::map<InodeId, fs::SizeVersion> versions_;
+  std::map<InodeId, fs::SizeVersion> announced_versions_;
 };
 
 }  // namespace gyrefs

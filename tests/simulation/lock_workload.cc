@@ -10,35 +10,36 @@ class LockWorkload final : public Workload {
   Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, "locked", S_IFREG); }
 
   Task<> run_operation(Client& client) override {
-    FileHandle& file = client.files[inode_];
+    fs::FileHandle& file = client.files[inode_];
     if (!co_await client.ensure_open(inode_, file)) co_return;
     const uint64_t begin = client.get_random_below(6);
-    FileLock lock{.family = LockFamily::kFcntl,
-                  .owner = ++owner_count_,
-                  .mode = client.get_random_below(2) == 0 ? TokenMode::kRead : TokenMode::kWrite,
-                  .range = {begin, begin + 1 + client.get_random_below(3)}};
+    token::FileLock lock{
+        .family = token::LockFamily::kFcntl,
+        .owner = ++owner_count_,
+        .mode = client.get_random_below(2) == 0 ? token::TokenMode::kRead : token::TokenMode::kWrite,
+        .range = {begin, begin + 1 + client.get_random_below(3)}};
     Event* blocking = client.get_random_below(2) == 0 ? &unset_cancellation_ : nullptr;
-    const auto set_lock = [&](FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
+    const auto set_lock = [&](fs::FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
     const Status status = co_await client.call(set_lock);
     if (status.ok()) co_await hold_lock(client, file, lock);
-    lock.mode = TokenMode::kNone;
+    lock.mode = token::TokenMode::kNone;
     // A call that fails with EIO may have acquired the lock.
-    if (get_error_number(status) != EAGAIN && file.incarnation == client.current_incarnation)
-      (co_await client.node.run([=](FileSystem& fs) { return fs.set_lock(file, lock, nullptr); },
+    if (!has_error(status, EAGAIN) && file.incarnation == client.current_incarnation)
+      (co_await client.node.run([=](fs::FileSystem& fs) { return fs.set_lock(file, lock, nullptr); },
                                 TimePoint::max()))
           .IgnoreError();
   }
 
-  void observe_view(const ClusterView& view) override {
+  void observe_view(const cluster::ClusterView& view) override {
     if (view.epoch > newest_view_.epoch) newest_view_ = view;
   }
 
  private:
-  Task<> hold_lock(Client& client, FileHandle file, FileLock lock) {
+  Task<> hold_lock(Client& client, fs::FileHandle file, token::FileLock lock) {
     for (const auto& [owner, holder] : holders_) {
       const auto& [incarnation, held] = holder;
       if (is_active(incarnation) && is_active(file.incarnation) && held.range.overlaps(lock.range) &&
-          (lock.mode == TokenMode::kWrite || held.mode == TokenMode::kWrite)) {
+          (lock.mode == token::TokenMode::kWrite || held.mode == token::TokenMode::kWrite)) {
         client.report_violation(fmt::format("a lock conflicts with one of incarnation {}", incarnation));
       }
     }
@@ -48,14 +49,14 @@ class LockWorkload final : public Workload {
   }
 
   bool is_active(Incarnation incarnation) const {
-    return newest_view_.get_state(incarnation) == MemberState::kActive;
+    return newest_view_.get_state(incarnation) == cluster::MemberState::kActive;
   }
 
   InodeId inode_ = 0;
   Event unset_cancellation_;
   uint64_t owner_count_ = 0;
-  std::map<uint64_t, std::pair<Incarnation, FileLock>> holders_;
-  ClusterView newest_view_;
+  std::map<uint64_t, std::pair<Incarnation, token::FileLock>> holders_;
+  cluster::ClusterView newest_view_;
 };
 
 }  // namespace

@@ -48,21 +48,22 @@ class NamespaceModel {
     return errors;
   }
 
-  Errors rename(Path source, Path target, RenameMode mode) {
+  Errors rename(Path source, Path target, fs::RenameMode mode) {
     const std::optional<Tag> moved = find(source);
     const std::optional<Tag> replaced = find(target);
-    if (!moved || !exists(target.first) || (!replaced && mode == RenameMode::kExchange)) return {ENOENT};
-    if (replaced && mode == RenameMode::kNoReplace) return {EEXIST};
+    if (!moved || !exists(target.first) || (!replaced && mode == fs::RenameMode::kExchange)) return {ENOENT};
+    if (replaced && mode == fs::RenameMode::kNoReplace) return {EEXIST};
     if (moved == replaced) return {};
     Errors errors;
-    if (replaced && mode != RenameMode::kExchange) errors = check_removable(*replaced, is_directory(*moved));
+    if (replaced && mode != fs::RenameMode::kExchange)
+      errors = check_removable(*replaced, is_directory(*moved));
     if (is_ancestor(*moved, target.first)) errors.insert(EINVAL);
     if (replaced && is_ancestor(*replaced, source.first))
-      errors.insert(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
+      errors.insert(mode == fs::RenameMode::kExchange ? EINVAL : ENOTEMPTY);
     if (!errors.empty()) return errors;
     entries_.erase(source);
     entries_[target] = *moved;
-    if (mode == RenameMode::kExchange) entries_[source] = *replaced;
+    if (mode == fs::RenameMode::kExchange) entries_[source] = *replaced;
     return {};
   }
 

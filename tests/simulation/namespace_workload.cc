@@ -23,33 +23,33 @@ class NamespaceWorkload final : public Workload {
     const uint64_t choice = client.get_random_below(12);
     if (choice < 3) {
       const Tag tag = ++tag_count_ * 2 + client.get_random_below(2);
-      const NewInode properties{.mode = uint32_t(NamespaceModel::is_directory(tag) ? S_IFDIR : S_IFREG)};
+      const fs::NewInode properties{.mode = uint32_t(NamespaceModel::is_directory(tag) ? S_IFDIR : S_IFREG)};
       co_await modify(
           client, fmt::format("create {} {}", describe(path), tag),
-          [&](FileSystem& fs) { return fs.create(directory, name, properties, {.user_id = tag}); },
+          [&](fs::FileSystem& fs) { return fs.create(directory, name, properties, {.user_id = tag}); },
           [=](NamespaceModel& model) { return model.add(path, tag, false); });
       co_await lookup(client, path);
     } else if (choice < 4 && !recent_files_.empty()) {
       const Tag tag = recent_files_[client.get_random_below(recent_files_.size())];
       co_await modify(
           client, fmt::format("link {} {}", describe(path), tag),
-          [&](FileSystem& fs) { return fs.link(inodes_.at(tag), directory, name); },
+          [&](fs::FileSystem& fs) { return fs.link(inodes_.at(tag), directory, name); },
           [=](NamespaceModel& model) { return model.add(path, tag, true); });
     } else if (choice < 7) {
       const bool is_directory = client.get_random_below(2) == 0;
       co_await modify(
           client, fmt::format("{} {}", is_directory ? "rmdir" : "unlink", describe(path)),
-          [&](FileSystem& fs) {
+          [&](fs::FileSystem& fs) {
             return is_directory ? fs.remove_directory(directory, name) : fs.unlink(directory, name);
           },
           [=](NamespaceModel& model) { return model.remove(path, is_directory); });
     } else if (choice < 9) {
       const Path target = pick_path(client);
-      const auto mode = static_cast<RenameMode>(client.get_random_below(3));
+      const auto mode = static_cast<fs::RenameMode>(client.get_random_below(3));
       co_await modify(
           client,
           fmt::format("rename {} {} mode {}", describe(path), describe(target), static_cast<int>(mode)),
-          [&](FileSystem& fs) {
+          [&](fs::FileSystem& fs) {
             return fs.rename(directory, name, inodes_.at(target.first), {target.second}, mode);
           },
           [=](NamespaceModel& model) { return model.rename(path, target, mode); });
@@ -65,7 +65,7 @@ class NamespaceWorkload final : public Workload {
     }
   }
 
-  void observe_view(const ClusterView& view) override { history_.observe_view(view); }
+  void observe_view(const cluster::ClusterView& view) override { history_.observe_view(view); }
   void fail_calls(Incarnation incarnation) override {
     history_.end_calls(std::bind_front(std::equal_to(), incarnation));
   }
@@ -77,7 +77,7 @@ class NamespaceWorkload final : public Workload {
   static std::string describe(Path path) { return fmt::format("{}/{}", path.first, path.second); }
   // A directory that is removed gives ENOENT at first, and ESTALE once it is deleted.
   static int get_normalized_error(const Status& status) {
-    return get_error_number(status) == ESTALE ? ENOENT : get_error_number(status);
+    return has_error(status, ESTALE) ? ENOENT : get_error_number(status);
   }
 
   Path pick_path(const Client& client) const {
@@ -106,7 +106,7 @@ class NamespaceWorkload final : public Workload {
   Task<> lookup(Client& client, Path path) {
     const auto id = history_.begin(client.name + " lookup " + describe(path));
     const auto found = co_await client.call(
-        [&](FileSystem& fs) { return fs.lookup(inodes_.at(path.first), {path.second}); });
+        [&](fs::FileSystem& fs) { return fs.lookup(inodes_.at(path.first), {path.second}); });
     if (!found.ok() && get_normalized_error(found.status()) != ENOENT) co_return;
     const std::optional<Tag> tag = found.ok() ? std::optional(found->user_id) : std::nullopt;
     history_.finish(
@@ -123,10 +123,10 @@ class NamespaceWorkload final : public Workload {
   Task<> list(Client& client, Tag directory) {
     const auto id = history_.begin(fmt::format("{} list {}", client.name, directory));
     const auto entries = co_await client.call(
-        [&](FileSystem& fs) { return fs.read_directory(inodes_.at(directory), 0, 100); });
+        [&](fs::FileSystem& fs) { return fs.read_directory(inodes_.at(directory), 0, 100); });
     if (!entries.ok() && get_normalized_error(entries.status()) != ENOENT) co_return;
     std::string names;
-    for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
+    for (const fs::DirectoryEntry& entry : entries.value_or(std::vector<fs::DirectoryEntry>())) {
       if (entry.name[0] != '.') names += entry.name;
     }
     std::ranges::sort(names);

@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "fsck/fsck.h"
@@ -104,8 +105,8 @@ class Scenario {
     advance_nodes(Phase::kShutDown, "the shutdown");
     faults.replace_lost_disks();
     const auto server = create_server(simulator_.get_driver());
-    const Result<FsckReport> report =
-        simulator_.run(check_file_system(simulator_.get_environment(), *server), 10min);
+    const Result<fsck::FsckReport> report =
+        simulator_.run(fsck::check_file_system(simulator_.get_environment(), *server), 10min);
     if (!report.ok()) throw std::runtime_error("fsck failed: " + report.status().ToString());
     for (const std::string& problem : report->problems) {
       // Corruption that no read has met is latent damage, which fsck rightly reports.
@@ -170,8 +171,8 @@ class Scenario {
     const auto server = create_server(process);
     Incarnation incarnation = kNoIncarnation;
     KernelSizes kernel(simulator_, process);
-    Node node(environment, *server, process.get_host(), MemberRole::kNode,
-              [&](NodeInstance& instance) { return observe_incarnation(instance, incarnation); });
+    fs::Node node(environment, *server, process.get_host(), cluster::MemberRole::kNode,
+                  [&](fs::NodeInstance& instance) { return observe_incarnation(instance, incarnation); });
     node.set_kernel_cache_listener(&kernel);
     co_await node.wait_until_ready();
     std::deque<Client> clients;
@@ -228,14 +229,15 @@ class Scenario {
 
   // The mount's supervisor fails the calls of a dead daemon once their request leases have ended.
   void schedule_call_failures(Incarnation incarnation) {
-    simulator_.schedule_after(add_drift_margin(LeaseTiming(simulator_.get_config()).request),
-                              [this, incarnation] {
-                                for (const auto& workload : workloads_) workload->fail_calls(incarnation);
-                              });
+    simulator_.schedule_after(
+        cluster::add_drift_margin(cluster::LeaseTiming(simulator_.get_config()).request),
+        [this, incarnation] {
+          for (const auto& workload : workloads_) workload->fail_calls(incarnation);
+        });
   }
 
-  Task<> observe_incarnation(NodeInstance& instance, Incarnation& incarnation) {
-    Membership& membership = instance.get_context().membership;
+  Task<> observe_incarnation(fs::NodeInstance& instance, Incarnation& incarnation) {
+    cluster::Membership& membership = instance.get_context().membership;
     incarnation = membership.get_incarnation();
     token_checker_.add_instance(instance);
     const absl::Cleanup forget_incarnation = [&] {
@@ -245,7 +247,7 @@ class Scenario {
     while (true) {
       for (const auto& workload : workloads_) workload->observe_view(membership.get_view());
       for (const auto& [id, member] : membership.get_view().members) {
-        recovery_step_count_ += member.state == MemberState::kActive ? 0 : 1;
+        recovery_step_count_ += member.state == cluster::MemberState::kActive ? 0 : 1;
       }
       co_await membership.get_view_condition().wait();
     }

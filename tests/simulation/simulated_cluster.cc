@@ -1,7 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
 #include "base/check.h"
-#include "block/block_server.h"
+#include "block/server/block_server.h"
 #include "cluster/block_server_role.h"
 #include "manager/manager_role.h"
 
@@ -10,8 +10,8 @@ namespace {
 constexpr uint16_t kPort = 7000;
 }  // namespace
 
-std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t port) {
-  return RpcServer::create(process.get_environment(), {process.get_host(), port}).value();
+std::unique_ptr<rpc::RpcServer> create_server(SimulatedProcess& process, uint16_t port) {
+  return rpc::RpcServer::create(process.get_environment(), {process.get_host(), port}).value();
 }
 
 Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk& disk, size_t config_index) {
@@ -19,7 +19,7 @@ Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk
   const Environment environment{base.runtime, base.tasks,  config,
                                 base.metrics, base.logger, base.disk_directory};
   const auto server = create_server(process, config.block_servers[config_index].address.port);
-  const Status status = co_await run_block_server(environment, *server, disk, config_index);
+  const Status status = co_await cluster::run_block_server(environment, *server, disk, config_index);
   environment.logger.error("stopped: {}", status.ToString());
   environment.count_event("block_server_exit_count");
 }
@@ -40,7 +40,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_cou
     managers.push_back(&simulator.add_process(name));
   }
   for (DiskId id = 0; id < disks.size(); ++id) {
-    GYREFS_CHECK(simulator.run(format_disk(simulator.get_environment(), *disks[id], id, 1, false)).ok());
+    GYREFS_CHECK(
+        simulator.run(block::format_disk(simulator.get_environment(), *disks[id], id, 1, false)).ok());
   }
   for (DiskId id = 0; id < disks.size(); ++id) {
     block_servers[id]->start([process = block_servers[id], disk = disks[id], id](Environment environment) {
@@ -51,7 +52,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_cou
     process->start([process](Environment environment) -> Task<> {
       const auto server = create_server(*process, kPort);
       Event stop;
-      co_await run_manager(environment, *server, process->get_host(), stop);
+      co_await manager::run_manager(environment, *server, process->get_host(), stop);
     });
   }
 }

@@ -19,6 +19,6 @@ struct SimulatedCluster {
 Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk& disk, size_t config_index);
 
 // Returns a server on a free port of `process`.
-std::unique_ptr<RpcServer> create_server(SimulatedProcess& process, uint16_t port = 0);
+std::unique_ptr<rpc::RpcServer> create_server(SimulatedProcess& process, uint16_t port = 0);
 
 }  // namespace gyrefs

@@ -2,16 +2,16 @@
 
 namespace gyrefs {
 
-Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, OpenMode mode) {
+Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, fs::OpenMode mode) {
   inode_ = inode;
-  FileHandle& file = client.files[inode];
+  fs::FileHandle& file = client.files[inode];
   if (file.incarnation != kNoIncarnation && file.incarnation == client.current_incarnation) co_return true;
   client.watchers.erase(inode);
   if (!co_await client.ensure_open(inode, file, mode)) co_return false;
-  if (mode == OpenMode::kUnreadable) co_return true;
-  Membership* membership = nullptr;
-  const auto attributes = co_await client.call([&](FileSystem& fs) {
-    membership = &static_cast<NodeInstance&>(fs).get_context().membership;
+  if (mode == fs::OpenMode::kUnreadable) co_return true;
+  cluster::Membership* membership = nullptr;
+  const auto attributes = co_await client.call([&](fs::FileSystem& fs) {
+    membership = &static_cast<fs::NodeInstance&>(fs).get_context().membership;
     return fs.get_attributes(inode);
   });
   if (!attributes.ok() || file.incarnation != client.current_incarnation) {
@@ -25,8 +25,8 @@ Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, OpenMode mode
   co_return true;
 }
 
-SizeVersion SizeChecker::get_announced_version() const {
-  SizeVersion version;
+fs::SizeVersion SizeChecker::get_announced_version() const {
+  fs::SizeVersion version;
   for (const auto& entry : watchers_) {
     if (const auto watcher = entry.lock())
       version = std::max(version, watcher->client->kernel.get_announced_version(inode_));
@@ -34,9 +34,9 @@ SizeVersion SizeChecker::get_announced_version() const {
   return version;
 }
 
-void SizeChecker::check_attributes(const Client& client, const Attributes& attributes,
-                                   SizeVersion announced) {
-  const SizeVersion version{attributes.generation, attributes.size};
+void SizeChecker::check_attributes(const Client& client, const fs::Attributes& attributes,
+                                   fs::SizeVersion announced) {
+  const fs::SizeVersion version{attributes.generation, attributes.size};
   generation_ = std::max(generation_, version.generation);
   if (version < announced) {
     client.report_violation(fmt::format("the size is {} in generation {} after the announcement of {} in {}",
@@ -46,14 +46,15 @@ void SizeChecker::check_attributes(const Client& client, const Attributes& attri
   check_watchers(client, version, false);
 }
 
-void SizeChecker::check_watchers(const Client& client, SizeVersion version, bool includes_own_node) const {
+void SizeChecker::check_watchers(const Client& client, fs::SizeVersion version,
+                                 bool includes_own_node) const {
   for (const auto& entry : watchers_) {
     const auto watcher = entry.lock();
     if (watcher == nullptr || watcher->client->current_incarnation != watcher->incarnation ||
         !watcher->membership->has_lease() || (!includes_own_node && &watcher->client->node == &client.node)) {
       continue;
     }
-    if (const SizeVersion cached = watcher->client->kernel.get_version(inode_); cached < version) {
+    if (const fs::SizeVersion cached = watcher->client->kernel.get_version(inode_); cached < version) {
       client.report_violation(fmt::format("the kernel of {} has size {} in generation {}, expected {} in {}",
                                           watcher->client->name, cached.size, cached.generation, version.size,
                                           version.generation));

@@ -8,15 +8,15 @@ namespace gyrefs {
 class SizeChecker {
  public:
   // Opens the file like the FUSE adapter, unless the client has a valid handle. Returns false if that fails.
-  Task<bool> ensure_open(Client& client, InodeId inode, OpenMode mode);
+  Task<bool> ensure_open(Client& client, InodeId inode, fs::OpenMode mode);
   // A lower bound of the generation in which an operation that begins now takes effect.
   uint64_t get_generation() const { return generation_; }
   // Returns the highest version that has been announced to a kernel.
-  SizeVersion get_announced_version() const;
+  fs::SizeVersion get_announced_version() const;
   // A call of `client` has returned `attributes`, and began after `announced` was announced.
-  void check_attributes(const Client& client, const Attributes& attributes, SizeVersion announced);
+  void check_attributes(const Client& client, const fs::Attributes& attributes, fs::SizeVersion announced);
   // A call of `client` has shown or created `version`, so every watcher that has a lease must have it.
-  void check_watchers(const Client& client, SizeVersion version, bool includes_own_node = true) const;
+  void check_watchers(const Client& client, fs::SizeVersion version, bool includes_own_node = true) const;
 
  private:
   InodeId inode_ = 0;

@@ -18,12 +18,12 @@ class TemporaryFileWorkload final : public Workload {
 
   Task<> run_operation(Client& client) override {
     const std::string name = std::to_string(++file_count_);
-    const auto created =
-        co_await client.call([&](FileSystem& fs) { return fs.create(directory_, name, {.mode = S_IFREG}); });
-    FileHandle file;
+    const auto created = co_await client.call(
+        [&](fs::FileSystem& fs) { return fs.create(directory_, name, {.mode = S_IFREG}); });
+    fs::FileHandle file;
     if (!created.ok() || !co_await client.ensure_open(created->inode, file)) co_return;
     const bool fills_disks = std::exchange(fills_disks_, false);
-    const auto unlink = [&](FileSystem& fs) { return fs.unlink(directory_, name); };
+    const auto unlink = [&](fs::FileSystem& fs) { return fs.unlink(directory_, name); };
     const bool unlinks_first = fills_disks || client.get_random_below(2) == 0;
     if (unlinks_first) check_status(client, co_await client.call(unlink));
 
@@ -35,10 +35,10 @@ class TemporaryFileWorkload final : public Workload {
       Cells cells(1 + client.get_random_below(8));
       std::iota(cells.begin(), cells.end(), file_count_ * 1000 + contents.size());
       if (file.incarnation != client.current_incarnation) co_return;
-      const Status status = co_await client.call([&](FileSystem& fs) {
+      const Status status = co_await client.call([&](fs::FileSystem& fs) {
         return fs.write(file, contents.size() * cell_size, encode_cells(cells, cell_size));
       });
-      if (get_error_number(status) == EIO) {
+      if (has_error(status, EIO)) {
         extended_contents = contents;
         extended_contents->insert(extended_contents->end(), cells.begin(), cells.end());
       }
@@ -49,7 +49,7 @@ class TemporaryFileWorkload final : public Workload {
     if (client.get_random_below(8) == 0) co_await client.runtime.sleep_for(1500ms);
 
     if (file.incarnation != client.current_incarnation) co_return;
-    const auto data = co_await client.call([&](FileSystem& fs) {
+    const auto data = co_await client.call([&](fs::FileSystem& fs) {
       return fs.read(file, 0, (extended_contents.value_or(contents).size() + 1) * cell_size);
     });
     if (check_status(client, data.status()) && decode_cells(*data, cell_size) != contents &&

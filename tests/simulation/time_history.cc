@@ -16,7 +16,7 @@ void TimeHistory::end_change(size_t index, bool has_succeeded) {
   changes_[index].has_succeeded |= has_succeeded;
 }
 
-void TimeHistory::add_stat(Moment begin, const Attributes& attributes, std::string client_name) {
+void TimeHistory::add_stat(Moment begin, const fs::Attributes& attributes, std::string client_name) {
   stats_.push_back(
       {begin, get_moment(), attributes.modification_time, attributes.change_time, std::move(client_name)});
 }

@@ -20,7 +20,7 @@ class TimeHistory {
   size_t begin_change(Change kind);
   // The change can no longer take effect. Only the first call counts for that.
   void end_change(size_t index, bool has_succeeded);
-  void add_stat(Moment begin, const Attributes& attributes, std::string client_name);
+  void add_stat(Moment begin, const fs::Attributes& attributes, std::string client_name);
   std::optional<std::string> find_violation() const;
 
  private:

@@ -9,14 +9,14 @@ namespace gyrefs {
 class TokenChecker {
  public:
   // An instance is removed before it is destroyed.
-  void add_instance(NodeInstance& instance);
+  void add_instance(fs::NodeInstance& instance);
   void remove_instance(Incarnation incarnation) { instances_.erase(incarnation); }
 
   // Examines the present state of all instances.
   std::optional<std::string> find_violation() const;
 
  private:
-  std::map<Incarnation, NodeInstance*> instances_;
+  std::map<Incarnation, fs::NodeInstance*> instances_;
 };
 
 }  // namespace gyrefs

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/strings/match.h>
-
 #include "fs/node.h"
 #include "fs/node_instance.h"
 #include "simulation/history.h"
@@ -17,7 +15,7 @@ struct Watcher {
   const Client* client = nullptr;
   Incarnation incarnation = kNoIncarnation;
   // Valid while `incarnation` lasts.
-  Membership* membership = nullptr;
+  cluster::Membership* membership = nullptr;
 };
 
 // One application thread on a node. It ends with the node's process.
@@ -25,43 +23,43 @@ struct Client {
   // Runs `operation` like Node::run. EIO is a violation unless the call has timed out, the incarnation or the
   // file handle has ended, or the outcome of a change was lost with its directory.
   template <typename Operation>
-  std::invoke_result_t<Operation, FileSystem&> call(Operation operation,
-                                                    std::function<void(Incarnation)> on_start = nullptr) {
-    using OperationTask = std::invoke_result_t<Operation, FileSystem&>;
+  std::invoke_result_t<Operation, fs::FileSystem&> call(Operation operation,
+                                                        std::function<void(Incarnation)> on_start = nullptr) {
+    using OperationTask = std::invoke_result_t<Operation, fs::FileSystem&>;
     Incarnation incarnation = kNoIncarnation;
     const TimePoint deadline = pick_deadline();
     // `operation` refers to the caller's variables, so it must not start after the call has returned.
     const auto call_token = std::make_shared<bool>();
     auto result = co_await node.run(
-        [&, weak_token = std::weak_ptr(call_token)](FileSystem& file_system) {
+        [&, weak_token = std::weak_ptr(call_token)](fs::FileSystem& file_system) {
           if (weak_token.expired()) return []() -> OperationTask { co_return make_error(EIO); }();
-          incarnation = static_cast<NodeInstance&>(file_system).get_context().membership.get_incarnation();
+          incarnation =
+              static_cast<fs::NodeInstance&>(file_system).get_context().membership.get_incarnation();
           if (on_start) on_start(incarnation);
           return operation(file_system);
         },
         deadline);
-    if (get_error_number(get_status(result)) == EIO && incarnation == current_incarnation &&
-        runtime.get_time() < deadline && !absl::StrContains(get_status(result).message(), "was removed") &&
-        !absl::StrContains(get_status(result).message(), "was opened before")) {
+    if (has_error(result, EIO) && incarnation == current_incarnation && runtime.get_time() < deadline) {
       report_violation("a node that was not expelled got " + get_status(result).ToString());
     }
     co_return result;
   }
 
   // Opens `inode` unless `file` is a handle of the current incarnation. Returns false if that fails.
-  Task<bool> ensure_open(InodeId inode, FileHandle& file, OpenMode mode = OpenMode::kReadable) {
+  Task<bool> ensure_open(InodeId inode, fs::FileHandle& file, fs::OpenMode mode = fs::OpenMode::kReadable) {
     if (file.incarnation != kNoIncarnation && file.incarnation == current_incarnation) co_return true;
-    const auto opened = co_await call([&](FileSystem& file_system) { return file_system.open(inode, mode); });
-    file = opened.value_or(FileHandle());
+    const auto opened =
+        co_await call([&](fs::FileSystem& file_system) { return file_system.open(inode, mode); });
+    file = opened.value_or(fs::FileHandle());
     co_return opened.ok() && file.incarnation == current_incarnation;
   }
 
-  Task<> close(FileHandle& file) {
+  Task<> close(fs::FileHandle& file) {
     watchers.erase(file.inode);
     if (file.incarnation != current_incarnation) co_return;
-    const FileHandle closed = std::exchange(file, {});
+    const fs::FileHandle closed = std::exchange(file, {});
     // A node that rejoins meanwhile has no such handle any more.
-    (co_await node.run([closed](FileSystem& file_system) { return file_system.close(closed); },
+    (co_await node.run([closed](fs::FileSystem& file_system) { return file_system.close(closed); },
                        TimePoint::max()))
         .IgnoreError();
   }
@@ -79,13 +77,13 @@ struct Client {
 
   Simulator& simulator;
   Runtime& runtime;
-  Node& node;
+  fs::Node& node;
   KernelSizes& kernel;
   std::string name;
   const Incarnation& current_incarnation;
   std::vector<std::string>& violations;
   // One for each workload that keeps a file open.
-  std::map<InodeId, FileHandle> files;
+  std::map<InodeId, fs::FileHandle> files;
   std::map<InodeId, std::shared_ptr<const Watcher>> watchers;
   bool has_short_timeouts = false;
 };
@@ -100,7 +98,7 @@ class Workload {
   virtual Task<> run_operation(Client& client) = 0;
   // Observes the whole state, after the last operation.
   virtual Task<> read_final_state(Client& /*client*/) { co_return; }
-  virtual void observe_view(const ClusterView& /*view*/) {}
+  virtual void observe_view(const cluster::ClusterView& /*view*/) {}
   // The calls of `incarnation` that were in progress when its process died have failed.
   virtual void fail_calls(Incarnation /*incarnation*/) {}
   virtual std::optional<std::string> find_violation(uint64_t& /*incomplete_count*/) const {
@@ -110,7 +108,7 @@ class Workload {
  protected:
   static Task<InodeId> create_in_root(Client& client, std::string name, uint32_t mode) {
     const auto created = co_await client.call(
-        [&](FileSystem& file_system) { return file_system.create(kRootInode, name, {.mode = mode}); });
+        [&](fs::FileSystem& file_system) { return file_system.create(kRootInode, name, {.mode = mode}); });
     if (!created.ok()) client.report_violation("cannot create " + name + ": " + created.status().ToString());
     co_return created.ok() ? created->inode : 0;
   }

@@ -29,5 +29,5 @@ testing::AssertionResult is_ok(const StatusOrResult& result) {
 #define CO_ASSERT_OK(...) CO_ASSERT_TRUE(::gyrefs::is_ok(__VA_ARGS__))
 #define ASSERT_OK(...) ASSERT_TRUE(::gyrefs::is_ok(__VA_ARGS__))
 #define EXPECT_OK(...) EXPECT_TRUE(::gyrefs::is_ok(__VA_ARGS__))
-#define EXPECT_ERROR(error_number, ...) \
-  EXPECT_EQ(::gyrefs::get_error_number(::gyrefs::get_status(__VA_ARGS__)), error_number)
+#define EXPECT_ERROR(code, ...) \
+  EXPECT_EQ(::gyrefs::get_error_code(::gyrefs::get_status(__VA_ARGS__)), ::gyrefs::ErrorCode(code))

@@ -7,29 +7,28 @@
 #include <cstring>
 #include <fstream>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
-namespace fs = std::filesystem;
 using StreamPointer = ClusterDirectory::Lock;
 
 constexpr const char* kNodeCountFileName = "node_count";
 
-Status make_file_error(std::string_view action, const fs::path& path) {
+Status make_file_error(std::string_view action, const std::filesystem::path& path) {
   const int error_number = errno;
   return make_error(error_number,
                     fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(error_number)));
 }
 
-Result<StreamPointer> lock_file(const fs::path& path, int operation) {
+Result<StreamPointer> lock_file(const std::filesystem::path& path, int operation) {
   StreamPointer file(std::fopen(path.c_str(), "ae"), std::fclose);
   if (!file || ::flock(::fileno(file.get()), operation) != 0) return make_file_error("lock", path);
   return file;
 }
 
 // Atomic and durable.
-Status replace_file(const fs::path& path, std::string_view text) {
-  const fs::path temporary_path = path.string() + ".new";
+Status replace_file(const std::filesystem::path& path, std::string_view text) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
   const StreamPointer file(std::fopen(temporary_path.c_str(), "we"), std::fclose);
   const StreamPointer directory(std::fopen(path.parent_path().c_str(), "re"), std::fclose);
   const bool is_replaced =
@@ -49,12 +48,13 @@ std::string make_process_name(Role role, size_t index) {
   return fmt::format("{}-{}", get_role_name(role), index);
 }
 
-ClusterDirectory::ClusterDirectory(const fs::path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
+ClusterDirectory::ClusterDirectory(const std::filesystem::path& path)
+    : path_(std::filesystem::weakly_canonical(std::filesystem::absolute(path))) {
   if (!path_.has_filename()) path_ = path_.parent_path();
 }
 
 Status ClusterDirectory::check_existence() const {
-  if (fs::exists(get_config_path())) return {};
+  if (std::filesystem::exists(get_config_path())) return {};
   return make_error(ENOENT,
                     fmt::format("{} holds no cluster; create one with `gyrefs cluster up`", path_.string()));
 }
@@ -62,7 +62,7 @@ Status ClusterDirectory::check_existence() const {
 Result<ClusterDirectory::Lock> ClusterDirectory::acquire_lock(bool is_shared) const {
   for (const char* name : {"disk", "log", "mnt", "run"}) {
     std::error_code error;
-    fs::create_directories(path_ / name, error);
+    std::filesystem::create_directories(path_ / name, error);
     if (error)
       return make_error(error.value(),
                         fmt::format("cannot create {}: {}", (path_ / name).string(), error.message()));
@@ -119,7 +119,7 @@ std::vector<ClusterProcess> ClusterDirectory::list_configured_processes(const Co
 
 std::vector<ClusterProcess> ClusterDirectory::list_started_processes() const {
   std::vector<ClusterProcess> processes;
-  for (const fs::path& pid_file : fs::directory_iterator(path_ / "run")) {
+  for (const std::filesystem::path& pid_file : std::filesystem::directory_iterator(path_ / "run")) {
     for (const Role role : {Role::kBlockServer, Role::kManager, Role::kNode}) {
       ClusterProcess process = describe_process(role, pid_file.stem().stem());
       if (process.pid_file == pid_file) processes.push_back(std::move(process));
@@ -128,6 +128,6 @@ std::vector<ClusterProcess> ClusterDirectory::list_started_processes() const {
   return processes;
 }
 
-std::string get_executable_path() { return fs::read_symlink("/proc/self/exe"); }
+std::string get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -7,7 +7,7 @@
 #include "base/config.h"
 #include "cli/local_cluster/os_process.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // In start order.
 enum class Role : uint8_t { kBlockServer, kManager, kNode };
@@ -63,4 +63,4 @@ class ClusterDirectory {
 // Returns the path of the running `gyrefs`.
 std::string get_executable_path();
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

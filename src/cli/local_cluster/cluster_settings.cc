@@ -9,7 +9,7 @@
 #include "cli/local_cluster/cluster_directory.h"
 #include "cli/value_parser.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 Status apply_assignment(const std::string& assignment, toml::table& table) {
@@ -89,4 +89,4 @@ Status check_fixed_settings(const ClusterSettings& settings, const Config& old_c
   return check_unchanged("name", old_config.cluster_name, new_config.cluster_name);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

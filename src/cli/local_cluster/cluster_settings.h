@@ -7,7 +7,7 @@
 #include "base/config.h"
 #include "base/result.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // The options of `gyrefs cluster up`. An absent one keeps the earlier setting, or the default in a new
 // cluster.
@@ -36,4 +36,4 @@ Status apply_assignments(const ClusterSettings& settings, toml::table& table);
 Status check_fixed_settings(const ClusterSettings& settings, const Config& old_config,
                             const Config& new_config);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

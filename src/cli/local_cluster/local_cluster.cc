@@ -13,10 +13,8 @@
 #include "cli/local_cluster/process_launcher.h"
 #include "runtime/linux/linux_disk.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
-
-namespace fs = std::filesystem;
 
 std::string format_table(const toml::table& table) {
   std::ostringstream text;
@@ -37,8 +35,8 @@ Result<Config> create_cluster(const ClusterDirectory& directory, const ClusterSe
   ASSIGN_OR_RETURN(Config config, convert_to_config(table, directory.get_config_path()));
   ASSIGN_OR_RETURN(const bool is_key_new, create_key_file(config.key_path));
   if (Status status = format_disks(config, std::nullopt, /*overwrite=*/false); !status.ok()) {
-    if (is_key_new) fs::remove(config.key_path);
-    if (get_error_number(status) != EEXIST) return status;
+    if (is_key_new) std::filesystem::remove(config.key_path);
+    if (!has_error(status, EEXIST)) return status;
     return make_error(
         EEXIST,
         fmt::format("{} is missing, but the disks beside it hold data; restore it, or use a new directory",
@@ -49,7 +47,7 @@ Result<Config> create_cluster(const ClusterDirectory& directory, const ClusterSe
 }
 
 Result<Config> update_cluster(const ClusterDirectory& directory, const ClusterSettings& settings) {
-  const fs::path path = directory.get_config_path();
+  const std::filesystem::path path = directory.get_config_path();
   ASSIGN_OR_RETURN(const toml::table old_table, parse_toml_file(path));
   ASSIGN_OR_RETURN(const Config old_config, convert_to_config(old_table, path));
   ClusterSettings changes = settings;
@@ -86,8 +84,9 @@ void resume_processes(const std::vector<ClusterProcess>& processes) {
 
 // A zeroed disk is a replacement, which the block server fills from its peers.
 Status replace_missing_disk(const BlockServerConfig& server) {
-  if (fs::is_regular_file(server.disk_path) && fs::is_empty(server.disk_path)) fs::remove(server.disk_path);
-  if (fs::exists(server.disk_path)) return {};
+  if (std::filesystem::is_regular_file(server.disk_path) && std::filesystem::is_empty(server.disk_path))
+    std::filesystem::remove(server.disk_path);
+  if (std::filesystem::exists(server.disk_path)) return {};
   fmt::print("Replacing the missing or empty disk {}\n", server.disk_path);
   return create_disk_file(server.disk_path, server.disk_size);
 }
@@ -181,7 +180,7 @@ Status restart_process(const ClusterDirectory& directory, const std::string& nam
 }
 
 Status stop_cluster(const ClusterDirectory& directory) {
-  if (!fs::exists(directory.get_path() / "run" / "lock")) return directory.check_existence();
+  if (!std::filesystem::exists(directory.get_path() / "run" / "lock")) return directory.check_existence();
   ASSIGN_OR_RETURN(const auto lock, directory.acquire_lock());
   RETURN_IF_ERROR(stop_processes(directory.list_started_processes()));
   fmt::print("Cluster is down\n");
@@ -204,4 +203,4 @@ Result<int> check_cluster(const ClusterDirectory& directory) {
   return exit_code;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -4,7 +4,7 @@
 #include "cli/local_cluster/cluster_settings.h"
 
 // The operations of `gyrefs cluster`. They print their results on standard output.
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Creates the cluster if `directory` holds none, starts every dead process, and returns when all mounts work.
 Status start_cluster(const ClusterDirectory& directory, const ClusterSettings& settings);
@@ -15,4 +15,4 @@ Status stop_cluster(const ClusterDirectory& directory);
 // Stops the cluster, and returns the exit code of `gyrefs fsck`.
 Result<int> check_cluster(const ClusterDirectory& directory);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

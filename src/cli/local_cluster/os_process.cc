@@ -12,7 +12,7 @@
 #include <fstream>
 #include <sstream>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 // The fields of /proc/PID/stat that proc(5) numbers 3, 9, 20 and 22.
@@ -145,4 +145,4 @@ Result<int> run_program(std::vector<std::string> arguments) {
   return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 128 + WTERMSIG(wait_status);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

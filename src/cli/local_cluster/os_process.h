@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 enum class ProcessState : uint8_t {
   kRunning,
@@ -43,4 +43,4 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string envir
 // Runs `arguments`, searching $PATH, and returns the exit code, or 128 plus the number of the fatal signal.
 Result<int> run_program(std::vector<std::string> arguments);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

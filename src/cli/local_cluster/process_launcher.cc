@@ -15,10 +15,9 @@
 
 #include "cli/readiness.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
-namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 10ms;
@@ -49,8 +48,8 @@ std::vector<ClusterProcess> wait_for_exit(std::vector<ClusterProcess> processes,
 }
 
 // Reads the mount table, because stat fails on a dead mount and blocks on a paused one.
-std::set<fs::path> list_fuse_mounts() {
-  std::set<fs::path> mount_points;
+std::set<std::filesystem::path> list_fuse_mounts() {
+  std::set<std::filesystem::path> mount_points;
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(::setmntent("/proc/self/mounts", "r"),
                                                               ::endmntent);
   while (const mntent* entry = table ? ::getmntent(table.get()) : nullptr) {
@@ -62,7 +61,7 @@ std::set<fs::path> list_fuse_mounts() {
 // Detaches the mounts of nodes that are dead or killed. The flag MNT_FORCE aborts the FUSE connection, after
 // which a supervisor cannot empty the kernel's caches.
 Status remove_mounts(const std::vector<ClusterProcess>& processes, int flags = 0) {
-  const std::set<fs::path> mount_points = list_fuse_mounts();
+  const std::set<std::filesystem::path> mount_points = list_fuse_mounts();
   for (const ClusterProcess& process : processes) {
     if (!mount_points.contains(process.mount_point)) continue;
     if (::umount2(process.mount_point.c_str(), flags | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
@@ -138,12 +137,13 @@ class Launcher {
  private:
   Status start_process(const ClusterProcess& process) {
     std::error_code error;
-    if (process.role == Role::kNode) fs::create_directory(process.mount_point, error);
+    if (process.role == Role::kNode) std::filesystem::create_directory(process.mount_point, error);
     if (error) {
       return make_error(error.value(),
                         fmt::format("cannot create {}: {}", process.mount_point.string(), error.message()));
     }
-    const uint64_t log_offset = fs::exists(process.log_file) ? fs::file_size(process.log_file) : 0;
+    const uint64_t log_offset =
+        std::filesystem::exists(process.log_file) ? std::filesystem::file_size(process.log_file) : 0;
     ASSIGN_OR_RETURN(const pid_t pid,
                      spawn_daemon(process.command_line, listener_.get_environment_entry(), process.log_file));
     startups_[pid] = {process, log_offset};
@@ -210,4 +210,4 @@ Status stop_processes(const std::vector<ClusterProcess>& processes) {
   return status;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -2,7 +2,7 @@
 
 #include "cli/local_cluster/cluster_directory.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 
 // Returns whether `process` is running or paused. Waits for a process that is exiting.
 bool is_process_alive(const ClusterProcess& process);
@@ -15,4 +15,4 @@ Status start_processes(const std::vector<ClusterProcess>& processes);
 // one that outlives SIGTERM is killed.
 Status stop_processes(const std::vector<ClusterProcess>& processes);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -3,7 +3,7 @@
 #include "fs/client/metanode_client.h"
 #include "fs/client/relay_call.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // A node uses its relay for this long after a report of congestion.
@@ -13,7 +13,7 @@ constexpr size_t kMaxRelayedRequestSize = 4 * kKiB;
 
 }  // namespace
 
-AppendRouter::AppendRouter(const NodeContext& context, RpcServer& server)
+AppendRouter::AppendRouter(const NodeContext& context, rpc::RpcServer& server)
     : context_(context),
       batcher_(context, std::bind_front(&AppendRouter::forward_batch, this)),
       service_(context, server) {
@@ -63,19 +63,19 @@ bool AppendRouter::should_use_relay(const CachedInode& inode, const proto::Appen
 }
 
 Incarnation AppendRouter::find_relay() {
-  const ClusterView& view = context_.membership.get_view();
+  const cluster::ClusterView& view = context_.membership.get_view();
   if (std::exchange(relay_epoch_, view.epoch) == view.epoch) return relay_;
   uint64_t node_count = 0;
   for (const auto& [incarnation, member] : view.members) {
     if (incarnation > context_.membership.get_incarnation()) break;
-    if (member.role != MemberRole::kNode || member.state != MemberState::kActive) continue;
+    if (member.role != cluster::MemberRole::kNode || member.state != cluster::MemberState::kActive) continue;
     if (node_count++ % context_.config.append_group_size == 0) relay_ = incarnation;
   }
   return relay_;
 }
 
 Task<Result<proto::AppendOutcome>> AppendRouter::relay_append(const proto::RelayAppendRequest& request,
-                                                              CallContext& call) {
+                                                              rpc::CallContext& call) {
   // A handler is cancelled only together with batcher_, so `request` outlives the batch.
   const auto append = std::make_shared<RelayedAppend>(call.caller, &request, proto::AppendOutcome());
   CO_RETURN_IF_ERROR(co_await batcher_.submit(request.append().inode(), append));
@@ -100,4 +100,4 @@ Task<Status> AppendRouter::forward_batch(InodeId id, const Batch& batch) {
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

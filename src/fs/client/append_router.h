@@ -4,7 +4,7 @@
 #include "fs/request_batcher.h"
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Delivers appends to their metanodes. While a metanode reports congestion, the appends of each group of
 // Config::append_group_size nodes pass through the group's first node, the relay, which forwards them in one
@@ -14,7 +14,7 @@ namespace gyrefs {
 // recognizes a duplicate by its sequence number (I8).
 class AppendRouter {
  public:
-  AppendRouter(const NodeContext& context, RpcServer& server);
+  AppendRouter(const NodeContext& context, rpc::RpcServer& server);
 
   // The caller holds inode.request_mutex. Fails only with the error of a metanode. Sets
   // `has_attempt_in_doubt` if an attempt before the last one may have been applied, or may still be.
@@ -33,7 +33,7 @@ class AppendRouter {
   Incarnation find_relay();
 
   Task<Result<proto::AppendOutcome>> relay_append(const proto::RelayAppendRequest& request,
-                                                  CallContext& call);
+                                                  rpc::CallContext& call);
   Task<Status> forward_batch(InodeId id, const Batch& batch);
 
   NodeContext context_;
@@ -42,7 +42,7 @@ class AppendRouter {
   Epoch relay_epoch_ = 0;
   TimePoint relay_disabled_until_ = TimePoint::min();
   RequestBatcher<RelayedAppend> batcher_;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 Status check_name(const std::string& name) {
@@ -36,7 +36,7 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
 // `last_record`.
 Task<Result<Attributes>> DirectoryClient::get_result_attributes(InodeId inode, proto::Inode last_record) {
   Result<Attributes> attributes = co_await metadata_.get_attributes(inode);
-  if (get_error_number(attributes.status()) == ESTALE) co_return make_attributes(inode, last_record);
+  if (has_error(attributes, ESTALE)) co_return make_attributes(inode, last_record);
   co_return attributes;
 }
 
@@ -99,8 +99,8 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   if (!result.ok() && has_attempt_in_doubt) co_await leased_request.revoke();
   CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   inode->should_take_over = reply.should_take_over();
-  if (reply.error_number() != 0) co_return make_error(reply.error_number());
+  if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

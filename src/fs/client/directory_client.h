@@ -3,7 +3,7 @@
 #include "fs/client/directory_watches.h"
 #include "fs/client/metadata_reader.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Sends directory changes to the directory's metanode, so that nodes that share a directory share its group
 // commit and move no token. The arguments are those of FileSystem.
@@ -33,4 +33,4 @@ class DirectoryClient {
   uint64_t last_sequence_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,14 +2,14 @@
 
 #include "fs/client/inode_cache.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Tells the nodes that watch a directory of its rename or removal. A watch pins the directory's location
 // token, which is never revoked: its holders are the list of watchers. The root cannot move, and its token is
 // the MovePermit.
 class DirectoryWatches {
  public:
-  DirectoryWatches(const NodeContext& context, RpcServer& server, InodeCache& inodes);
+  DirectoryWatches(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes);
 
   Task<FileHandle> add_watch(InodeId directory);
   Task<> remove_watch(FileHandle handle);
@@ -23,14 +23,14 @@ class DirectoryWatches {
  private:
   struct Watch {
     size_t handle_count = 0;
-    TokenPin pin;
+    token::TokenPin pin;
   };
 
   Task<std::set<Incarnation>> list_other_watchers(InodeId directory);
-  std::shared_ptr<MovePermit> make_permit(TokenPin pin);
-  Task<> hold_permit(std::shared_ptr<TokenPin> pin, std::weak_ptr<MovePermit> permit);
+  std::shared_ptr<MovePermit> make_permit(token::TokenPin pin);
+  Task<> hold_permit(std::shared_ptr<token::TokenPin> pin, std::weak_ptr<MovePermit> permit);
   Task<Result<proto::DirectoryNoticeReply>> answer_notice(const proto::DirectoryNotice& notice,
-                                                          CallContext& call);
+                                                          rpc::CallContext& call);
 
   NodeContext context_;
   InodeCache& inodes_;
@@ -38,9 +38,9 @@ class DirectoryWatches {
   // The number of notify_watchers calls that wait for other nodes.
   size_t pending_notice_count_ = 0;
   // Shared by the permit, and by each notify_watchers call for a rename under it.
-  std::weak_ptr<TokenPin> move_pin_;
-  RpcService service_;
+  std::weak_ptr<token::TokenPin> move_pin_;
+  rpc::RpcService service_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 void DirtyWrites::push_back(proto::WriteRecord record) {
   writes_.push_back({std::move(record), {}});
@@ -22,7 +22,7 @@ bool DirtyWrites::overlaps(Range range) const {
   });
 }
 
-proto::DirtyState DirtyWrites::summarize(LogPosition durable_position) const {
+proto::DirtyState DirtyWrites::summarize(storage::LogPosition durable_position) const {
   const auto last = std::find_if(writes_.rbegin(), writes_.rend(), [&](const Write& write) {
     return !GYREFS_GUARD(undurable_size) || write.record.sequence() <= durable_position;
   });
@@ -42,4 +42,4 @@ void DirtyWrites::update_summary(size_t index) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

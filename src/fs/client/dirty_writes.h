@@ -6,7 +6,7 @@
 #include "proto/size.pb.h"
 #include "storage/recovery_log.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // The writes to one inode that are in this node's log, and that the metanode has not acknowledged.
 // The sequence number of each is its log position.
@@ -25,7 +25,7 @@ class DirtyWrites {
   bool overlaps(Range range) const;
   const std::deque<Write>& get_writes() const { return writes_; }
   // Writes after `durable_position` must not be visible yet (I4), so only their times are included.
-  proto::DirtyState summarize(LogPosition durable_position) const;
+  proto::DirtyState summarize(storage::LogPosition durable_position) const;
 
  private:
   void update_summary(size_t index);
@@ -33,4 +33,4 @@ class DirtyWrites {
   std::deque<Write> writes_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 #include "fs/client/metanode_client.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
@@ -52,13 +52,13 @@ Task<Result<BufferList>> FileReader::read(InodeReference inode, Range range,
     CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await get_mappings(inode, range, *read_ahead));
     if (attempt == 0) start_read_ahead(*inode, range, *read_ahead);
     // The second attempt keeps writers out, so that a range that is overwritten continuously can be read.
-    TokenPin pin;
+    token::TokenPin pin;
     if (attempt > 0) {
-      pin = context_.tokens.try_pin(inode->get_key(TokenKind::kData), TokenMode::kRead, range)
-                .value_or(TokenPin());
+      pin = context_.tokens.try_pin(inode->get_key(token::TokenKind::kData), token::TokenMode::kRead, range)
+                .value_or(token::TokenPin());
     }
     Result<BufferList> data = co_await read_mappings(std::move(mappings));
-    if (get_error_number(data.status()) != ESTALE) co_return data;
+    if (!has_error(data, ClusterError::kExtentFreed)) co_return data;
     context_.count_event("probe_read_of_freed_extent");
   }
   co_return make_error(EIO, "the block map refers to a freed extent");
@@ -70,7 +70,7 @@ Task<Result<BufferList>> FileReader::read_without_token(InodeReference inode, Ra
     CO_ASSIGN_OR_RETURN(auto mappings,
                         co_await fetch_committed_mappings(context_, *inode, range.intersect({0, size})));
     Result<BufferList> data = co_await read_mappings(std::move(mappings));
-    if (get_error_number(data.status()) != ESTALE) co_return data;
+    if (!has_error(data, ClusterError::kExtentFreed)) co_return data;
   }
   co_return make_error(EIO, "the block map refers to a freed extent");
 }
@@ -95,8 +95,8 @@ Task<Result<uint64_t>> FileReader::seek(InodeReference inode, uint64_t offset, S
 // Returns the mappings of the part of `range` that is below the size of the file.
 Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode, Range range,
                                                             ReadAheadState& state) {
-  const TokenPin pin =
-      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kRead, range);
+  const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
+                                                               token::TokenMode::kRead, range);
   inode->trim_mappings(kMaxMappingBytes, log_.get_durable_position());
   // The pin keeps the size from falling within `range`, and from rising to a value within it.
   uint64_t minimum_size = 0;
@@ -121,11 +121,12 @@ Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode
 // Caches mappings from the start of the pinned `gap`, as far as one reply and the node's token reach. Returns
 // the offset from which only dirty writes can exist, or kInfinity if the reply ends before that.
 Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap, ReadAheadState& state) {
-  const TokenKey key = inode->get_key(TokenKind::kData);
-  Range pinned = context_.tokens.get_held_range(key, TokenMode::kRead, gap.begin);
-  const std::optional<TokenPin> wide_pin = pinned.contains(gap) && state.long_skip_count < kStridedSkipCount
-                                               ? context_.tokens.try_pin(key, TokenMode::kRead, pinned)
-                                               : std::nullopt;
+  const token::TokenKey key = inode->get_key(token::TokenKind::kData);
+  Range pinned = context_.tokens.get_held_range(key, token::TokenMode::kRead, gap.begin);
+  const std::optional<token::TokenPin> wide_pin =
+      pinned.contains(gap) && state.long_skip_count < kStridedSkipCount
+          ? context_.tokens.try_pin(key, token::TokenMode::kRead, pinned)
+          : std::nullopt;
   if (!wide_pin) pinned = gap;
 
   // Taken first, because a flush may complete while the reply travels.
@@ -157,8 +158,8 @@ Task<Result<uint64_t>> FileReader::flush_writers(InodeReference inode, uint64_t 
   proto::FlushRequest request;
   request.set_inode(inode->id);
   std::vector<Task<std::optional<proto::FlushReply>>> flushes;
-  for (const Incarnation writer :
-       co_await context_.tokens.list_holders(inode->get_key(TokenKind::kData), TokenMode::kWrite, offset)) {
+  for (const Incarnation writer : co_await context_.tokens.list_holders(
+           inode->get_key(token::TokenKind::kData), token::TokenMode::kWrite, offset)) {
     flushes.push_back(call_holder<proto::FlushReply>(context_, writer, request, HolderCall::kToWriter));
   }
   co_await collect_all(context_.runtime, std::move(flushes));
@@ -197,11 +198,11 @@ void FileReader::start_read_ahead(const CachedInode& inode, Range range, ReadAhe
   const Range window{std::max(state.prefetched_end, range.end), range.end + state.window_size};
   // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
   if (window.get_length() < state.window_size / 4) return;
-  std::optional<Extent> pending;
+  std::optional<space::Extent> pending;
   for (const Mapping& mapping : inode.mappings.get_mappings(window)) {
     state.prefetched_end = mapping.range.end;
     if (mapping.kind != Mapping::Kind::kExtent) continue;
-    const Extent extent = mapping.get_extent();
+    const space::Extent extent = mapping.get_extent();
     if (pending && pending->region == extent.region && pending->offset + pending->length == extent.offset) {
       pending->length += extent.length;
       continue;
@@ -212,4 +213,4 @@ void FileReader::start_read_ahead(const CachedInode& inode, Range range, ReadAhe
   if (pending) context_.extents.prefetch(*pending);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "fs/client/flusher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Returns the start of the metanode's block map of `range`.
 Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context, CachedInode& inode,
@@ -47,4 +47,4 @@ class FileReader {
   Flusher& flusher_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,21 +3,21 @@
 #include "fs/client/file_reader.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode) {
   if (data.is_empty()) co_return Status();
   if (offset > kMaxFileSize || data.size() > kMaxFileSize - offset) co_return make_error(EFBIG);
   const Range range{offset, offset + data.size()};
-  const TokenKey key = inode->get_key(TokenKind::kData);
+  const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   co_await log_.wait_for_space();
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
   if (data.size() > context_.config.logged_payload_limit &&
-      !context_.tokens.get_held_range(key, TokenMode::kWrite, offset).contains(range)) {
+      !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
-  Result<TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
+  Result<token::TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
   }
@@ -45,10 +45,10 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   proto::AppendRequest request;
   request.set_sequence(++last_append_sequence_);
   serialize_mappings(mappings, *request.mutable_mappings());
-  std::vector<Extent> extents;
+  std::vector<space::Extent> extents;
   collect_extents(request.mappings(), extents);
 
-  const LogPosition position = log_.get_next_position();
+  const storage::LogPosition position = log_.get_next_position();
   if (!extents.empty()) {
     proto::WriteRecord record;
     record.set_kind(proto::WriteRecord::APPEND);
@@ -59,12 +59,12 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   }
   bool has_attempt_in_doubt = false;
   const auto reply = co_await append_router_.send_append(*inode, std::move(request), has_attempt_in_doubt);
-  const int error_number = get_error_number(reply.status());
+  const ErrorCode error = get_error_code(reply.status());
   if (!extents.empty()) {
     // These errors hold for every attempt, except for EIO (unreadable metadata), which holds for the last
     // one.
-    if (error_number == ESTALE || error_number == EFBIG || error_number == ECANCELED ||
-        (error_number == EIO && (!GYREFS_GUARD(append_in_doubt) || !has_attempt_in_doubt))) {
+    if (error == ESTALE || error == EFBIG || error == ClusterError::kRequestExpired ||
+        (error == EIO && (!GYREFS_GUARD(append_in_doubt) || !has_attempt_in_doubt))) {
       co_await context_.extents.free(extents);
     } else if (!reply.ok()) {
       context_.count_event("probe_append_failed_in_doubt");
@@ -73,7 +73,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
     }
     log_.retire(position);
   }
-  if (error_number == ECANCELED) co_return make_error(EIO, "the append timed out");
+  if (error == ClusterError::kRequestExpired) co_return make_error(EIO, "the append timed out");
   if (!reply.ok()) co_return reply.status();
   context_.count_event("write_count");
   lock.reset();
@@ -86,7 +86,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
 Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
-    CO_ASSIGN_OR_RETURN(const TokenPin pin,
+    CO_ASSIGN_OR_RETURN(const token::TokenPin pin,
                         co_await pin_for_logging(inode, remainder, MetadataUse::kDeallocation));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
@@ -108,7 +108,7 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(TokenPin pin, co_await pin_for_logging(inode, last_byte, MetadataUse::kGrowth));
+  CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte, MetadataUse::kGrowth));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
   pin.reset();
   co_return co_await publisher_.publish_size(inode, size);
@@ -116,8 +116,8 @@ Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
 
 Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_await log_.wait_for_space();
-  const TokenPin pin =
-      co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+  const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
+                                                               token::TokenMode::kWrite, range);
   co_await flusher_.flush(inode);
   CO_ASSIGN_OR_RETURN(const auto mappings, co_await fetch_committed_mappings(context_, *inode, range));
   for (const Mapping& run : join_inline_runs(mappings)) {
@@ -129,12 +129,13 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_return Status();
 }
 
-Task<Result<TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range, MetadataUse use) {
+Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range,
+                                                          MetadataUse use) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(use));
     co_await log_.wait_for_space();
-    TokenPin pin =
-        co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+    token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
+                                                           token::TokenMode::kWrite, range);
     // If the call times out in the log, this node's cached pages must not show the old data meanwhile (I14).
     co_await inodes_.invalidate_pages(inode->id, range);
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
@@ -148,7 +149,8 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Bu
     CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
     co_return std::vector{Mapping::make_inline(offset, std::move(data))};
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await context_.extents.write(std::move(data)));
+  CO_ASSIGN_OR_RETURN(const std::vector<space::Extent> extents,
+                      co_await context_.extents.write(std::move(data)));
   co_return map_extents(offset, extents);
 }
 
@@ -199,7 +201,7 @@ Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapp
 }
 
 Task<> FileWriter::prefetch_token(InodeReference inode, Range range) {
-  co_await context_.tokens.acquire(inode->get_key(TokenKind::kData), TokenMode::kWrite, range);
+  co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData), token::TokenMode::kWrite, range);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

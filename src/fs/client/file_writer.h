@@ -3,7 +3,7 @@
 #include "fs/client/append_router.h"
 #include "fs/client/size_publisher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Changes file contents. A change is durable in this node's log, and visible everywhere, when it returns.
 class FileWriter {
@@ -29,7 +29,7 @@ class FileWriter {
  private:
   // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
   // has not timed out.
-  Task<Result<TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
+  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
@@ -52,4 +52,4 @@ class FileWriter {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -5,7 +5,7 @@
 #include "fs/client/metanode_client.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // Flushed tokens are returned once a node holds more ranges of one file.
@@ -14,7 +14,7 @@ constexpr uint64_t kMaxMappingBytesAfterFlush = 4 * kMiB;
 
 }  // namespace
 
-Flusher::Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log)
+Flusher::Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log)
     : context_(context), inodes_(inodes), log_(log), service_(context, server), tasks_(context.tasks) {
   service_.add_method(this, &Flusher::serve_flush);
 }
@@ -22,7 +22,7 @@ Flusher::Flusher(const NodeContext& context, RpcServer& server, InodeCache& inod
 Task<> Flusher::flush(InodeReference inode) {
   if (inode->dirty.is_empty()) co_return;
   const auto& writes = inode->dirty.get_writes();
-  const LogPosition last_position = writes.back().record.sequence();
+  const storage::LogPosition last_position = writes.back().record.sequence();
   co_await log_.wait_until_durable(last_position);
   const Mutex::Permit lock = co_await inode->flush_mutex.acquire();
   while (!writes.empty() && writes.front().record.sequence() <= last_position) {
@@ -45,7 +45,7 @@ void Flusher::schedule_flush(const InodeReference& inode) {
 }
 
 void Flusher::start_token_release(const InodeReference& inode, Range range) {
-  tasks_.spawn(context_.tokens.release(inode->get_key(TokenKind::kData), range));
+  tasks_.spawn(context_.tokens.release(inode->get_key(token::TokenKind::kData), range));
 }
 
 Task<> Flusher::run_scheduled_flush(InodeReference inode) {
@@ -55,7 +55,7 @@ Task<> Flusher::run_scheduled_flush(InodeReference inode) {
     }
     const uint64_t flushed_end = get_dirty_state(*inode).end();
     co_await flush(inode);
-    if (context_.tokens.get_range_count(inode->get_key(TokenKind::kData)) > kMaxTokenRangeCount) {
+    if (context_.tokens.get_range_count(inode->get_key(token::TokenKind::kData)) > kMaxTokenRangeCount) {
       start_token_release(inode, {0, flushed_end});
     }
   }
@@ -128,16 +128,16 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
   coalesced.set_kind(proto::WriteRecord::COALESCED);
   coalesced.set_inode(records.back().inode());
   coalesced.set_sequence(records.back().sequence());
-  const LogPosition position = log_.get_next_position();
+  const storage::LogPosition position = log_.get_next_position();
   co_await log_.append(coalesced);
   // Trimming cannot pass the replaced records before the metanode has acknowledged this one.
   log_.retire(position);
   records = {std::move(coalesced)};
 }
 
-Task<Result<proto::FlushReply>> Flusher::serve_flush(const proto::FlushRequest& request, CallContext&) {
+Task<Result<proto::FlushReply>> Flusher::serve_flush(const proto::FlushRequest& request, rpc::CallContext&) {
   if (const InodeReference inode = inodes_.find(request.inode())) co_await flush(inode);
   co_return proto::FlushReply();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,12 +3,12 @@
 #include "fs/client/inode_cache.h"
 #include "fs/client/write_log.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Sends dirty writes to their metanodes in batches.
 class Flusher {
  public:
-  Flusher(const NodeContext& context, RpcServer& server, InodeCache& inodes, WriteLog& log);
+  Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log);
 
   // Returns once the metanode has durably committed the writes that were logged before the call (I5).
   Task<> flush(InodeReference inode);
@@ -31,14 +31,14 @@ class Flusher {
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
   Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
-  Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, CallContext& call);
+  Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, rpc::CallContext& call);
 
   NodeContext context_;
   InodeCache& inodes_;
   WriteLog& log_;
   Condition log_pressure_;
-  RpcService service_;
+  rpc::RpcService service_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

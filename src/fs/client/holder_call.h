@@ -2,7 +2,7 @@
 
 #include "fs/node_context.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 enum class HolderCall : uint8_t {
   // A dead node may have dirty writes, so the call lasts until they are replayed.
@@ -19,12 +19,12 @@ Task<std::optional<Reply>> call_holder(const NodeContext& context, Incarnation h
   remote_wait->peer = holder;
   remote_wait->inode = request.inode();
   const bool is_watcher = kind == HolderCall::kToWatcher;
-  const CallOptions options{.timeout = is_watcher ? 2 * context.config.lease_duration : Duration::max()};
+  const rpc::CallOptions options{.timeout = is_watcher ? 2 * context.config.lease_duration : Duration::max()};
   while (context.is_active(holder)) {
     Result<Reply> reply = co_await context.membership.call_member<Reply>(holder, request, options);
     if (reply.ok()) co_return *std::move(reply);
     if (!GYREFS_GUARD(silent_holder)) co_return std::nullopt;
-    if (get_error_number(reply.status()) == ETIMEDOUT) context.membership.report_stalled(holder);
+    if (has_error(reply, ETIMEDOUT)) context.membership.report_stalled(holder);
   }
   while (!is_watcher && !context.is_recovered(holder)) {
     context.count_event("probe_size_waits_for_recovery");
@@ -33,4 +33,4 @@ Task<std::optional<Reply>> call_holder(const NodeContext& context, Incarnation h
   co_return std::nullopt;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,6 +1,6 @@
 #include "fs/client/inode_cache.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 void CachedInode::record_entry(InodeId directory, const std::string& name, uint32_t file_type) {
   last_directory = directory;
@@ -22,7 +22,7 @@ void CachedInode::drop_size(Range range) {
   if (size && range.end > *size) size.reset();
 }
 
-void CachedInode::trim_mappings(uint64_t max_bytes, LogPosition durable_position) {
+void CachedInode::trim_mappings(uint64_t max_bytes, storage::LogPosition durable_position) {
   if (mappings.get_memory_bytes() <= max_bytes) return;
   mappings = {};
   ++trim_count;
@@ -84,8 +84,8 @@ Task<> InodeCache::evict(InodeId id) {
   }
   inodes_.erase(entry);
   // The open token goes first, without a suspension before it: a new pin on it could last for days.
-  for (const TokenKind kind :
-       {TokenKind::kOpen, TokenKind::kData, TokenKind::kAttributes, TokenKind::kMetanode}) {
+  for (const token::TokenKind kind : {token::TokenKind::kOpen, token::TokenKind::kData,
+                                      token::TokenKind::kAttributes, token::TokenKind::kMetanode}) {
     co_await context_.tokens.release({id, kind});
     if (inodes_.contains(id)) co_return;
   }
@@ -105,4 +105,4 @@ Task<> InodeCache::update_size(InodeReference inode, SizeVersion version) {
     co_await listener_->update_size(inode->id, version.generation, version.size);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -10,14 +10,14 @@
 #include "fs/mapping.h"
 #include "fs/node_context.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // What a node knows about one inode. Each cached value is dropped before the token that protects it is given
 // up, and before this node changes what it describes.
 struct CachedInode : ListHook {
   explicit CachedInode(InodeId inode) : id(inode) {}
 
-  TokenKey get_key(TokenKind kind) const { return {id, kind}; }
+  token::TokenKey get_key(token::TokenKind kind) const { return {id, kind}; }
   // Records the directory entry through which the inode was reached.
   void record_entry(InodeId directory, const std::string& name, uint32_t file_type);
   // Drops what the attribute token protects.
@@ -25,7 +25,7 @@ struct CachedInode : ListHook {
   // Drops what depends on `range` having no writer. Keeps the mappings.
   void drop_size(Range range);
   // Drops the mappings that the metanode can supply again, if the set uses more than `max_bytes`.
-  void trim_mappings(uint64_t max_bytes, LogPosition durable_position);
+  void trim_mappings(uint64_t max_bytes, storage::LogPosition durable_position);
 
   const InodeId id;
   // The last known metanode, or kNoIncarnation.
@@ -67,7 +67,7 @@ struct CachedInode : ListHook {
   bool should_take_over = false;
 
   // Held while open_count is positive.
-  TokenPin open_pin;
+  token::TokenPin open_pin;
   uint64_t open_count = 0;
   Mutex open_mutex;
 };
@@ -111,4 +111,4 @@ class InodeCache {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

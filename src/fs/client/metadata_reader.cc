@@ -4,7 +4,7 @@
 
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kMaxEntryBytes = 4 * kMiB;
@@ -13,12 +13,13 @@ constexpr size_t kMaxExtendedAttributeCount = 4096;
 
 }  // namespace
 
-Task<std::optional<TokenPin>> MetadataReader::pin_for_caching(InodeReference inode, TokenKind kind) {
-  const TokenKey key = inode->get_key(kind);
-  if (!inode->is_stable) co_return context_.tokens.try_pin(key, TokenMode::kRead);
-  if (kind == TokenKind::kData)
-    co_return co_await context_.tokens.acquire_if_uncontended(key, TokenMode::kRead);
-  co_return co_await context_.tokens.acquire(key, TokenMode::kRead);
+Task<std::optional<token::TokenPin>> MetadataReader::pin_for_caching(InodeReference inode,
+                                                                     token::TokenKind kind) {
+  const token::TokenKey key = inode->get_key(kind);
+  if (!inode->is_stable) co_return context_.tokens.try_pin(key, token::TokenMode::kRead);
+  if (kind == token::TokenKind::kData)
+    co_return co_await context_.tokens.acquire_if_uncontended(key, token::TokenMode::kRead);
+  co_return co_await context_.tokens.acquire(key, token::TokenMode::kRead);
 }
 
 Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exact_size) {
@@ -26,10 +27,11 @@ Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exa
   if (inode->record) co_return *inode->record;
 
   const bool may_have_data = inode->type == 0 || inode->type == S_IFREG;
-  std::optional<TokenPin> data_pin;
-  std::optional<TokenPin> attribute_pin;
-  if (may_have_data) data_pin = co_await pin_for_caching(inode, TokenKind::kData);
-  if (data_pin || !may_have_data) attribute_pin = co_await pin_for_caching(inode, TokenKind::kAttributes);
+  std::optional<token::TokenPin> data_pin;
+  std::optional<token::TokenPin> attribute_pin;
+  if (may_have_data) data_pin = co_await pin_for_caching(inode, token::TokenKind::kData);
+  if (data_pin || !may_have_data)
+    attribute_pin = co_await pin_for_caching(inode, token::TokenKind::kAttributes);
 
   // With a token on the whole file, only this node can have dirty writes.
   const proto::DirtyState dirty = flusher_.get_dirty_state(*inode);
@@ -61,8 +63,8 @@ Task<Result<Attributes>> MetadataReader::get_attributes(InodeId id) {
 
 Task<Result<uint32_t>> MetadataReader::get_mode(InodeReference inode) {
   if (inode->mode) co_return *inode->mode;
-  const TokenPin pin =
-      co_await context_.tokens.acquire(inode->get_key(TokenKind::kAttributes), TokenMode::kRead);
+  const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kAttributes),
+                                                               token::TokenMode::kRead);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_metanode<proto::GetInodeReply>(
                                             context_, *inode, proto::GetInodeRequest()));
   co_return inode->mode.emplace(reply.inode().mode());
@@ -84,7 +86,7 @@ Task<Result<Attributes>> MetadataReader::lookup(InodeId directory, std::string n
       co_return make_error(EIO, "a directory entry refers to a deleted inode");
     inodes_.get(entry.inode())->record_entry(directory, name, entry.type());
     Result<Attributes> attributes = co_await get_attributes(entry.inode());
-    if (get_error_number(attributes.status()) != ESTALE) co_return attributes;
+    if (!has_error(attributes, ESTALE)) co_return attributes;
     deleted_inode = entry.inode();
   }
 }
@@ -130,7 +132,7 @@ Task<Result<std::vector<std::string>>> MetadataReader::list_extended_attributes(
 Task<Result<std::optional<std::string>>> MetadataReader::get_entry(InodeId id, std::string key) {
   const InodeReference inode = inodes_.get(id);
   if (const auto entry = inode->entries.find(key); entry != inode->entries.end()) co_return entry->second;
-  const std::optional<TokenPin> pin = co_await pin_for_caching(inode, TokenKind::kAttributes);
+  const std::optional<token::TokenPin> pin = co_await pin_for_caching(inode, token::TokenKind::kAttributes);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_entries(inode, key, key + '\0', 1));
   std::optional<std::string> value;
   if (!reply.values().empty()) value = reply.values(0);
@@ -155,4 +157,4 @@ Task<Result<proto::ReadEntriesReply>> MetadataReader::fetch_entries(InodeReferen
   co_return reply;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "fs/client/size_publisher.h"
 #include "fs/inode_format.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Reads attributes, directories and extended attributes. It asks the metanode, and caches the answer under
 // tokens once the inode has stopped changing, so that a busy directory or file causes no revokes.
@@ -27,7 +27,7 @@ class MetadataReader {
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId id);
 
  private:
-  Task<std::optional<TokenPin>> pin_for_caching(InodeReference inode, TokenKind kind);
+  Task<std::optional<token::TokenPin>> pin_for_caching(InodeReference inode, token::TokenKind kind);
   Task<Result<std::optional<std::string>>> get_entry(InodeId id, std::string key);
   Task<Result<proto::ReadEntriesReply>> fetch_entries(InodeReference inode, std::string begin,
                                                       std::string end, size_t max_count,
@@ -39,4 +39,4 @@ class MetadataReader {
   SizePublisher& publisher_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,12 +1,12 @@
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
                         std::vector<proto::WriteRecord> records) {
   proto::WriteBatchRequest request;
   request.set_writer(writer);
-  std::vector<Extent> extents;
+  std::vector<space::Extent> extents;
   for (proto::WriteRecord& record : records) {
     collect_extents(record.mappings(), extents);
     *request.add_records() = std::move(record);
@@ -14,7 +14,7 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
   while (true) {
     const auto reply = co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, request);
     if (reply.ok()) co_return;
-    if (get_error_number(reply.status()) == ESTALE) break;
+    if (has_error(reply, ESTALE)) break;
     context.logger.error("inode {}: cannot apply a write batch: {}", inode.id, reply.status().ToString());
     co_await context.runtime.sleep_for(1s);
   }
@@ -22,4 +22,4 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
   if (!extents.empty()) co_await context.extents.free(std::move(extents));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "fs/client/inode_cache.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Sends `request` to the metanode of `inode`, which may be this node, and repeats it through handoffs and
 // failovers until a metanode answers. `prepare_attempt(request, is_in_doubt)` runs before each attempt.
@@ -22,10 +22,11 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
     // No request is sent to an incarnation that has ended.
     const bool has_ended = !context.is_active(metanode);
     Result<Reply> reply = co_await context.membership.call_member<Reply>(metanode, request);
-    const int error_number = get_error_number(reply.status());
-    if (error_number != EREMOTE && error_number != ECONNRESET) co_return reply;
-    is_in_doubt |= error_number == ECONNRESET && !has_ended;
-    context.count_event(error_number == EREMOTE ? "metanode_redirect_count" : "probe_metanode_call_in_doubt");
+    const ErrorCode error = get_error_code(reply.status());
+    if (error != ClusterError::kNotMetanode && error != ClusterError::kUnreachable) co_return reply;
+    is_in_doubt |= error == ClusterError::kUnreachable && !has_ended;
+    context.count_event(error == ClusterError::kNotMetanode ? "metanode_redirect_count"
+                                                            : "probe_metanode_call_in_doubt");
     if (inode.metanode == metanode) inode.metanode = kNoIncarnation;
     co_await context.runtime.sleep_for(backoff);
   }
@@ -51,4 +52,4 @@ size_t get_batch_length(Iterator begin, Iterator end, GetRecord get_record) {
   return count;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,6 +1,6 @@
 #include "fs/client/open_files.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kMaxClosedMappingBytes = 4 * kKiB;
@@ -12,7 +12,8 @@ Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
   const Mutex::Permit lock = co_await inode->open_mutex.acquire();
   const bool is_first = inode->open_count++ == 0;
   if (is_first)
-    inode->open_pin = co_await context_.tokens.acquire(inode->get_key(TokenKind::kOpen), TokenMode::kRead);
+    inode->open_pin =
+        co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kOpen), token::TokenMode::kRead);
   if (mode == OpenMode::kReadable) ++inode->publication.reader_count;
   // Either request fails if the inode is deleted.
   Status status;
@@ -41,7 +42,7 @@ Status OpenFiles::close(FileHandle handle) {
 
 Result<OpenFile> OpenFiles::find(FileHandle handle) const {
   if (handle.incarnation != context_.membership.get_incarnation()) {
-    return make_error(EIO, "the file was opened before the node was expelled");
+    return make_error(ClusterError::kHandleExpired);
   }
   const auto entry = files_.find(handle.id);
   if (entry == files_.end()) return make_error(EBADF);
@@ -54,9 +55,9 @@ void OpenFiles::drop_reference(const InodeReference& inode, OpenMode mode) {
   inode->open_pin.reset();
   if (inode->dirty.is_empty()) inode->trim_mappings(kMaxClosedMappingBytes, 0);
   // The scattered ranges of a shared file would only cost its next reader revokes.
-  if (context_.tokens.get_range_count(inode->get_key(TokenKind::kData)) > 1) {
+  if (context_.tokens.get_range_count(inode->get_key(token::TokenKind::kData)) > 1) {
     flusher_.start_token_release(inode, kWholeRange);
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

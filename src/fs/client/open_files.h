@@ -3,7 +3,7 @@
 #include "fs/client/file_reader.h"
 #include "fs/client/metadata_reader.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 struct OpenFile {
   InodeReference inode;
@@ -36,4 +36,4 @@ class OpenFiles {
   uint64_t last_handle_id_ = 0;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

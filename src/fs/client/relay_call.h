@@ -2,7 +2,7 @@
 
 #include "fs/node_context.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // The delay that a paused or unreachable relay adds to one request.
 constexpr Duration kRelayTimeout = 1s;
@@ -12,10 +12,10 @@ constexpr Duration kRelayTimeout = 1s;
 template <typename Reply, typename Request>
 Task<Result<Reply>> call_optional_member(const NodeContext& context, Incarnation target,
                                          const Request& request, Duration timeout = kRelayTimeout) {
-  const Member* member = context.membership.get_view().find_active_member(target);
+  const cluster::Member* member = context.membership.get_view().find_active_member(target);
   // A call without an address fails at once.
   return context.membership.get_rpc_client().call<Reply>(
       {member != nullptr ? member->address : Address(), target}, request, {.timeout = timeout});
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,9 +4,9 @@
 #include "fs/client/relay_call.h"
 #include "runtime/combinators.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
-SizeNotifier::SizeNotifier(const NodeContext& context, RpcServer& server, InodeCache& inodes,
+SizeNotifier::SizeNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes,
                            Flusher& flusher)
     : context_(context), inodes_(inodes), flusher_(flusher), service_(context, server) {
   service_.add_method(this, &SizeNotifier::answer_notice);
@@ -61,7 +61,7 @@ Task<> SizeNotifier::notify_node(Incarnation node, const proto::SizeNotice& noti
 }
 
 Task<Result<proto::RelayNoticeReply>> SizeNotifier::relay_notice(const proto::RelayNoticeRequest& request,
-                                                                 CallContext&) {
+                                                                 rpc::CallContext&) {
   std::vector<Task<Result<proto::SizeNoticeReply>>> calls;
   for (const Incarnation node : request.nodes()) {
     context_.count_event("relayed_size_notice_count");
@@ -76,7 +76,7 @@ Task<Result<proto::RelayNoticeReply>> SizeNotifier::relay_notice(const proto::Re
 }
 
 Task<Result<proto::SizeNoticeReply>> SizeNotifier::answer_notice(const proto::SizeNotice& notice,
-                                                                 CallContext&) {
+                                                                 rpc::CallContext&) {
   proto::SizeNoticeReply reply;
   reply.set_node(context_.membership.get_incarnation());
   reply.set_watch_sequence(watch_sequence_);
@@ -99,4 +99,4 @@ Task<Result<proto::SizeNoticeReply>> SizeNotifier::answer_notice(const proto::Si
   co_return reply;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 
 #include "fs/client/flusher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Sends, relays and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
 //
@@ -14,7 +14,7 @@ class SizeNotifier {
  public:
   using Replies = std::vector<proto::SizeNoticeReply>;
 
-  SizeNotifier(const NodeContext& context, RpcServer& server, InodeCache& inodes, Flusher& flusher);
+  SizeNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, Flusher& flusher);
 
   // Returns once each of `nodes` has answered or is dead. A recall also waits for the replay of dead nodes.
   Task<Replies> notify_nodes(const std::set<Incarnation>& nodes, const proto::SizeNotice& notice);
@@ -23,14 +23,15 @@ class SizeNotifier {
  private:
   Task<> notify_group(std::vector<Incarnation> nodes, const proto::SizeNotice& notice, Replies& replies);
   Task<> notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies);
-  Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request, CallContext&);
-  Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, CallContext&);
+  Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request,
+                                                     rpc::CallContext&);
+  Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, rpc::CallContext&);
 
   NodeContext context_;
   InodeCache& inodes_;
   Flusher& flusher_;
   uint64_t watch_sequence_ = 0;
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

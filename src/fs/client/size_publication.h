@@ -6,7 +6,7 @@
 #include "fs/size_version.h"
 #include "proto/size.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // What a node knows about the publication of one file's size and times. See docs/internals/sizes.md.
 struct SizePublication {
@@ -46,4 +46,4 @@ struct SizePublication {
   bool is_registered = false;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

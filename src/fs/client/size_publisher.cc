@@ -2,7 +2,7 @@
 
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<Status> SizePublisher::admit_write(InodeReference inode) {
   // Within this time a report arrives, or the writer or the metanode loses its lease.
@@ -83,4 +83,4 @@ Task<Result<WallTime>> SizePublisher::send_report(InodeReference inode, proto::R
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "fs/client/flusher.h"
 #include "fs/client/size_notifier.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Tells the metanode of sizes and times before a call shows them, unless a delegation makes that unnecessary.
 class SizePublisher {
@@ -43,4 +43,4 @@ class SizePublisher {
   SizeNotifier& notifier_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

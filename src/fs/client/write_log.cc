@@ -3,19 +3,19 @@
 #include "base/invariant.h"
 #include "fs/mapping.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 WriteLog::WriteLog(const NodeContext& context)
     : context_(context),
-      log_(context, context.blocks, KeySpace::kWriteLog, context.membership.get_incarnation()),
+      log_(context, context.blocks, block::KeySpace::kWriteLog, context.membership.get_incarnation()),
       tasks_(context.tasks) {
   tasks_.spawn(run_trimming());
 }
 
 Task<> WriteLog::append(const proto::WriteRecord& record) {
-  std::vector<Extent> extents;
+  std::vector<space::Extent> extents;
   collect_extents(record.mappings(), extents);
-  const LogPosition position = log_.append(record.SerializeAsString());
+  const storage::LogPosition position = log_.append(record.SerializeAsString());
   retained_positions_.insert({position, position});
   if (GYREFS_GUARD(write_log_wait)) co_await log_.wait_until_durable(position);
   // The caller now returns from a write, or sends the addresses of the extents to the metanode.
@@ -24,17 +24,17 @@ Task<> WriteLog::append(const proto::WriteRecord& record) {
   retire(position);
 }
 
-void WriteLog::retire(LogPosition position) {
+void WriteLog::retire(storage::LogPosition position) {
   retained_positions_.erase(retained_positions_.find(position));
   retired_.notify_all();
 }
 
 Task<> WriteLog::run_trimming() {
   constexpr Duration kIdleTrimDelay = 2s;
-  LogPosition trimmed_position = 0;
+  storage::LogPosition trimmed_position = 0;
   TimePoint deadline = TimePoint::max();
   while (true) {
-    const LogPosition position =
+    const storage::LogPosition position =
         retained_positions_.empty() ? log_.get_durable_position() : *retained_positions_.begin() - 1;
     const TimePoint now = context_.runtime.get_time();
     if (position > trimmed_position) {
@@ -51,4 +51,4 @@ Task<> WriteLog::run_trimming() {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -6,7 +6,7 @@
 #include "proto/fs.pb.h"
 #include "storage/recovery_log.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // The write ring of this node's recovery log. A record is kept until it is retired.
 class WriteLog {
@@ -19,25 +19,25 @@ class WriteLog {
   // True when flushes should start without waiting for their timer.
   bool is_under_pressure() const { return log_.get_used_bytes() > context_.config.log_size / 2; }
 
-  LogPosition get_next_position() const { return log_.get_last_position() + 1; }
-  LogPosition get_durable_position() const { return log_.get_durable_position(); }
-  Task<> wait_until_durable(LogPosition position) { return log_.wait_until_durable(position); }
+  storage::LogPosition get_next_position() const { return log_.get_last_position() + 1; }
+  storage::LogPosition get_durable_position() const { return log_.get_durable_position(); }
+  Task<> wait_until_durable(storage::LogPosition position) { return log_.wait_until_durable(position); }
 
   // Adds `record` at get_next_position() when the Task starts. Returns once it is durable, and its extents
   // are committed.
   Task<> append(const proto::WriteRecord& record);
   // The metanode has acknowledged the record at `position`.
-  void retire(LogPosition position);
+  void retire(storage::LogPosition position);
 
  private:
   Task<> run_trimming();
 
   NodeContext context_;
-  RecoveryLog log_;
+  storage::RecoveryLog log_;
   // A position is in here once until it is retired, and once until its extents are committed.
-  std::multiset<LogPosition> retained_positions_;
+  std::multiset<storage::LogPosition> retained_positions_;
   Condition retired_;
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

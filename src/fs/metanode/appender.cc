@@ -4,7 +4,7 @@
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Appender::Appender(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
                    Compactor& compactor, SizeAnnouncer& announcer)
@@ -52,7 +52,7 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
   co_await owner_.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
   const InodeReference cached = inode.cached;
-  TokenPin pin;
+  token::TokenPin pin;
   Range tail;
   // Acquiring the token flushes the dirty writes beyond the size. A truncation may lower the size before
   // that.
@@ -60,7 +60,7 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
     tail = {inode.record.size(), kInfinity};
     inode = {};
     pin.reset();
-    pin = co_await context_.tokens.acquire({id, TokenKind::kData}, TokenMode::kWrite, tail);
+    pin = co_await context_.tokens.acquire({id, token::TokenKind::kData}, token::TokenMode::kWrite, tail);
     if (flusher_.get_dirty_state(*cached).end() > tail.begin) co_await flusher_.flush(cached);
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
   } while (GYREFS_GUARD(append_truncation) && inode.record.size() < tail.begin);
@@ -111,7 +111,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   }
   if (!confirmations.empty()) co_await run_all(context_.runtime, std::move(confirmations));
   for (Append* append : appends) {
-    if (get_error_number(append->lease_status) == ECONNRESET) {
+    if (has_error(append->lease_status, ClusterError::kUnreachable)) {
       append->reply = append->lease_status;
       continue;
     }
@@ -129,10 +129,11 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
       for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
       advance_request_sequence(sender, append->request->sequence());
       sender.set_result(size);
-      sender.set_error_number(length > kMaxFileSize - size ? EFBIG : get_error_number(append->lease_status));
+      sender.set_error_code(length > kMaxFileSize - size ? EFBIG
+                                                         : get_error_code(append->lease_status).get_value());
       store_sender_state(inode, change, append->sender, sender);
       for (const proto::FileMapping& message : append->request->mappings()) {
-        if (sender.error_number() != 0) break;
+        if (sender.error_code() != 0) break;
         Mapping& mapping = mappings.emplace_back(Mapping::parse(message));
         mapping.range = {size, size + mapping.range.get_length()};
         size = mapping.range.end;
@@ -142,7 +143,7 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
     }
     append->reply->set_offset(sender.result());
     append->reply->set_is_congested(appends.size() >= context_.config.append_relay_threshold);
-    if (sender.error_number() != 0) append->reply = make_error(sender.error_number());
+    if (sender.error_code() != 0) append->reply = make_error(sender.error_code());
   }
   if (mappings.empty()) co_return Status();
   compactor_.observe_mappings(inode.get_id(), mappings);
@@ -153,4 +154,4 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -6,7 +6,7 @@
 #include "fs/metanode/size_announcer.h"
 #include "fs/request_batcher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Executes the appends of all nodes at the metanode, which holds the write token at the end of the file.
 class Appender {
@@ -46,4 +46,4 @@ class Appender {
   RequestBatcher<Group> batcher_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -5,7 +5,7 @@
 #include "fs/authorization.h"
 #include "fs/metanode/block_map.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr size_t kMaxExtendedAttributeSize = 64 * kKiB;
@@ -61,10 +61,11 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   // A dirty write that is flushed later must undo neither a truncation nor an explicit time.
   const bool sets_explicit_time =
       changes.modification_time && changes.modification_time != AttributeChanges::kCurrentTime;
-  TokenPin data_pin;
+  token::TokenPin data_pin;
   if (changes.size || (sets_explicit_time && (cached->type == 0 || cached->type == S_IFREG))) {
     const Range range{sets_explicit_time ? 0 : *changes.size, kInfinity};
-    data_pin = co_await context_.tokens.acquire(cached->get_key(TokenKind::kData), TokenMode::kWrite, range);
+    data_pin = co_await context_.tokens.acquire(cached->get_key(token::TokenKind::kData),
+                                                token::TokenMode::kWrite, range);
     if (GYREFS_GUARD(truncate_flush)) co_await flusher_.flush(cached);
     // If the call times out in the commit, this node's cached pages must not outlast it (I14).
     if (changes.size) co_await inodes_.invalidate_pages(id, {*changes.size, kInfinity});
@@ -118,4 +119,4 @@ Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string nam
   co_return co_await owner_.commit(std::move(change), inode);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "fs/client/metadata_reader.h"
 #include "fs/metanode/inode_owner.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Changes attributes, the size included, and extended attributes, by becoming the inode's metanode.
 class AttributeEditor {
@@ -27,4 +27,4 @@ class AttributeEditor {
   MetadataReader& metadata_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

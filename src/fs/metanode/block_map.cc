@@ -1,6 +1,6 @@
 #include "fs/metanode/block_map.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kMaxInlineEntrySize = 4 * kKiB;
@@ -80,7 +80,7 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
     CO_ASSIGN_OR_RETURN(const auto entries,
                         co_await inode.object->scan(make_mapping_key(range.begin + 1),
                                                     make_end_key(KeyPrefix::kMapping), step_count));
-    for (const ObjectEntry& entry : entries) {
+    for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
       if (message.offset() >= range.end) co_return mappings;
       if (!mappings.empty() && message.offset() < range.begin) {
@@ -161,4 +161,4 @@ Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

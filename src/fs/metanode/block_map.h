@@ -5,7 +5,7 @@
 
 // The block map of a locked inode. A change edits the map at most once, because it does not see its own
 // edits.
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Returns the first `max_count` stored mappings that overlap `range`, whole.
 Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count);
@@ -19,4 +19,4 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
 // Removes a bounded number of the mappings beyond the size, and sets is_truncating if some remain.
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "base/invariant.h"
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // Lets the frees of successive overwrites share a message.
@@ -23,7 +23,7 @@ void Cleaner::schedule(InodeId id) {
 
 Task<> Cleaner::adopt(std::set<InodeId> ids) {
   if (ids.empty()) co_return;
-  Transaction transaction;
+  storage::Transaction transaction;
   for (const InodeId id : ids) transaction.request_cleanup(id);
   // A transaction without an object reads no page, so it can neither fail nor suspend.
   GYREFS_CHECK((co_await objects_.apply(std::move(transaction))).ok());
@@ -80,7 +80,7 @@ Task<Result<bool>> Cleaner::clean(InodeId id, bool may_delete) {
   if (!may_delete) co_return false;
   {
     const auto open_pin =
-        co_await context_.tokens.acquire_if_unpinned({id, TokenKind::kOpen}, TokenMode::kWrite);
+        co_await context_.tokens.acquire_if_unpinned({id, token::TokenKind::kOpen}, token::TokenMode::kWrite);
     if (!open_pin) co_return false;
     CO_RETURN_IF_ERROR(co_await delete_inode(id));
   }
@@ -110,8 +110,8 @@ Task<Status> Cleaner::free_block_map(InodeId id) {
         const auto entries,
         co_await inode.object->scan(begin, make_end_key(KeyPrefix::kMapping), kFreeStepMappingCount));
     inode = {};
-    std::vector<Extent> extents;
-    for (const ObjectEntry& entry : entries) {
+    std::vector<space::Extent> extents;
+    for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
       if (message.has_region()) extents.push_back(Mapping::parse(message).get_extent());
     }
@@ -123,7 +123,7 @@ Task<Status> Cleaner::free_block_map(InodeId id) {
 }
 
 Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
-  std::vector<ObjectEntry> entries;
+  std::vector<storage::ObjectEntry> entries;
   bool is_block_map_freed = false;
   while (true) {
     co_await owner_.wait_for_log_space();
@@ -131,7 +131,7 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     const bool exists = inode.object->exists();
     if (exists && !entries.empty()) {
       InodeChange change;
-      for (const ObjectEntry& entry : entries) change.transaction.erase(*inode.object, entry.key);
+      for (const storage::ObjectEntry& entry : entries) change.transaction.erase(*inode.object, entry.key);
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
     }
     entries.clear();
@@ -158,8 +158,8 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
       CO_RETURN_IF_ERROR(co_await free_block_map(id));
       is_block_map_freed = true;
     }
-    std::vector<Extent> extents;
-    for (const ObjectEntry& entry : entries) {
+    std::vector<space::Extent> extents;
+    for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto frees, parse_stored<proto::PendingFrees>(entry.value));
       collect_extents(frees.extents(), extents);
     }
@@ -167,4 +167,4 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,13 +2,13 @@
 
 #include "fs/metanode/inode_owner.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Works off this node's cleanup set: it sees to it that pending frees reach the space manager, and deletes
 // unlinked inodes once no node has them open. The set is in the node's log, so recovery inherits the rest.
 class Cleaner {
  public:
-  Cleaner(const NodeContext& context, InodeCache& inodes, ObjectStore& objects, InodeOwner& owner)
+  Cleaner(const NodeContext& context, InodeCache& inodes, storage::ObjectStore& objects, InodeOwner& owner)
       : context_(context), inodes_(inodes), objects_(objects), owner_(owner), tasks_(context.tasks) {}
 
   // Called when `id` is being added to the cleanup set.
@@ -38,7 +38,7 @@ class Cleaner {
 
   NodeContext context_;
   InodeCache& inodes_;
-  ObjectStore& objects_;
+  storage::ObjectStore& objects_;
   InodeOwner& owner_;
   std::map<InodeId, Job> jobs_;
   // Counts the calls of run_now.
@@ -49,4 +49,4 @@ class Cleaner {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,6 +1,6 @@
 #include "fs/metanode/compactor.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
@@ -46,4 +46,4 @@ Task<> Compactor::run_compaction(InodeId id) {
   candidates_.erase(id);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "base/range_set.h"
 #include "fs/client/file_writer.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Watches the inline data that this metanode stores, such as small appends, and moves it to extents once it
 // forms long runs.
@@ -32,4 +32,4 @@ class Compactor {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string name) {
   if (!directory.is_live()) co_return make_error(ENOENT);
@@ -49,4 +49,4 @@ void remove_entry(LockedInode& directory, InodeChange& change, const std::string
   change.update(directory);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

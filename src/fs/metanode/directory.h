@@ -3,7 +3,7 @@
 #include "fs/metanode/inode_owner.h"
 
 // The entries of a locked directory.
-namespace gyrefs {
+namespace gyrefs::fs {
 
 using OptionalEntry = std::optional<proto::DirectoryRecord>;
 
@@ -18,4 +18,4 @@ void add_entry(LockedInode& directory, InodeChange& change, const std::string& n
 void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
                   const proto::DirectoryRecord& entry, WallTime time);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

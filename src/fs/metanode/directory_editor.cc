@@ -7,7 +7,7 @@
 #include "fs/authorization.h"
 #include "fs/metanode/sender_state.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // A sender becomes the metanode after this many consecutive changes of a directory.
@@ -63,12 +63,12 @@ struct DirectoryEditor::Attempt {
     required_ids.erase(0);
     return std::ranges::all_of(required_ids, [&](InodeId id) { return locked.contains(id); });
   }
-  // Fails with EAGAIN if the change has to wait for space, which it does between two attempts.
+  // Fails with kConflict if the change has to wait for space, which it does between two attempts.
   Status require_metadata_space(const NodeContext& context) {
     GYREFS_CHECK_INVARIANT(I11, !request.has_remove());
     needs_metadata_space = !context.has_metadata_space(MetadataUse::kGrowth);
     if (!needs_metadata_space) return {};
-    return space_status.ok() ? make_error(EAGAIN) : space_status;
+    return space_status.ok() ? make_error(ClusterError::kConflict) : space_status;
   }
   LockedInode& get_directory() { return locked.at(request.inode()); }
 
@@ -78,7 +78,7 @@ struct DirectoryEditor::Attempt {
   std::set<InodeId> required_ids;
   // Moves a directory to another parent. The ancestors, which include the directory itself, are then stable.
   bool needs_rename_token = false;
-  std::optional<TokenPin> rename_pin;
+  std::optional<token::TokenPin> rename_pin;
   std::set<InodeId> source_ancestors;
   std::set<InodeId> target_ancestors;
   bool needs_metadata_space = false;
@@ -118,7 +118,7 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     }
     if (attempt.needs_rename_token && !attempt.rename_pin) {
       attempt.rename_pin =
-          co_await context_.tokens.acquire({kRootInode, TokenKind::kRename}, TokenMode::kWrite);
+          co_await context_.tokens.acquire({kRootInode, token::TokenKind::kRename}, token::TokenMode::kWrite);
       CO_ASSIGN_OR_RETURN(attempt.source_ancestors, co_await list_ancestors(request.inode()));
       CO_ASSIGN_OR_RETURN(attempt.target_ancestors,
                           co_await list_ancestors(request.rename().target_directory()));
@@ -139,7 +139,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
   Status status = make_error(ENOENT);
   if (directory.is_live()) {
     const Status lease_status = co_await context_.request_leases.check_lease(attempt.sender, request.lease());
-    if (get_error_number(lease_status) == ECONNRESET) co_return lease_status;
+    if (has_error(lease_status, ClusterError::kUnreachable)) co_return lease_status;
     CO_ASSIGN_OR_RETURN(auto sender,
                         co_await load_sender_state(context_, directory, attempt.change, attempt.sender));
     CO_RETURN_IF_ERROR(check_sender(context_, attempt.sender));
@@ -148,24 +148,25 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
       attempt.is_new_sender = sender.request_sequence() == 0;
       status = make_error(EIO);
       if (lease_status.ok()) status = co_await add_change(attempt);
-      if (get_error_number(status) == EAGAIN) co_return false;
+      if (has_error(status, ClusterError::kConflict)) co_return false;
       advance_request_sequence(sender, request.sequence());
       sender.set_result(attempt.new_id);
       *sender.mutable_moved_directories() = attempt.reply.moved_directories();
-      sender.set_error_number(get_error_number(status));
+      sender.set_error_code(get_error_code(status).get_value());
       store_sender_state(directory, attempt.change, attempt.sender, sender);
       if (status.ok() || request.is_retry())
         CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(attempt.change)));
     } else {
       context_.count_event("probe_duplicate_directory_change");
     }
-    attempt.reply.set_error_number(sender.error_number());
+    attempt.reply.set_error_code(sender.error_code());
     attempt.reply.set_created_inode(sender.result());
     *attempt.reply.mutable_moved_directories() = sender.moved_directories();
   } else {
     if (request.is_retry())
-      co_return make_error(EIO, "the directory was removed, with the result of an earlier attempt");
-    attempt.reply.set_error_number(ENOENT);
+      co_return make_error(ClusterError::kResultLost,
+                           "the directory was removed, with the result of an earlier attempt");
+    attempt.reply.set_error_code(ENOENT);
   }
 
   InodeActivity& activity = *directory.activity;
@@ -191,7 +192,7 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
   if (request.has_rename()) co_return co_await add_rename(attempt, *entry);
   if (!request.has_remove()) co_return make_error(EINVAL);
 
-  if (!attempt.require({entry->inode()})) co_return make_error(EAGAIN);
+  if (!attempt.require({entry->inode()})) co_return make_error(ClusterError::kConflict);
   LockedInode& child = attempt.locked.at(entry->inode());
   CO_RETURN_IF_ERROR(check_removable(attempt.caller, directory, child, request.remove().is_directory()));
   CO_RETURN_IF_ERROR(co_await check_no_entries(child));
@@ -246,7 +247,7 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
                                (S_ISDIR(entry.type()) || (target && S_ISDIR(target->type())));
   if (!attempt.require({entry.inode(), target ? target->inode() : 0}) ||
       (attempt.needs_rename_token && !attempt.rename_pin)) {
-    co_return make_error(EAGAIN);
+    co_return make_error(ClusterError::kConflict);
   }
   if (attempt.target_ancestors.contains(entry.inode())) co_return make_error(EINVAL);
   if (target && attempt.source_ancestors.contains(target->inode())) {
@@ -290,7 +291,7 @@ Task<Result<std::set<InodeId>>> DirectoryEditor::list_ancestors(InodeId director
   while (ancestors.insert(directory).second) {
     const Result<proto::Inode> record = co_await metadata_.get_record(directory, false);
     // A removed directory fails the rename later.
-    if (get_error_number(record.status()) == ESTALE) break;
+    if (has_error(record, ESTALE)) break;
     if (!record.ok()) co_return record.status();
     directory = record->parent();
   }
@@ -300,19 +301,20 @@ Task<Result<std::set<InodeId>>> DirectoryEditor::list_ancestors(InodeId director
 InodeId DirectoryEditor::allocate_inode_id(bool is_local) {
   GYREFS_CHECK(allocated_count_ < UINT32_MAX - kPrefetchDistance);
   const InodeId id = InodeId{context_.membership.get_incarnation()} << 32 | ++allocated_count_;
-  tasks_.spawn(prefetch_token({id + kPrefetchDistance, TokenKind::kMetanode}));
+  tasks_.spawn(prefetch_token({id + kPrefetchDistance, token::TokenKind::kMetanode}));
   if (is_local) {
-    for (const TokenKind kind : {TokenKind::kOpen, TokenKind::kData, TokenKind::kAttributes}) {
+    for (const token::TokenKind kind :
+         {token::TokenKind::kOpen, token::TokenKind::kData, token::TokenKind::kAttributes}) {
       tasks_.spawn(prefetch_token({id, kind}));
     }
   }
   return id;
 }
 
-Task<> DirectoryEditor::prefetch_token(TokenKey key) {
+Task<> DirectoryEditor::prefetch_token(token::TokenKey key) {
   const InodeReference inode = inodes_.get(key.inode);
   co_await context_.tokens.acquire_if_uncontended(
-      key, key.kind == TokenKind::kOpen ? TokenMode::kRead : TokenMode::kWrite);
+      key, key.kind == token::TokenKind::kOpen ? token::TokenMode::kRead : token::TokenMode::kWrite);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

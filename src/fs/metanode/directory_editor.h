@@ -3,7 +3,7 @@
 #include "fs/client/metadata_reader.h"
 #include "fs/metanode/directory.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Executes directory changes, exactly once. It becomes the metanode of every inode that a change touches, and
 // logs one transaction.
@@ -19,14 +19,14 @@ class DirectoryEditor {
   struct Attempt;
 
   Task<Result<bool>> run_attempt(Attempt& attempt);
-  // Each fails with EAGAIN, and changes nothing, if it needs an inode, a token or space that the attempt
+  // Each fails with kConflict, and changes nothing, if it needs an inode, a token or space that the attempt
   // lacks.
   Task<Status> add_change(Attempt& attempt);
   Task<Status> add_creation(Attempt& attempt, const OptionalEntry& entry);
   Task<Status> add_rename(Attempt& attempt, const proto::DirectoryRecord& entry);
   Task<Result<std::set<InodeId>>> list_ancestors(InodeId directory);
   InodeId allocate_inode_id(bool is_local);
-  Task<> prefetch_token(TokenKey key);
+  Task<> prefetch_token(token::TokenKey key);
 
   NodeContext context_;
   InodeCache& inodes_;
@@ -36,4 +36,4 @@ class DirectoryEditor {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

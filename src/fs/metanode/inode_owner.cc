@@ -5,7 +5,7 @@
 #include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 proto::Inode make_root_record(WallTime time) {
@@ -28,8 +28,9 @@ Task<Result<LockedInode>> require_live(LockedInode inode) {
 
 Task<Result<LockedInode>> InodeOwner::lock(InodeId id) {
   if (id == kRegionTableObject) co_return make_error(ESTALE);
-  std::optional<TokenPin> role_pin = context_.tokens.try_pin({id, TokenKind::kMetanode}, TokenMode::kWrite);
-  if (!role_pin) co_return make_error(EREMOTE);
+  std::optional<token::TokenPin> role_pin =
+      context_.tokens.try_pin({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
+  if (!role_pin) co_return make_error(ClusterError::kNotMetanode);
   LockedInode inode{.cached = inodes_.get(id), .role_pin = *std::move(role_pin)};
   CO_RETURN_IF_ERROR(co_await open(inode));
   CO_RETURN_IF_ERROR(co_await lock_consistent(inode));
@@ -49,16 +50,19 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
   LockedInode created;
   if (new_id != 0) {
     created.cached = inodes_.get(new_id);
-    created.role_pin = co_await context_.tokens.acquire({new_id, TokenKind::kMetanode}, TokenMode::kWrite);
+    created.role_pin =
+        co_await context_.tokens.acquire({new_id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
   }
   for (const InodeId id : ids) {
     LockedInode& inode = locked[id];
     inode.cached = inodes_.get(id);
-    inode.attribute_pin = co_await context_.tokens.acquire({id, TokenKind::kAttributes}, TokenMode::kWrite);
+    inode.attribute_pin =
+        co_await context_.tokens.acquire({id, token::TokenKind::kAttributes}, token::TokenMode::kWrite);
     inode.cached->drop_attributes();
   }
   for (auto& [id, inode] : locked) {
-    inode.role_pin = co_await context_.tokens.acquire({id, TokenKind::kMetanode}, TokenMode::kWrite);
+    inode.role_pin =
+        co_await context_.tokens.acquire({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
     inode.cached->metanode = context_.membership.get_incarnation();
     CO_RETURN_IF_ERROR(co_await open(inode));
     // This may wait for log space, which needs every object unlocked. The attribute pin keeps it consistent.
@@ -87,7 +91,8 @@ Task<Result<LockedInode>> InodeOwner::take_over_live(InodeId id) {
 Task<Status> InodeOwner::apply(InodeChange change) {
   for (const auto& [id, inode] : change.updated_inodes) {
     GYREFS_CHECK_INVARIANT(
-        I9, !context_.tokens.get_held_range({id, TokenKind::kMetanode}, TokenMode::kWrite, 0).is_empty());
+        I9, !context_.tokens.get_held_range({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite, 0)
+                 .is_empty());
     change.transaction.set_header(*inode->object, inode->record.SerializeAsString());
     inode->activity->last_change = context_.runtime.get_time();
   }
@@ -158,4 +163,4 @@ Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -9,7 +9,7 @@
 #include "fs/metanode/size_state.h"
 #include "storage/object_store.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Volatile observations about an inode of which this node is the metanode.
 struct InodeActivity {
@@ -43,15 +43,15 @@ struct LockedInode {
 
   InodeReference cached;
   // Only after InodeOwner::take_over.
-  TokenPin attribute_pin;
-  TokenPin role_pin;
-  Object* object = nullptr;
+  token::TokenPin attribute_pin;
+  token::TokenPin role_pin;
+  storage::Object* object = nullptr;
   InodeActivity* activity = nullptr;
   Mutex::Permit lock{nullptr, {}};
   // The header. InodeChange::update stores it.
   proto::Inode record;
   // The log position of the last change before the lock was taken.
-  LogPosition locked_position = 0;
+  storage::LogPosition locked_position = 0;
 };
 
 using LockedInodes = std::map<InodeId, LockedInode>;
@@ -61,7 +61,7 @@ struct InodeChange {
   // Stores the inode's record as it is at the commit.
   void update(LockedInode& inode) { updated_inodes[inode.get_id()] = &inode; }
 
-  Transaction transaction;
+  storage::Transaction transaction;
   std::map<InodeId, LockedInode*> updated_inodes;
   // Inodes that the change leaves with pending frees, or without a link.
   std::set<InodeId> cleanup_inodes;
@@ -71,14 +71,14 @@ struct InodeChange {
 class InodeOwner {
  public:
   // `schedule_cleanup` is called for each of InodeChange::cleanup_inodes, while that inode is locked.
-  InodeOwner(const NodeContext& context, InodeCache& inodes, ObjectStore& objects,
+  InodeOwner(const NodeContext& context, InodeCache& inodes, storage::ObjectStore& objects,
              std::function<void(InodeId)> schedule_cleanup)
       : context_(context),
         inodes_(inodes),
         objects_(objects),
         schedule_cleanup_(std::move(schedule_cleanup)) {}
 
-  // Fails with EREMOTE if this node is not the metanode. Waits for no token. The inode may be deleted.
+  // Fails with kNotMetanode if this node is not the metanode. Waits for no token. The inode may be deleted.
   Task<Result<LockedInode>> lock(InodeId id);
   // Like lock, but fails with ESTALE if the inode is deleted.
   Task<Result<LockedInode>> lock_live(InodeId id);
@@ -102,7 +102,7 @@ class InodeOwner {
 
  private:
   struct Slot {
-    Object* object = nullptr;
+    storage::Object* object = nullptr;
     Mutex open_mutex;
     InodeActivity activity;
   };
@@ -113,9 +113,9 @@ class InodeOwner {
 
   NodeContext context_;
   InodeCache& inodes_;
-  ObjectStore& objects_;
+  storage::ObjectStore& objects_;
   std::function<void(InodeId)> schedule_cleanup_;
   std::map<InodeId, Slot> slots_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -5,7 +5,7 @@
 #include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // An inode that has not changed for this long is worth caching.
@@ -15,7 +15,7 @@ constexpr size_t kMaxEntryReplyCount = 8192;
 
 }  // namespace
 
-MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes,
+MetanodeService::MetanodeService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes,
                                  InodeOwner& owner, Cleaner& cleaner, Flusher& flusher, FileWriter& writer,
                                  MetadataReader& metadata, SizeNotifier& notifier)
     : context_(context),
@@ -50,7 +50,7 @@ MetanodeService::MetanodeService(const NodeContext& context, RpcServer& server, 
 
 template <typename Request, typename Reply,
           Task<Result<Reply>> (MetanodeService::*handler)(const Request&, Incarnation)>
-Task<Result<Reply>> MetanodeService::serve(const Request& request, CallContext& call) {
+Task<Result<Reply>> MetanodeService::serve(const Request& request, rpc::CallContext& call) {
   const TimePoint start_time = context_.runtime.get_time();
   // A handler is cancelled only together with this object.
   ++request_count_;
@@ -133,7 +133,7 @@ Task<Result<proto::ReadEntriesReply>> MetanodeService::read_entries(const proto:
                                                 std::min<size_t>(request.max_count(), kMaxEntryReplyCount)));
   proto::ReadEntriesReply reply;
   reply.set_is_stable(is_stable(inode));
-  for (ObjectEntry& entry : entries) {
+  for (storage::ObjectEntry& entry : entries) {
     reply.add_keys(std::move(entry.key));
     if (!request.omit_values()) reply.add_values(std::move(entry.value));
   }
@@ -155,4 +155,4 @@ bool MetanodeService::is_stable(const LockedInode& inode) const {
   return inode.activity->last_change < context_.runtime.get_time() - kStableAge;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -6,12 +6,12 @@
 #include "fs/metanode/size_resolver.h"
 #include "fs/metanode/write_applier.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Answers the requests for the inodes of which this node is the metanode, its own included.
 class MetanodeService {
  public:
-  MetanodeService(const NodeContext& context, RpcServer& server, InodeCache& inodes, InodeOwner& owner,
+  MetanodeService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, InodeOwner& owner,
                   Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata,
                   SizeNotifier& notifier);
 
@@ -21,7 +21,7 @@ class MetanodeService {
   // Runs `handler`, and answers only with a valid lease (I7).
   template <typename Request, typename Reply,
             Task<Result<Reply>> (MetanodeService::*handler)(const Request&, Incarnation)>
-  Task<Result<Reply>> serve(const Request& request, CallContext& call);
+  Task<Result<Reply>> serve(const Request& request, rpc::CallContext& call);
 
   Task<Result<proto::MetanodeAcknowledgement>> apply_batch(const proto::WriteBatchRequest& request,
                                                            Incarnation caller);
@@ -55,7 +55,7 @@ class MetanodeService {
   Histogram& latency_ = context_.metrics.get_histogram("metanode_latency");
   GaugeRegistration gauges_ = context_.metrics.register_gauges(
       [this](GaugeList& gauges) { gauges.add("metanode_queue_length", request_count_); });
-  RpcService service_;
+  rpc::RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,6 +1,6 @@
 #include "fs/metanode/sender_state.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<Result<proto::SenderState>> load_sender_state(const NodeContext& context, const LockedInode& inode,
                                                    InodeChange& change, Incarnation sender) {
@@ -13,11 +13,11 @@ Task<Result<proto::SenderState>> load_sender_state(const NodeContext& context, c
   CO_ASSIGN_OR_RETURN(const auto samples,
                       co_await inode.object->scan(make_key(KeyPrefix::kSender, first_sample),
                                                   make_end_key(KeyPrefix::kSender), kSampleCount));
-  for (const ObjectEntry& entry : samples) {
+  for (const storage::ObjectEntry& entry : samples) {
     if (context.is_recovered(decode_key_number(entry.key, 1)))
       change.transaction.erase(*inode.object, entry.key);
   }
   co_return proto::SenderState();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 #include "fs/metanode/inode_owner.h"
 
 // The sequence numbers with which an inode recognizes repeated requests (I8).
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Returns the state of `sender`. For a new sender, also removes the states of a few recovered ones in
 // `change`.
@@ -31,7 +31,7 @@ inline void advance_write_sequence(proto::SenderState& state, uint64_t sequence)
 inline Status check_sender(const NodeContext& context, Incarnation sender) {
   return !GYREFS_GUARD(expelled_sender) || context.is_active(sender)
              ? Status()
-             : make_error(ECONNRESET, "the sender is expelled");
+             : make_error(ClusterError::kUnreachable, "the sender is expelled");
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

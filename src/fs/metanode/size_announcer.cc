@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller,
                                     SizeVersion version) {
@@ -31,4 +31,4 @@ Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state
   }
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -3,7 +3,7 @@
 #include "fs/client/size_notifier.h"
 #include "fs/metanode/size_state.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Announces sizes to the watchers of a file. One announcement of a file is in flight, and carries the highest
 // size that is known when it starts.
@@ -22,4 +22,4 @@ class SizeAnnouncer {
   Histogram& latency_ = context_.metrics.get_histogram("size_announcement_latency");
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

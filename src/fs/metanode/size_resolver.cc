@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // After a stat, a writer reports this many writes before it gets a delegation again. Frequent stats then need
@@ -156,7 +156,7 @@ Task<Result<uint64_t>> SizeResolver::recall_delegations(LockedInode& inode, bool
     inode = {};
     if (!state->generation && GYREFS_GUARD(size_rebuild)) {
       context_.count_event("size_rebuild_count");
-      nodes = co_await context_.tokens.list_holders({id, TokenKind::kOpen}, TokenMode::kRead);
+      nodes = co_await context_.tokens.list_holders({id, token::TokenKind::kOpen}, token::TokenMode::kRead);
     }
     for (const Incarnation node : nodes) {
       if (state->writers.contains(node)) state->writers.at(node).is_dirty = false;
@@ -168,7 +168,7 @@ Task<Result<uint64_t>> SizeResolver::recall_delegations(LockedInode& inode, bool
     const SizeNotifier::Replies replies = co_await notifier_.notify_nodes(nodes, recall);
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
-    if (inode.get_size_state() != state) co_return make_error(EREMOTE);
+    if (inode.get_size_state() != state) co_return make_error(ClusterError::kNotMetanode);
     if (inode.record.generation() != generation && GYREFS_GUARD(size_generation)) {
       context_.count_event("probe_size_round_repeated");
       continue;
@@ -233,4 +233,4 @@ Task<Status> SizeResolver::commit_times(LockedInode& inode) {
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

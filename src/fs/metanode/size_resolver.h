@@ -4,7 +4,7 @@
 #include "fs/metanode/size_announcer.h"
 #include "fs/request_batcher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Keeps the exact size and times of a file at its metanode, without revoking a token. A writer either reports
 // a write before that returns, or holds a delegation, which is recalled when the values are needed.
@@ -44,4 +44,4 @@ class SizeResolver {
   RequestBatcher<Query> batcher_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -8,7 +8,7 @@
 #include "proto/size.pb.h"
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // What the metanode knows about a file's size and times beyond its object. It is volatile: a new metanode
 // rebuilds it from the holders of the open token. See docs/internals/sizes.md.
@@ -63,4 +63,4 @@ struct SizeState {
   Condition announcement_finished;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

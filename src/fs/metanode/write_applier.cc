@@ -4,7 +4,7 @@
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // A transaction takes no more requests once they amount to log_size divided by this.
@@ -23,7 +23,7 @@ WriteApplier::WriteApplier(const NodeContext& context, InodeOwner& owner, Compac
 Task<Status> WriteApplier::apply(Incarnation caller, const proto::WriteBatchRequest& request) {
   const auto update = std::make_shared<Update>(Update{.caller = caller, .request = &request});
   const Status status = co_await batcher_.submit(request.inode(), update);
-  GYREFS_CHECK_INVARIANT(I11, get_error_number(status) != ENOSPC);
+  GYREFS_CHECK_INVARIANT(I11, !has_error(status, ENOSPC));
   if (!status.ok()) co_return status;
   context_.count_event("metanode_batch_count");
   co_return update->status;
@@ -68,7 +68,7 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     const bool is_append = record.kind() == proto::WriteRecord::APPEND;
     // The sender may have died before it freed the extents of an append that was refused.
     const bool is_refused = GYREFS_GUARD(refused_append_replay) && is_append &&
-                            record.sequence() == sender.request_sequence() && sender.error_number() != 0;
+                            record.sequence() == sender.request_sequence() && sender.error_code() != 0;
     if (record.sequence() <= (is_append ? sender.request_sequence() : sender.write_sequence()) &&
         !is_refused && GYREFS_GUARD(write_sequence)) {
       context_.count_event("probe_duplicate_write_record");
@@ -93,4 +93,4 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
   co_return Status();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

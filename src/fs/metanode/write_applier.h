@@ -4,7 +4,7 @@
 #include "fs/metanode/inode_owner.h"
 #include "fs/request_batcher.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // Applies the write batches of all nodes at the metanode. Concurrent batches share a transaction, which
 // visits the block map in key order: alone, each update of an interleaved writer would touch another leaf.
@@ -43,4 +43,4 @@ class WriteApplier {
   RequestBatcher<Update> batcher_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -12,7 +12,7 @@ namespace gyrefs::fuse {
 // The daemon's side of the supervisor process, which empties the kernel's caches when the lease ends or the
 // daemon exits. It starts that process, restarts it, and empties the caches too, so that either of the two
 // may be stopped. Event loop only. See docs/internals/supervisor.md.
-class Supervisor : public LeaseListener {
+class Supervisor : public cluster::LeaseListener {
  public:
   // `read_backlog` is called when the process has forwarded requests, and `on_renewal` before a renewed lease
   // is used.

@@ -115,7 +115,7 @@ class SupervisorProcess {
   }
 
   const SupervisorArguments arguments_;
-  const LeaseTiming timing_;
+  const cluster::LeaseTiming timing_;
   const std::shared_ptr<SharedState> state_;
   const std::unique_ptr<char[]> memory_;
   const std::span<char> buffer_;

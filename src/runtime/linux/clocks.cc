@@ -9,7 +9,7 @@
 #include <x86intrin.h>
 #endif
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 constexpr Duration kCalibrationInterval = 100ms;
@@ -98,4 +98,4 @@ std::vector<ReferenceClock> open_reference_clocks() {
   return clocks;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

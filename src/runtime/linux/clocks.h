@@ -2,7 +2,7 @@
 
 #include "runtime/pause_detector.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Returns the time of CLOCK_BOOTTIME, which includes a suspend. Thread-safe.
 TimePoint get_boot_time();
@@ -29,4 +29,4 @@ class CalibratedCounter {
 // counter and the real-time clock. docs/internals/membership.md says which pauses each of them shows.
 std::vector<ReferenceClock> open_reference_clocks();
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

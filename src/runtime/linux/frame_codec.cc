@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 uint32_t compute_descriptor_checksum(const FrameDescriptor& descriptor, uint32_t frame_index) {
@@ -162,4 +162,4 @@ Status FrameDecoder::verify_sectors(size_t byte_count) const {
   return {};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -11,7 +11,7 @@
 #include "runtime/network.h"
 
 // A frame on a byte stream is a FrameDescriptor, the header, and the payload.
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 struct FrameDescriptor {
   boost::endian::little_uint32_t header_size;
@@ -78,4 +78,4 @@ class FrameDecoder {
   Frame frame_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -3,7 +3,7 @@
 #include <array>
 #include <boost/asio/post.hpp>
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 struct IoRing::Operation {
   Semaphore::Permit permit;
@@ -89,4 +89,4 @@ void IoRing::wait_for_completions() {
   });
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

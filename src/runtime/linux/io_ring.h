@@ -8,7 +8,7 @@
 #include "runtime/linux/event_loop.h"
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // An io_uring on the event loop. The operations of one turn are submitted with one system call.
 class IoRing : public std::enable_shared_from_this<IoRing> {
@@ -40,4 +40,4 @@ class IoRing : public std::enable_shared_from_this<IoRing> {
   bool is_submission_scheduled_ = false;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

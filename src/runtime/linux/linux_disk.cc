@@ -11,7 +11,7 @@
 #include "base/range_set.h"
 #include "runtime/linux/io_ring.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // The lock of a killed process lasts until the kernel has completed its I/O.
@@ -223,4 +223,4 @@ Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string
                                      use_direct_io);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

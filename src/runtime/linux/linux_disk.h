@@ -6,7 +6,7 @@
 #include "runtime/disk.h"
 #include "runtime/linux/linux_runtime.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Creates a zeroed file with `size` bytes preallocated, durably. Fails with EEXIST if `path` exists.
 // `size` is a positive multiple of kSectorSize.
@@ -16,4 +16,4 @@ Status create_disk_file(const std::string& path, uint64_t size);
 // already open. Every error message names `path`.
 Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string& path, bool use_direct_io);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -13,7 +13,7 @@
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/tcp_network.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // A request passes through several coroutines. They all run before the loop submits I/O and polls.
@@ -130,4 +130,4 @@ asio::io_context& get_io_context(Runtime& runtime) {
   return dynamic_cast<LinuxRuntime&>(runtime).get_event_loop().get_context();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -6,7 +6,7 @@
 #include "runtime/combinators.h"
 #include "runtime/network.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // The Runtime of a real process. Its event loop runs on the thread that calls run.
 // Every TaskGroup, Connection, Listener and Disk that uses it is destroyed before it.
@@ -61,4 +61,4 @@ class LinuxRuntime final : public Runtime {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

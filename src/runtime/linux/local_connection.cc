@@ -4,7 +4,7 @@
 
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 struct Pipe {
@@ -58,4 +58,4 @@ std::pair<std::unique_ptr<Connection>, std::unique_ptr<Connection>> create_local
   return {std::make_unique<LocalConnection>(first, second), std::make_unique<LocalConnection>(second, first)};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

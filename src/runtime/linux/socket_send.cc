@@ -10,7 +10,7 @@
 
 #include "base/types.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // Carries page references from memory to a socket.
@@ -57,4 +57,4 @@ ssize_t send_vectors(int socket, const SendVectors& bytes) {
   return sendmsg(socket, &message, MSG_NOSIGNAL | (bytes.has_more ? MSG_MORE : 0));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -4,7 +4,7 @@
 
 #include <span>
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 struct SendVectors {
   std::span<iovec> vectors;
@@ -18,4 +18,4 @@ struct SendVectors {
 // Thread-safe. A zero-copy send to a closed connection raises SIGPIPE, which the thread must block or ignore.
 ssize_t send_vectors(int socket, const SendVectors& bytes);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

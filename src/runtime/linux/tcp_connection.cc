@@ -12,7 +12,7 @@
 #include "runtime/linux/frame_codec.h"
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // Reading stops while this much waits for receive.
@@ -238,4 +238,4 @@ std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, L
                                          std::move(peer_host));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

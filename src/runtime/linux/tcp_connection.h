@@ -3,10 +3,10 @@
 #include "runtime/linux/event_loop.h"
 #include "runtime/network.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // Takes ownership of `socket`, which is a connected, non-blocking TCP socket.
 std::unique_ptr<Connection> create_tcp_connection(EventLoop& loop, int socket, Lane lane,
                                                   std::string peer_host);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -8,7 +8,7 @@
 #include "runtime/linux/local_connection.h"
 #include "runtime/linux/tcp_connection.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 using Endpoint = asio::ip::tcp::endpoint;
@@ -189,9 +189,9 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
     }
     status = socket.status();
     // Clients would reach the owner of this endpoint, and not a listener on a later one.
-    if (get_error_number(status) == EADDRINUSE) break;
+    if (has_error(status, EADDRINUSE)) break;
   }
-  return make_error(get_error_number(status),
+  return make_error(get_error_code(status),
                     "cannot listen on " + address.to_string() + ": " + std::string(status.message()));
 }
 
@@ -210,4 +210,4 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address, L
   co_return status;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

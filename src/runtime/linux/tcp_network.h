@@ -6,7 +6,7 @@
 #include "runtime/network.h"
 #include "runtime/runtime.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 // A connection starts with a preamble from the client that names its lane. A connection to the address of one
 // of this object's own listeners bypasses the kernel.
@@ -25,4 +25,4 @@ class TcpNetwork final : public Network {
   std::map<Address, TcpListener*> listeners_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

@@ -109,6 +109,10 @@ TEST(ResultTest, PropagatesErrorNumberAndMessage) {
   EXPECT_EQ(get_error_number(status), ENOSPC);
   EXPECT_EQ(status.message(), "full");
   EXPECT_EQ(get_error_number(Status()), 0);
+  const Status redirect = make_error(ClusterError::kNotMetanode);
+  EXPECT_TRUE(has_error(redirect, ClusterError::kNotMetanode));
+  EXPECT_FALSE(has_error(redirect, EIO));
+  EXPECT_EQ(get_error_number(redirect), EIO);
   EXPECT_EQ(get_error_number(absl::InternalError("no errno value")), EIO);
 }
 

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 Config make_block_config(const BlockClusterOptions& options) {
   Config config{.cluster_name = "test", .fault_tolerance = options.fault_tolerance};
@@ -35,7 +35,8 @@ BlockCluster::~BlockCluster() {
 
 Task<> BlockCluster::run_server(Environment environment, DiskId disk_id) {
   Server& server = servers[disk_id];
-  const auto rpc_server = RpcServer::create(environment, environment.config.block_servers[disk_id].address);
+  const auto rpc_server =
+      rpc::RpcServer::create(environment, environment.config.block_servers[disk_id].address);
   CO_ASSERT_OK(rpc_server);
   const auto block_server = co_await BlockServer::open(environment, **rpc_server, server.disk, disk_id);
   server.exit_status = block_server.status();
@@ -83,4 +84,4 @@ size_t BlockCluster::corrupt_bytes(DiskId disk_id, std::string_view bytes) {
   return copy_count;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "block/block_client.h"
-#include "block/block_server.h"
-#include "block/versioned_client.h"
+#include "block/client/block_client.h"
+#include "block/client/versioned_client.h"
+#include "block/server/block_server.h"
 #include "simulator/assertions.h"
 #include "simulator/simulator.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 
 struct BlockClusterOptions {
   uint64_t seed = 1;
@@ -22,7 +22,7 @@ struct BlockClients {
   BlockClients(const Environment& environment, Incarnation incarnation)
       : rpc(environment, incarnation), sectors(environment, rpc), blocks(environment, rpc) {}
 
-  RpcClient rpc;
+  rpc::RpcClient rpc;
   BlockClient sectors;
   VersionedClient blocks;
 };
@@ -64,4 +64,4 @@ inline BlockKey make_object_key(uint64_t owner, uint64_t index = 0) {
   return {KeySpace::kObject, owner, index};
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::block

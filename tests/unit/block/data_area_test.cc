@@ -1,7 +1,7 @@
 #include "block_cluster.h"
 #include "simulator/disabled_guard.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 Buffer make_sectors(char fill, uint64_t sector_count = 1) {
@@ -121,7 +121,7 @@ TEST_P(DataAreaTest, FailsOnPausedServerAndHungDiskButNotOnSlowDisk) {
   server_.disk.get_options() = {.minimum_latency = 10min, .maximum_latency = 10min};
   EXPECT_ERROR(ETIMEDOUT, write(0, make_sectors('a')));
   server_.process.pause();
-  EXPECT_ERROR(ECONNRESET, read(0));
+  EXPECT_ERROR(ClusterError::kUnreachable, read(0));
 }
 
 TEST_P(DataAreaTest, FailedSyncStopsTheServer) {
@@ -173,8 +173,8 @@ TEST_P(DataAreaTest, ServesOnlyTheClusterRecordWithoutALease) {
   restart_server();
   simulator_.run_for(2s);
   VersionedClient& blocks = cluster_.clients.blocks;
-  EXPECT_ERROR(EAGAIN, write(0, make_sectors('a')));
-  EXPECT_ERROR(EAGAIN, read(0));
+  EXPECT_ERROR(ClusterError::kUnavailable, write(0, make_sectors('a')));
+  EXPECT_ERROR(ClusterError::kUnavailable, read(0));
   EXPECT_ANY_THROW(simulator_.run(blocks.read(make_object_key(1)), 10s));
   EXPECT_OK(simulator_.run(blocks.write_reserved({KeySpace::kClusterRecord}, {1, 1}, "record")));
 
@@ -187,8 +187,8 @@ TEST_P(DataAreaTest, DoesNotAcknowledgeAWriteThatOutlastsTheLease) {
   cluster_.lease_duration = 1s;
   restart_server();
   server_.disk.get_options() = {.minimum_latency = 1s, .maximum_latency = 1s};
-  EXPECT_ERROR(EAGAIN, write(0, make_sectors('a')));
+  EXPECT_ERROR(ClusterError::kUnavailable, write(0, make_sectors('a')));
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

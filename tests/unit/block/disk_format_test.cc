@@ -4,7 +4,7 @@
 #include "block/placement.h"
 #include "block_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 class DiskFormatTest : public testing::Test {
@@ -24,7 +24,8 @@ class DiskFormatTest : public testing::Test {
   Simulator simulator_{1, make_block_config({.server_count = 4})};
   Config& config_ = simulator_.get_config();
   SimulatedDisk& disk_ = simulator_.add_disk(16 * kMiB);
-  std::unique_ptr<RpcServer> server_ = *RpcServer::create(simulator_.get_environment(), {"driver", 0});
+  std::unique_ptr<rpc::RpcServer> server_ =
+      *rpc::RpcServer::create(simulator_.get_environment(), {"driver", 0});
 };
 
 TEST_F(DiskFormatTest, FormatRefusesExistingData) {
@@ -137,4 +138,4 @@ TEST(PlacementTest, ReplicasAreInDistinctGroupsAndUseEveryDisk) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

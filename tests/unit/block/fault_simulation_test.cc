@@ -3,7 +3,7 @@
 #include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 // Checks the registers for linearizability under random faults. Each owner has one writer, which overwrites a
@@ -244,4 +244,4 @@ TEST(FaultSimulationTest, DetectsInjectedBugs) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -1,9 +1,9 @@
-#include "block/metadata_store.h"
+#include "block/server/metadata_store.h"
 
 #include "block_cluster.h"
 #include "simulator/seeds.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 // Concurrent writers fill the store to its limit, and lose power at random times.
@@ -134,4 +134,4 @@ TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByGeneration) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -1,8 +1,8 @@
 #include "block/disk_layout.h"
-#include "block/superblock.h"
+#include "block/server/superblock.h"
 #include "block_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 constexpr std::array kSuperblockOffsets{DiskLayout::kSuperblockOffset, DiskLayout::kBackupSuperblockOffset};
@@ -45,4 +45,4 @@ TEST(MigrationTest, SurvivesPowerLossAtAnyPoint) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -3,7 +3,7 @@
 #include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 // Writers overwrite their own sectors with logged and direct writes, while the server crashes. Versioned
@@ -178,4 +178,4 @@ TEST_F(SectorLogTest, FailedWriteBackStopsTheServerAndLosesNothing) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -2,7 +2,7 @@
 #include "block_cluster.h"
 #include "proto/block.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::block {
 namespace {
 
 const BlockKey kKey = make_object_key(1);
@@ -185,7 +185,7 @@ TEST_F(LostCopyTest, LossBeyondTheFaultToleranceIsRememberedAcrossLaterWipes) {
     cluster_.restart_with_snapshot(disk, {});
     wait_until_caught_up();
     const auto status = simulator_.run(cluster_.clients.rpc.call<proto::BlockServerStatusReply>(
-        Peer{simulator_.get_config().block_servers[disk].address}, proto::BlockServerStatusRequest()));
+        rpc::Peer{simulator_.get_config().block_servers[disk].address}, proto::BlockServerStatusRequest()));
     EXPECT_TRUE(status.value().has_metadata_loss());
   }
 }
@@ -312,8 +312,8 @@ TEST_F(VersionedBlocksTest, PromiseSurvivesPowerLossAndSuccessiveWipes) {
     wait_until_caught_up();
     cluster_.restart_with_snapshot(disk, {});
   }
-  EXPECT_ERROR(EBUSY, simulator_.run(blocks_.write_reserved(key, {1, 2}, "stale")));
-  EXPECT_ERROR(EBUSY, simulator_.run(blocks_.reserve(key, {1, 5}, highest)));
+  EXPECT_ERROR(ClusterError::kSuperseded, simulator_.run(blocks_.write_reserved(key, {1, 2}, "stale")));
+  EXPECT_ERROR(ClusterError::kSuperseded, simulator_.run(blocks_.reserve(key, {1, 5}, highest)));
   EXPECT_EQ(highest, (Version{2, 0}));
   EXPECT_OK(simulator_.run(blocks_.write_reserved(key, {2, 1}, "second")));
   EXPECT_EQ(read(key).value, "second");
@@ -343,4 +343,4 @@ TEST(ClusterSizeTest, SingleServerStoresLargestValueAndNeverReturnsAnOlderOne) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::block

@@ -6,7 +6,7 @@
 
 #include "temporary_file.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 using testing::HasSubstr;
@@ -115,4 +115,4 @@ TEST(ConfigFileTest, RejectsMissingParts) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -6,7 +6,7 @@
 
 #include "temporary_file.h"
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 TEST(ProcessIdentityTest, DetectsReusedPid) {
@@ -46,4 +46,4 @@ TEST(ProcessIdentityTest, FollowsPauseAndDeath) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 using testing::HasSubstr;
@@ -46,4 +46,4 @@ TEST(PrometheusFormatTest, HasCumulativeHistogramBuckets) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

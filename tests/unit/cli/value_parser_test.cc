@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace gyrefs {
+namespace gyrefs::cli {
 namespace {
 
 TEST(ValueParserTest, ParsesSizes) {
@@ -45,4 +45,4 @@ TEST(ValueParserTest, ParsesAddresses) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cli

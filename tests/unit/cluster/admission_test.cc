@@ -1,6 +1,6 @@
 #include "cluster_scenario.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class AdmissionTest : public ClusterScenario {
@@ -22,7 +22,7 @@ class AdmissionTest : public ClusterScenario {
   // Joins another mount with the name and host of node_.
   Task<> join_sibling(size_t& joined_count) {
     const Environment environment = node_.get_process().get_environment();
-    const auto server = RpcServer::create(environment, {node_.get_host(), 0}).value();
+    const auto server = rpc::RpcServer::create(environment, {node_.get_host(), 0}).value();
     const auto membership = co_await join_cluster(environment, *server, node_.get_host(), MemberRole::kNode);
     ++joined_count;
     co_await wait_forever();
@@ -107,4 +107,4 @@ TEST_P(AdmissionTest, MountsWithOneNameFailTogetherOnce) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 
 #include "invariant_checker.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // A running cluster with three managers and three nodes, under an InvariantChecker. The parameter is the
 // seed.
@@ -52,4 +52,4 @@ class ClusterScenario : public testing::TestWithParam<uint64_t> {
 
 inline const auto kScenarioSeeds = testing::Range<uint64_t>(1, 11);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

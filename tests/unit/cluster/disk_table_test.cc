@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "cluster/block_server_role.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/view_codec.h"
@@ -8,7 +8,7 @@
 #include "simulator/assertions.h"
 #include "simulator/disabled_guard.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 using Change = proto::ChangeDiskRequest;
@@ -51,7 +51,7 @@ class DiskTableTest : public ClusterScenario {
       const Environment environment{base.runtime, base.tasks,  server_config_,
                                     base.metrics, base.logger, base.disk_directory};
       const auto server =
-          RpcServer::create(environment, server_config_.block_servers[config_index].address).value();
+          rpc::RpcServer::create(environment, server_config_.block_servers[config_index].address).value();
       exit_status_ = co_await run_block_server(environment, *server, disk, config_index);
     });
     checker_.run_for(3s);
@@ -62,8 +62,8 @@ class DiskTableTest : public ClusterScenario {
     MemberProcess& node = cluster_.get_node(0);
     DiskDirectory empty_directory;
     const Environment base = node.get_context().environment;
-    BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
-                       node.get_membership().get_rpc_client());
+    block::BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
+                              node.get_membership().get_rpc_client());
     return node.get_process().run(client.read_sectors(disk, 0, 1)).status();
   }
 
@@ -86,7 +86,7 @@ class DiskTableTest : public ClusterScenario {
     ClusterScenario::TearDown();
   }
 
-  RpcClient rpc_{simulator_.get_environment(), kNoIncarnation};
+  rpc::RpcClient rpc_{simulator_.get_environment(), kNoIncarnation};
   Config server_config_;
   SimulatedProcess* server_ = nullptr;
   std::optional<Status> exit_status_;
@@ -149,7 +149,7 @@ TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
   checker_.run_for(20s);
   EXPECT_EQ(get_exit_message(), "running");
   EXPECT_TRUE(checker_.get_view().disks[2].is_up);
-  EXPECT_EQ(get_error_number(read_with_config(simulator_.get_config(), 2)), ECONNRESET);
+  EXPECT_EQ(get_error_code(read_with_config(simulator_.get_config(), 2)), ClusterError::kUnreachable);
 
   // The record and the votes now depend on the replacement.
   cluster_.get_block_server(1).crash();
@@ -168,8 +168,8 @@ TEST_P(DiskTableTest, RequestForAnotherDiskIsRefused) {
   Config config = simulator_.get_config();
   std::swap(config.block_servers[0].address, config.block_servers[1].address);
   EXPECT_OK(read_with_config(config, 2));
-  EXPECT_EQ(get_error_number(read_with_config(config, 0)), ECONNRESET);
+  EXPECT_EQ(get_error_code(read_with_config(config, 0)), ClusterError::kUnreachable);
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

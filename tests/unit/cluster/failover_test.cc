@@ -1,6 +1,6 @@
 #include "cluster_scenario.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class FailoverTest : public ClusterScenario {
@@ -151,4 +151,4 @@ TEST_P(FailoverTest, LeaderCommitsNeverReturnToAFollower) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 Duration InvariantChecker::run_until(const std::function<bool()>& predicate, Duration time_limit) {
   const TimePoint start_time = simulator_.get_time();
@@ -77,10 +77,10 @@ void InvariantChecker::check_members() {
 
 Task<> InvariantChecker::check_block_server_refusal(Incarnation incarnation, DiskId disk) {
   const Environment environment = simulator_.get_environment();
-  RpcClient rpc(environment, incarnation);
-  BlockClient client(environment, rpc);
+  rpc::RpcClient rpc(environment, incarnation);
+  block::BlockClient client(environment, rpc);
   const Status status = co_await client.write_sectors(disk, 0, Buffer::allocate_zeroed(kSectorSize));
   require(!status.ok(), "a block server accepts a fenced incarnation", incarnation);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 
 #include "fixtures/cluster_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 
 // Checks the contracts of ClusterView and Membership after every event of a simulation.
 class InvariantChecker {
@@ -37,4 +37,4 @@ class InvariantChecker {
   TaskGroup tasks_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -1,6 +1,6 @@
 #include "cluster_scenario.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class LeaseChangeTest : public ClusterScenario {
@@ -45,4 +45,4 @@ TEST_P(LeaseChangeTest, LongerLeaseNeedsNoExtraWait) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -1,10 +1,10 @@
 // The end of a lease on the holder's side: its listener, and machines whose clock has stood still.
 
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "cluster_scenario.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 struct RecordingLeaseListener : LeaseListener {
@@ -79,9 +79,9 @@ TEST_P(LeaseEndTest, PausedBlockServerRefusesANodeThatWasFencedMeanwhile) {
   ASSERT_GE(checker_.get_view().get_state(incarnation_), MemberState::kFenced);
   server.resume_machine(PauseVisibility::kWallClock);
   simulator_.run([&]() -> Task<> {
-    RpcClient rpc(simulator_.get_environment(), incarnation_);
-    BlockClient client(simulator_.get_environment(), rpc);
-    EXPECT_ERROR(EAGAIN,
+    rpc::RpcClient rpc(simulator_.get_environment(), incarnation_);
+    block::BlockClient client(simulator_.get_environment(), rpc);
+    EXPECT_ERROR(ClusterError::kUnavailable,
                  co_await client.write_sectors(kDiskCount - 1, 0, Buffer::allocate_zeroed(kSectorSize)));
   });
 }
@@ -101,4 +101,4 @@ TEST_P(LeaseEndTest, StepsOfTheWallClockExpelNobody) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 
 #include "fixtures/cluster_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 // The table of a leader whose view has just expelled `expelled_`.
@@ -58,4 +58,4 @@ TEST_F(LeaseTableTest, BlockServerGetsNoLeaseBeforeItHasAppliedTheFence) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -4,7 +4,7 @@
 #include "proto/cluster.pb.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class MembershipTest : public ClusterScenario {
@@ -87,13 +87,13 @@ TEST_P(MembershipTest, CallMemberEndsWhenTheTargetIsExpelled) {
   EXPECT_OK(run_call(caller, target));
   cluster_.get_node(1).get_process().pause();
   checker_.run_for(8s);
-  EXPECT_ERROR(ECONNRESET, run_call(caller, target));
+  EXPECT_ERROR(ClusterError::kUnreachable, run_call(caller, target));
   EXPECT_NE(caller.get_membership().get_view().get_state(target), MemberState::kActive);
 
   const TimePoint start_time = simulator_.get_time();
-  EXPECT_ERROR(ECONNRESET, run_call(caller, target));
+  EXPECT_ERROR(ClusterError::kUnreachable, run_call(caller, target));
   EXPECT_GT(simulator_.get_time(), start_time);
-  EXPECT_ERROR(ECONNRESET, run_call(caller, 1000));
+  EXPECT_ERROR(ClusterError::kUnreachable, run_call(caller, 1000));
 }
 
 TEST_P(MembershipTest, CallMemberWaitsForANewerView) {
@@ -107,7 +107,7 @@ TEST_P(MembershipTest, CallMemberWaitsForANewerView) {
 
 TEST_P(MembershipTest, AdministratorFetchesTheViewAndExpelsAMember) {
   const Environment environment = simulator_.get_environment();
-  RpcClient rpc(environment, kNoIncarnation);
+  rpc::RpcClient rpc(environment, kNoIncarnation);
   const Result<ClusterView> view = simulator_.run(fetch_cluster_view(environment, rpc));
   ASSERT_OK(view);
   EXPECT_EQ(*view, checker_.get_view());
@@ -158,4 +158,4 @@ TEST(ClusterScaleTest, ManyNodesJoinInFewCommitsAndIdleCheaply) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

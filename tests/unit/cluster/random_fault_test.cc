@@ -4,7 +4,7 @@
 #include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 constexpr double kMaxClockDrift = 0.03;
@@ -150,4 +150,4 @@ TEST_P(InjectedBugTest, IsDetected) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

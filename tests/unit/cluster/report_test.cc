@@ -1,6 +1,6 @@
 #include "cluster_scenario.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class ReportTest : public ClusterScenario {
@@ -102,4 +102,4 @@ TEST_P(ReportTest, StallIsExcusedDuringAndAfterABlockServerOutage) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

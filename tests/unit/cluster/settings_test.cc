@@ -4,7 +4,7 @@
 #include "cluster/settings_check.h"
 #include "cluster_scenario.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 class SettingsTest : public ClusterScenario {
@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SettingsTest, testing::Range<uint64_t>(1, 4));
 
 TEST_P(SettingsTest, ProcessThatSkipsTheCheckNeitherJoinsNorLeads) {
   const Environment environment = make_misconfigured_environment();
-  const auto server = RpcServer::create(environment, {"driver", 0}).value();
+  const auto server = rpc::RpcServer::create(environment, {"driver", 0}).value();
   const ClusterManager manager(environment, *server, "driver");
   const Incarnation next_incarnation = checker_.get_view().next_incarnation;
   const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
@@ -51,7 +51,7 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
   };
   // Only two of four groups remain, which have two of the three replicas of the cluster record.
   const std::vector<DiskId> replicas =
-      get_replica_set(config_, kClusterRecordKey.space, kClusterRecordKey.owner);
+      block::get_replica_set(config_, kClusterRecordKey.space, kClusterRecordKey.owner);
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
     if (disk != replicas[0] && disk != replicas[1]) cluster_.get_block_server(disk).crash();
   }
@@ -67,4 +67,4 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

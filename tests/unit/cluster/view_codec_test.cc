@@ -3,7 +3,7 @@
 #include "cluster/token_shards.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::cluster {
 namespace {
 
 ClusterView make_view() {
@@ -85,4 +85,4 @@ TEST(TokenShardsTest, ShardsHaveNoServerWithoutAnActiveManager) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::cluster

@@ -1,6 +1,6 @@
 #include "file_system_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // `relay_` and `sender_` form a group, and `sender_` has been told that the file is congested.
@@ -88,7 +88,7 @@ TEST_F(AppendRelayTest, AppendKeepsItsExtentsIfItFailsAfterTheRelayHasDeliveredI
 TEST_F(AppendRelayTest, RelayedAppendOfAnExpelledSenderIsRefused) {
   const Incarnation sender = sender_.get_incarnation();
   sender_.get_process().crash();
-  wait_until([&] { return get_view().get_state(sender) == MemberState::kRecovered; });
+  wait_until([&] { return get_view().get_state(sender) == cluster::MemberState::kRecovered; });
   proto::AppendGroupRequest request;
   request.set_inode(inode_);
   proto::AppendGroupRequest::Entry& entry = *request.add_entries();
@@ -106,4 +106,4 @@ TEST_F(AppendRelayTest, RelayedAppendOfAnExpelledSenderIsRefused) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

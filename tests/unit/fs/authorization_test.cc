@@ -6,7 +6,7 @@
 
 #include "file_system_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 constexpr uint32_t kOwnerId = 1001;
@@ -40,7 +40,7 @@ Credentials remove_privileges(Credentials caller) {
   return caller;
 }
 
-MATCHER_P(HasError, error_number, "") { return get_error_number(get_status(arg)) == error_number; }
+MATCHER_P(HasError, code, "") { return has_error(arg, code); }
 MATCHER_P(HasMode, mode, "") { return arg.ok() && (arg->mode & ALLPERMS) == static_cast<uint32_t>(mode); }
 
 class AuthorizationTest : public testing::Test {
@@ -196,13 +196,14 @@ TEST_F(AuthorizationTest, ApprovalHoldsOnlyForTheApprovedPermissions) {
   Credentials caller = remove_privileges(other_);
   caller.approvals[directory.inode] = get_permissions(directory);
   EXPECT_OK(check_entry_creation(caller, directory));
-  EXPECT_THAT(check_entry_creation(caller, make_directory(01750)), HasError(kIncompleteCredentialsError));
-  EXPECT_THAT(check_entry_removal(caller, directory, file), HasError(kIncompleteCredentialsError));
+  EXPECT_THAT(check_entry_creation(caller, make_directory(01750)),
+              HasError(ClusterError::kIncompleteCredentials));
+  EXPECT_THAT(check_entry_removal(caller, directory, file), HasError(ClusterError::kIncompleteCredentials));
   caller.approvals[file.inode] = get_permissions(file);
   EXPECT_OK(check_entry_removal(caller, directory, file));
   EXPECT_OK(authorize_attribute_changes(caller, file, {.mode = 0}));
   EXPECT_THAT(authorize_attribute_changes(caller, make_file(0600, 0), {.mode = 0}),
-              HasError(kIncompleteCredentialsError));
+              HasError(ClusterError::kIncompleteCredentials));
 }
 
 // Returns the error number or the negated mode of each kind of operation.
@@ -213,10 +214,11 @@ std::vector<int> evaluate_operations(const Credentials& caller, uint32_t mode) {
   for (const Status& status :
        {check_open(caller, file, O_RDONLY), check_open(caller, file, O_RDWR), check_link_source(caller, file),
         check_entry_removal(caller, directory, file), check_extended_attribute_change(caller, directory)}) {
-    results.push_back(get_error_number(status));
+    results.push_back(get_error_code(status).get_value());
   }
   const auto add_result = [&](const Result<Permissions>& result) {
-    results.push_back(result.ok() ? -static_cast<int>(result->mode) : get_error_number(result.status()));
+    results.push_back(result.ok() ? -static_cast<int>(result->mode)
+                                  : get_error_code(result.status()).get_value());
   };
   add_result(compute_new_permissions(caller, directory, S_IFREG | 02755));
   for (const AttributeChanges& changes : {AttributeChanges{.mode = 02755},
@@ -238,8 +240,8 @@ TEST_F(AuthorizationTest, ResultWithoutPrivilegesHoldsForAllPrivileges) {
                                         Credentials{.user_id = user_id, .group_id = user_id}}) {
         const std::vector<int> expected = evaluate_operations(caller, mode);
         for (size_t index = 0; index < results.size(); ++index) {
-          ASSERT_NE(expected[index], kIncompleteCredentialsError);
-          if (results[index] == kIncompleteCredentialsError) continue;
+          ASSERT_NE(ErrorCode(expected[index]), ClusterError::kIncompleteCredentials);
+          if (ErrorCode(results[index]) == ClusterError::kIncompleteCredentials) continue;
           ASSERT_EQ(results[index], expected[index])
               << "operation " << index << ", mode " << std::oct << mode;
           ++complete_result_count;
@@ -307,11 +309,11 @@ TEST_F(MetanodeAuthorizationTest, RequestIsRepeatedWithThePrivilegesThatItLacked
   change_attributes(kRootInode, {.mode = 0770, .group_id = kGroupId});
   const Credentials member = make_caller(kOwnerId, {kGroupId});
   EXPECT_THAT(create(kRootInode, "file", S_IFREG, remove_privileges(member)),
-              HasError(kIncompleteCredentialsError));
+              HasError(ClusterError::kIncompleteCredentials));
   EXPECT_THAT(create(kRootInode, "file", S_IFREG, other_), HasError(EACCES));
   EXPECT_OK(create(kRootInode, "file", S_IFREG, member));
   EXPECT_THAT(create(kRootInode, "file", S_IFREG, other_), HasError(EEXIST));
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,15 +4,16 @@
 
 #include "fsck/fsck.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 TestNode::TestNode(SimulatedProcess& process) : process_(process) {
   process.start([this](Environment environment) -> Task<> {
     const auto server = create_server(process_);
-    Node node(environment, *server, get_host(), MemberRole::kNode, [this](NodeInstance& instance) -> Task<> {
-      instance_ = &instance;
-      co_return;
-    });
+    Node node(environment, *server, get_host(), cluster::MemberRole::kNode,
+              [this](NodeInstance& instance) -> Task<> {
+                instance_ = &instance;
+                co_return;
+              });
     co_await node.wait_until_ready();
     node_ = &node;
     co_await wait_forever();
@@ -49,9 +50,9 @@ FileHandle TestNode::get_handle(InodeId inode, OpenMode mode) {
 }
 
 std::string TestNode::exchange_root_block(InodeId inode, const std::string& value) {
-  VersionedStore& blocks = instance_->get_context().blocks;
-  const BlockKey key{KeySpace::kObject, inode, 0};
-  const VersionedValue previous = process_.run(blocks.read(key));
+  block::VersionedStore& blocks = instance_->get_context().blocks;
+  const block::BlockKey key{block::KeySpace::kObject, inode, 0};
+  const block::VersionedValue previous = process_.run(blocks.read(key));
   process_.run(blocks.write(key, {previous.version.epoch, previous.version.counter + 1}, value));
   return previous.value.value_or("");
 }
@@ -81,7 +82,7 @@ void FileSystemFixture::wait_until(const std::function<bool()>& predicate) {
     throw std::runtime_error("the condition is still false after 60 s");
 }
 
-const ClusterView& FileSystemFixture::get_view() const {
+const cluster::ClusterView& FileSystemFixture::get_view() const {
   return nodes_.back().get_instance().get_context().membership.get_view();
 }
 
@@ -93,7 +94,9 @@ SimulatedProcess& FileSystemFixture::get_leader() const {
 std::vector<std::string> FileSystemFixture::run_fsck() {
   for (TestNode& node : nodes_) node.shut_down();
   const auto server = create_server(simulator_.get_driver());
-  return simulator_.run(check_file_system(simulator_.get_environment(), *server), 10min).value().problems;
+  return simulator_.run(fsck::check_file_system(simulator_.get_environment(), *server), 10min)
+      .value()
+      .problems;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

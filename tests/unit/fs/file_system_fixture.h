@@ -9,7 +9,7 @@
 #include "simulation/simulated_cluster.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 
 // A node process. Its methods run the simulation, and throw if an operation fails or takes over 60 s.
 class TestNode {
@@ -66,7 +66,7 @@ class FileSystemFixture : public testing::Test {
   // Throws if `predicate` is still false after 60 s.
   void wait_until(const std::function<bool()>& predicate);
   // Returns the view of the last node, which no test crashes.
-  const ClusterView& get_view() const;
+  const cluster::ClusterView& get_view() const;
   SimulatedProcess& get_leader() const;
   // Shuts the nodes down, and returns the problems that fsck finds.
   std::vector<std::string> run_fsck();
@@ -76,4 +76,4 @@ class FileSystemFixture : public testing::Test {
   std::deque<TestNode> nodes_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,8 +1,8 @@
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "file_system_fixture.h"
 #include "fs/inode_format.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 using testing::Contains;
@@ -27,15 +27,15 @@ class FsckTest : public FileSystemFixture {
 
   // Rewrites a stored object, without tokens.
   void edit_inode(InodeId id, const std::function<void(Contents&)>& edit) {
-    ObjectStore& store = editor_.get_instance().get_objects();
+    storage::ObjectStore& store = editor_.get_instance().get_objects();
     const auto rewrite = [&]() -> Task<> {
-      Object* object = (co_await store.open(id)).value();
+      storage::Object* object = (co_await store.open(id)).value();
       {
         const Mutex::Permit lock = co_await object->lock();
         Contents contents{parse_stored<proto::Inode>(object->get_header()).value(), {}};
-        Transaction transaction;
+        storage::Transaction transaction;
         const auto entries = co_await object->scan("", "\xff", 100);
-        for (const ObjectEntry& entry : entries.value()) {
+        for (const storage::ObjectEntry& entry : entries.value()) {
           contents.entries[entry.key] = entry.value;
           transaction.erase(*object, entry.key);
         }
@@ -91,9 +91,10 @@ TEST_F(FsckTest, DetectsReferenceToUnallocatedSpace) {
 }
 
 TEST_F(FsckTest, DetectsWrongChecksum) {
-  BlockClient blocks(editor_.get_instance().get_context(),
-                     editor_.get_instance().get_context().membership.get_rpc_client());
-  const uint64_t sector_count = get_data_sector_count(simulator_.get_config().block_servers[0].disk_size);
+  block::BlockClient blocks(editor_.get_instance().get_context(),
+                            editor_.get_instance().get_context().membership.get_rpc_client());
+  const uint64_t sector_count =
+      block::get_data_sector_count(simulator_.get_config().block_servers[0].disk_size);
   const Buffer garbage = Buffer::copy_from(std::string(kMiB, 'g'));
   for (uint64_t sector = 0; sector + kMiB / kSectorSize <= sector_count; sector += kMiB / kSectorSize) {
     ASSERT_OK(editor_.get_process().run(blocks.write_sectors(0, sector, garbage)));
@@ -102,8 +103,8 @@ TEST_F(FsckTest, DetectsWrongChecksum) {
 }
 
 TEST_F(FsckTest, DetectsDanglingEntry) {
-  VersionedStore& blocks = editor_.get_instance().get_context().blocks;
-  editor_.get_process().run(blocks.erase(KeySpace::kObject, first_, {{0, 1}}));
+  block::VersionedStore& blocks = editor_.get_instance().get_context().blocks;
+  editor_.get_process().run(blocks.erase(block::KeySpace::kObject, first_, {{0, 1}}));
   expect_problem(fmt::format("an entry refers to the missing inode {}", first_));
 }
 
@@ -123,10 +124,11 @@ TEST_F(FsckTest, DetectsMappingBeyondTheSize) {
 }
 
 TEST_F(FsckTest, DetectsLeakedPage) {
-  VersionedStore& blocks = editor_.get_instance().get_context().blocks;
-  editor_.get_process().run(blocks.write({KeySpace::kObject, first_, kGiB}, {get_view().epoch, 1}, "page"));
+  block::VersionedStore& blocks = editor_.get_instance().get_context().blocks;
+  editor_.get_process().run(
+      blocks.write({block::KeySpace::kObject, first_, kGiB}, {get_view().epoch, 1}, "page"));
   expect_problem(fmt::format("is a leaked page of object {}", first_));
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 #include "fs/client/file_reader.h"
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // Interleavings that random faults rarely reach. `metanode_` creates the file, and `observer_` never fails.
@@ -23,7 +23,7 @@ class InterleavingTest : public FileSystemFixture {
   void crash_and_recover(TestNode& node) {
     const Incarnation incarnation = node.get_incarnation();
     node.get_process().crash(CrashKind::kPowerLoss);
-    wait_until([&] { return get_view().get_state(incarnation) == MemberState::kRecovered; });
+    wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
   }
 
   SimulatedNetwork& network_ = simulator_.get_network();
@@ -82,7 +82,7 @@ TEST_F(InterleavingTest, BlockMapReplyThatAFlushHasOvertakenIsNotCached) {
   // The writer becomes the metanode, so its flush does not wait for the reply.
   NodeInstance& instance = writer_.get_instance();
   writer_.get_process().run(
-      instance.get_context().tokens.acquire({inode_, TokenKind::kMetanode}, TokenMode::kWrite));
+      instance.get_context().tokens.acquire({inode_, token::TokenKind::kMetanode}, token::TokenMode::kWrite));
   instance.get_inodes().get(inode_)->metanode = writer_.get_incarnation();
   close_and_flush(file);
   ASSERT_FALSE(data->has_value());
@@ -135,8 +135,8 @@ TEST_F(InterleavingTest, RelayedAppendOfARecoveredSenderIsRefused) {
   append.mutable_lease()->set_metanode(metanode_.get_incarnation());
   append.mutable_lease()->set_end_time((metanode_.get_process().get_time() + 1s).time_since_epoch().count());
   writer_.shut_down();
-  wait_until([&] { return get_view().get_state(entry.sender()) == MemberState::kRecovered; });
-  Membership& relay = observer_.get_instance().get_context().membership;
+  wait_until([&] { return get_view().get_state(entry.sender()) == cluster::MemberState::kRecovered; });
+  cluster::Membership& relay = observer_.get_instance().get_context().membership;
   ASSERT_OK(observer_.get_process().run(
       relay.call_member<proto::AppendGroupReply>(metanode_.get_incarnation(), request)));
   EXPECT_EQ(observer_.read_file(inode_), "");
@@ -146,19 +146,19 @@ TEST_F(InterleavingTest, AppendFollowsAWriteBelowTheSizeThatItSawBeforeATruncati
   metanode_.write(inode_, 0, "0123456789");
   ASSERT_EQ(writer_.read_file(inode_), "0123456789");
   const FileHandle file = metanode_.get_handle(inode_);
-  TokenClient& tokens = observer_.get_instance().get_context().tokens;
+  token::TokenClient& tokens = observer_.get_instance().get_context().tokens;
   // The first pin holds the truncation until the append has read the size. The second then holds the append.
-  TokenPin attribute_pin =
-      observer_.get_process().run(tokens.acquire({inode_, TokenKind::kAttributes}, TokenMode::kRead));
+  token::TokenPin attribute_pin = observer_.get_process().run(
+      tokens.acquire({inode_, token::TokenKind::kAttributes}, token::TokenMode::kRead));
   const auto truncation =
       metanode_.start([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 2}); });
   simulator_.run_for(10ms);
   const auto offset =
       metanode_.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("appended")); });
   simulator_.run_for(10ms);
-  std::optional<TokenPin> data_pin;
+  std::optional<token::TokenPin> data_pin;
   observer_.get_process().spawn(internal::store_result(
-      tokens.acquire({inode_, TokenKind::kData}, TokenMode::kWrite, {20, 30}), data_pin));
+      tokens.acquire({inode_, token::TokenKind::kData}, token::TokenMode::kWrite, {20, 30}), data_pin));
   simulator_.run_for(10ms);
   attribute_pin.reset();
   wait_until([&] { return truncation->has_value() && data_pin.has_value(); });
@@ -197,4 +197,4 @@ TEST_F(InterleavingTest, SizeOmitsAWriteThatIsLostWithItsWriter) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -4,7 +4,7 @@
 
 #include "file_system_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // `metanode_` is the metanode of the root directory and of the file, and `sender_` has a sample of its clock.
@@ -79,7 +79,7 @@ TEST_F(LateEffectTest, AppendThatOutlastsItsLeaseSucceedsAfterOneConfirmation) {
   const uint64_t confirmation_count = simulator_.get_counter_total("request_confirmation_count");
   observer_.get_process().pause();
   const auto offset = sender_.start(make_append("second"));
-  simulator_.run_for(LeaseTiming(simulator_.get_config()).request + 100ms);
+  simulator_.run_for(cluster::LeaseTiming(simulator_.get_config()).request + 100ms);
   observer_.get_process().resume();
   wait_until([&] { return offset->has_value(); });
   EXPECT_EQ((*offset)->value(), contents_.size() + 1);
@@ -125,7 +125,7 @@ TEST_F(LateEffectTest, RecoveryFreesTheExtentsOfARefusedAppend) {
   wait_until([&] { return simulator_.get_counter_total("probe_late_request_refused") == 1; });
   const Incarnation incarnation = sender_.get_incarnation();
   sender_.get_process().crash();
-  wait_until([&] { return get_view().get_state(incarnation) == MemberState::kRecovered; });
+  wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
   EXPECT_EQ(observer_.read_file(inode_), contents_);
 }
 
@@ -152,7 +152,8 @@ TEST_F(LateEffectTest, RevokedRequestIsRefusedBeforeItsDeadline) {
   RequestLeases& leases = metanode_.get_instance().get_context().request_leases;
   EXPECT_OK(metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease)));
   sender_.get_process().run(request.revoke());
-  EXPECT_ERROR(ECANCELED, metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease)));
+  EXPECT_ERROR(ClusterError::kRequestExpired,
+               metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease)));
 }
 
 TEST_F(LateEffectTest, DelayedDirectoryChangesHaveNoEffect) {
@@ -214,4 +215,4 @@ TEST_F(LateEffectTest, StatWaitsForAWriteThatTimedOutInTheLog) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,7 +1,7 @@
 #include "file_system_fixture.h"
 #include "proto/space.pb.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // A member that cannot renew its lease does not learn of its expulsion, and keeps its outdated state (I7).
@@ -15,14 +15,14 @@ class LeaseCheckTest : public FileSystemFixture {
 
   // Returns whether `peer` answers `request` within 5 s. Unlike call_member, it ignores the caller's view.
   template <typename Reply, typename Request>
-  bool is_answered(const Peer& peer, const Request& request) {
-    RpcClient rpc(simulator_.get_environment(), observer_.get_incarnation());
+  bool is_answered(const rpc::Peer& peer, const Request& request) {
+    rpc::RpcClient rpc(simulator_.get_environment(), observer_.get_incarnation());
     const auto reply =
         simulator_.run(run_with_timeout(simulator_.get_driver(), 5s, rpc.call<Reply>(peer, request)));
     return reply && reply->ok();
   }
 
-  Peer get_peer(Incarnation incarnation) const {
+  rpc::Peer get_peer(Incarnation incarnation) const {
     return {get_view().members.at(incarnation).address, incarnation};
   }
 
@@ -42,7 +42,7 @@ TEST_F(LeaseCheckTest, NodeDoesNotReadFromItsCache) {
 }
 
 TEST_F(LeaseCheckTest, MetanodeDoesNotAnswer) {
-  const Peer metanode = get_peer(expelled_.get_incarnation());
+  const rpc::Peer metanode = get_peer(expelled_.get_incarnation());
   proto::GetInodeRequest request;
   request.set_inode(inode_);
   ASSERT_TRUE(is_answered<proto::GetInodeReply>(metanode, request));
@@ -52,16 +52,16 @@ TEST_F(LeaseCheckTest, MetanodeDoesNotAnswer) {
 }
 
 TEST_F(LeaseCheckTest, LeaderDoesNotAnswerFromItsRegionTable) {
-  const Peer leader = get_peer(get_view().leader);
+  const rpc::Peer leader = get_peer(get_view().leader);
   observer_.write(inode_, 0, "x");
   ASSERT_TRUE(is_answered<proto::SpaceUsageReply>(leader, proto::SpaceUsageRequest()));
   for (const auto& process : simulator_.get_processes()) {
     if (process.get() != &simulator_.get_driver())
       simulator_.get_network().partition(leader.address.host, process->get_host());
   }
-  wait_until([&] { return get_view().get_state(leader.incarnation) != MemberState::kActive; });
+  wait_until([&] { return get_view().get_state(leader.incarnation) != cluster::MemberState::kActive; });
   EXPECT_FALSE(is_answered<proto::SpaceUsageReply>(leader, proto::SpaceUsageRequest()));
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -1,6 +1,6 @@
 #include "file_system_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // A file with one mapping at each even offset.
@@ -38,4 +38,4 @@ TEST_F(MappingFetchTest, OnlyLongStridesFetchSingleMappings) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "file_system_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 class PausedMachineTest : public FileSystemFixture {
@@ -46,4 +46,4 @@ TEST_F(PausedMachineTest, CachedReadIsStaleForTheRestOfTheLeaseIfNoClockShowsThe
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

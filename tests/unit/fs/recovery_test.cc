@@ -1,8 +1,8 @@
-#include "block/block_client.h"
+#include "block/client/block_client.h"
 #include "file_system_fixture.h"
 #include "fs/client/metanode_client.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // `metanode_` creates the file, and `observer_` never fails. Each test ends with a clean fsck.
@@ -13,7 +13,7 @@ class RecoveryTest : public FileSystemFixture {
     EXPECT_THAT(run_fsck(), testing::IsEmpty());
   }
 
-  void wait_for_state(Incarnation incarnation, MemberState state) {
+  void wait_for_state(Incarnation incarnation, cluster::MemberState state) {
     wait_until([&] { return get_view().get_state(incarnation) >= state; });
   }
 
@@ -60,8 +60,8 @@ TEST_F(RecoveryTest, DuplicateBatchHasNoEffectAfterOverwriteTruncationAndReuse) 
 TEST_F(RecoveryTest, LeaderDiesWhileItFencesAWriter) {
   writer_.write(inode_, 0, large_data_);
   writer_.get_process().crash();
-  wait_for_state(writer_incarnation_, MemberState::kExpelled);
-  ASSERT_EQ(get_view().get_state(writer_incarnation_), MemberState::kExpelled);
+  wait_for_state(writer_incarnation_, cluster::MemberState::kExpelled);
+  ASSERT_EQ(get_view().get_state(writer_incarnation_), cluster::MemberState::kExpelled);
   get_leader().crash();
   EXPECT_EQ(observer_.read_file(inode_), large_data_);
 }
@@ -87,7 +87,7 @@ TEST_F(RecoveryTest, ReplayOfAFullLogIsInterruptedByTheDeathOfTheLeader) {
   writer_.get_process().crash(CrashKind::kPowerLoss);
 
   wait_until([&] { return simulator_.get_counter_total("probe_replayed_write_batch") > 0; });
-  ASSERT_EQ(get_view().get_state(writer_incarnation_), MemberState::kMetadataReplayed);
+  ASSERT_EQ(get_view().get_state(writer_incarnation_), cluster::MemberState::kMetadataReplayed);
   get_leader().crash();
   EXPECT_EQ(observer_.read_file(inode_), expected);
   EXPECT_EQ(observer_.read_file(own_inode), "own");
@@ -145,12 +145,12 @@ TEST_F(RecoveryTest, HolePunchingLeavesTheMetadataReserveToRemovals) {
   const auto punch_hole = [&](uint64_t offset) {
     return writer_.run([=](FileSystem& fs) { return fs.allocate(file, {offset, offset + 1}, true, true); });
   };
-  VersionedStore& blocks = writer_.get_instance().get_context().blocks;
+  block::VersionedStore& blocks = writer_.get_instance().get_context().blocks;
   const ObjectId unused_id = inode_ + 1000;
   uint64_t block_count = 0;
   const auto add_block = [&] {
-    writer_.get_process().run(
-        blocks.write({KeySpace::kObject, unused_id, block_count++}, {1, 1}, std::string(16 * kKiB, 'v')));
+    writer_.get_process().run(blocks.write({block::KeySpace::kObject, unused_id, block_count++}, {1, 1},
+                                           std::string(16 * kKiB, 'v')));
   };
 
   while (!blocks.is_nearly_full()) add_block();
@@ -164,7 +164,7 @@ TEST_F(RecoveryTest, HolePunchingLeavesTheMetadataReserveToRemovals) {
   EXPECT_OK(writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 4}); }));
   EXPECT_EQ(observer_.read_file(inode_), std::string("a\0aa", 4));
   EXPECT_OK(observer_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
-  writer_.get_process().run(blocks.erase(KeySpace::kObject, unused_id, {kWholeRange}));
+  writer_.get_process().run(blocks.erase(block::KeySpace::kObject, unused_id, {kWholeRange}));
 }
 
 TEST_F(RecoveryTest, DeletionThatIsInterruptedBetweenTwoFreesLeaksNothing) {
@@ -191,7 +191,7 @@ TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
     network_.partition(manager->get_host(), writer_.get_host());
   }
   writer_.get_process().pause();
-  wait_for_state(writer_incarnation_, MemberState::kFenced);
+  wait_for_state(writer_incarnation_, cluster::MemberState::kFenced);
   // Recovery must now read the replica that has missed the fence.
   cluster_.block_servers[1]->crash(CrashKind::kPowerLoss);
   for (const SimulatedProcess* manager : cluster_.managers) {
@@ -201,8 +201,8 @@ TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
 
   cluster_.block_servers[1]->restart();
   simulator_.run_for(10s);
-  RpcClient rpc(simulator_.get_environment(), writer_incarnation_);
-  BlockClient zombie(simulator_.get_environment(), rpc);
+  rpc::RpcClient rpc(simulator_.get_environment(), writer_incarnation_);
+  block::BlockClient zombie(simulator_.get_environment(), rpc);
   for (DiskId disk = 0; disk < cluster_.disks.size(); ++disk) {
     cluster_.block_servers[disk]->crash(CrashKind::kPowerLoss);
     cluster_.block_servers[disk]->restart();
@@ -291,4 +291,4 @@ TEST_F(RecoveryTest, TokenIsGivenUpIfItsRevokeIsSentBeforeItsGrantArrives) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

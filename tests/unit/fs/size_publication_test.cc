@@ -3,7 +3,7 @@
 #include "file_system_fixture.h"
 #include "simulation/kernel_sizes.h"
 
-namespace gyrefs {
+namespace gyrefs::fs {
 namespace {
 
 // The file has committed data and two dirty writers, so a stat asks only the holders of a delegation.
@@ -220,4 +220,4 @@ TEST_F(SizePublicationTest, ReportThatIsRepeatedAfterATruncationDoesNotUndoIt) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::fs

@@ -21,25 +21,25 @@ TEST(ConversionsTest, PreservesTimesBeforeAndAfter1970) {
 }
 
 TEST(ConversionsTest, ClampsTimesOutOfRange) {
-  const AttributeChanges changes = decode_attribute_changes(
+  const fs::AttributeChanges changes = decode_attribute_changes(
       {.valid = FATTR_ATIME | FATTR_MTIME, .atime = uint64_t{1} << 63, .mtime = INT64_MAX});
   EXPECT_LT(changes.access_time, -9'000'000'000'000'000'000);
-  EXPECT_NE(changes.access_time, AttributeChanges::kCurrentTime);
+  EXPECT_NE(changes.access_time, fs::AttributeChanges::kCurrentTime);
   EXPECT_GT(changes.modification_time, 9'000'000'000'000'000'000);
 }
 
 TEST(ConversionsTest, PreservesLockRanges) {
-  for (const uint64_t last_byte : {uint64_t{19}, kMaxFileSize}) {
-    const FileLock lock = decode_lock(1, {.lk = {.start = 10, .end = last_byte, .type = F_WRLCK}});
+  for (const uint64_t last_byte : {uint64_t{19}, fs::kMaxFileSize}) {
+    const token::FileLock lock = decode_lock(1, {.lk = {.start = 10, .end = last_byte, .type = F_WRLCK}});
     EXPECT_EQ(lock.range, (Range{10, last_byte == 19 ? 20 : kInfinity}));
-    EXPECT_EQ(lock.mode, TokenMode::kWrite);
+    EXPECT_EQ(lock.mode, token::TokenMode::kWrite);
     EXPECT_EQ(encode_lock(lock).lk.end, last_byte);
   }
   EXPECT_EQ(encode_lock(std::nullopt).lk.type, F_UNLCK);
 }
 
 TEST(ConversionsTest, EncodesOnlyDirectoryEntriesThatFit) {
-  const std::vector<DirectoryEntry> entries{
+  const std::vector<fs::DirectoryEntry> entries{
       {"a", 2, S_IFREG, 1}, {"123456789", 3, S_IFDIR, 2}, {"c", 4, 0, 3}};
   EXPECT_EQ(encode_directory_entries(entries, 71).size(), 32);
   const std::string encoded = encode_directory_entries(entries, 72);

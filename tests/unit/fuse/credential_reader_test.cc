@@ -7,7 +7,7 @@ namespace gyrefs::fuse {
 namespace {
 
 TEST(CredentialReaderTest, StatusGivesTheFileSystemIdsAndTheEffectiveCapabilities) {
-  const Result<Credentials> credentials = parse_thread_status(
+  const Result<fs::Credentials> credentials = parse_thread_status(
       "Name:\tUid: 0 0 0 0\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t10 4294967294 \nNStgid:\t99\n"
       "CapPrm:\t000001ffffffffff\nCapEff:\t0000010000000012\n");
   ASSERT_TRUE(credentials.ok());
@@ -31,7 +31,7 @@ TEST(CredentialReaderTest, IdMapGivesTheOuterIds) {
 
 TEST(CredentialReaderTest, OwnThreadHasItsIdsAndAllIdsMapped) {
   const std::atomic<bool> is_cancelled = false;
-  const Result<Credentials> credentials =
+  const Result<fs::Credentials> credentials =
       CredentialReader().read_credentials({uint32_t(gettid()), is_cancelled});
   ASSERT_TRUE(credentials.ok());
   EXPECT_EQ(credentials->user_id, geteuid());

@@ -9,13 +9,13 @@ namespace gyrefs::fuse {
 namespace {
 
 const Location kFileLocation{FUSE_ROOT_ID, "file"};
-constexpr Attributes kFileAttributes{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
+constexpr fs::Attributes kFileAttributes{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
 
 TEST(NodeTableTest, KeepsIdWhileFileGrowsAndUntilLastForget) {
   Metrics metrics;
   NodeTable nodes(metrics);
   const NodeId id = nodes.add_lookup(kFileAttributes, kFileLocation)->id;
-  Attributes grown = kFileAttributes;
+  fs::Attributes grown = kFileAttributes;
   grown.size = 200;
   grown.generation = 1;
   EXPECT_EQ(nodes.add_lookup(grown, kFileLocation)->id, id);
@@ -29,7 +29,7 @@ TEST(NodeTableTest, GivesNewIdAfterTruncationAndIgnoresLateResult) {
   Metrics metrics;
   NodeTable nodes(metrics);
   const NodeId first_id = nodes.add_lookup(kFileAttributes, kFileLocation)->id;
-  Attributes truncated = kFileAttributes;
+  fs::Attributes truncated = kFileAttributes;
   truncated.size = 10;
   truncated.generation = 1;
   const NodeReference node = nodes.add_lookup(truncated, kFileLocation);
@@ -43,7 +43,7 @@ TEST(NodeTableTest, GivesNewIdAfterPermissionChangeOnlyToTypesWithoutLocalState)
   for (const uint32_t type : {S_IFREG, S_IFLNK, S_IFCHR, S_IFDIR, S_IFIFO, S_IFSOCK}) {
     Metrics metrics;
     NodeTable nodes(metrics);
-    const Attributes before{.inode = 7, .mode = type | 0644};
+    const fs::Attributes before{.inode = 7, .mode = type | 0644};
     const NodeReference first = nodes.add_lookup(before, kFileLocation);
     const NodeReference second =
         nodes.add_lookup({.inode = 7, .mode = type | 0600, .permission_version = 1}, kFileLocation);

@@ -7,7 +7,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 // Any message type can name a method, so the tests reuse the handshake messages.
 using EchoRequest = proto::RpcHello;
@@ -62,4 +62,4 @@ class EchoService {
   RpcService service_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

@@ -7,7 +7,7 @@
 #include "simulator/assertions.h"
 #include "simulator/simulator.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 using testing::ElementsAre;
@@ -51,7 +51,7 @@ class HandshakeTest : public testing::Test {
   void expect_logged_refusal(const std::string& reason) {
     for (int attempt = 0; attempt < 20; ++attempt) {
       const auto result = run_call();
-      EXPECT_ERROR(ECONNRESET, result);
+      EXPECT_ERROR(ClusterError::kUnreachable, result);
       EXPECT_THAT(result.status().ToString(), HasSubstr(reason));
     }
     EXPECT_THAT(client.log->last_formatted(), ElementsAre(HasSubstr(reason)));
@@ -73,7 +73,7 @@ TEST_F(HandshakeTest, RefusesOtherKey) {
   client.config.cluster_key.back() ^= 1;
   expect_logged_refusal("different cluster keys");
   simulator.run_for(RateLimitedLog::kInterval);
-  EXPECT_ERROR(ECONNRESET, run_call());
+  EXPECT_ERROR(ClusterError::kUnreachable, run_call());
   EXPECT_THAT(server.log->last_formatted().at(1), HasSubstr("19 more refused connections"));
   client.config = server.config;
   EXPECT_OK(run_call());
@@ -176,4 +176,4 @@ TEST_F(HandshakeTest, IdleConnectionsEvictOnlyThoseOfTheirHostAndExpire) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

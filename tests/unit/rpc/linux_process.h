@@ -3,7 +3,7 @@
 #include "runtime/environment.h"
 #include "runtime/linux/linux_runtime.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 
 // An Environment on a LinuxRuntime, with a silent logger.
 struct LinuxProcess {
@@ -16,4 +16,4 @@ struct LinuxProcess {
   Environment environment{runtime, &tasks, config, metrics, logger, disk_directory};
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

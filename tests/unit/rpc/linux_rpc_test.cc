@@ -4,7 +4,7 @@
 #include "linux_process.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 Task<> check_calls(RpcClient& client, Address address, Lane lane, char fill) {
@@ -43,4 +43,4 @@ TEST(LinuxRpcTest, ServesOwnAndOtherRuntimes) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

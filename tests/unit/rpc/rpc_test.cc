@@ -5,7 +5,7 @@
 #include "simulator/disabled_guard.h"
 #include "simulator/simulator.h"
 
-namespace gyrefs {
+namespace gyrefs::rpc {
 namespace {
 
 using testing::ElementsAre;
@@ -28,10 +28,10 @@ class RpcFixture {
   Result<std::string> run_call(std::string text, Duration delay = {}, CallOptions options = {}) {
     return simulator.run(start_call(std::move(text), delay, std::move(options)));
   }
-  // Returns the virtual time that a call takes to fail with ECONNRESET.
+  // Returns the virtual time that a call takes to fail with kUnreachable.
   Duration measure_failure(Lane lane) {
     const TimePoint start = simulator.get_time();
-    EXPECT_ERROR(ECONNRESET, run_call("unanswered", 1h, {.lane = lane}));
+    EXPECT_ERROR(ClusterError::kUnreachable, run_call("unanswered", 1h, {.lane = lane}));
     return simulator.get_time() - start;
   }
 
@@ -108,9 +108,10 @@ TEST_F(RpcTest, RefusesOversizedPayload) {
 
 TEST_F(RpcTest, ChecksMethodIncarnationAndFence) {
   RpcClient fenced_client(simulator.get_environment(), 13);
-  EXPECT_ERROR(ECONNRESET, simulator.run(client.call<EchoReply>({address}, EchoReply())));
-  EXPECT_ERROR(ECONNRESET, simulator.run(call_echo(client, {address, 8}, make_echo_request("other"))));
-  EXPECT_ERROR(ECONNRESET,
+  EXPECT_ERROR(ClusterError::kUnreachable, simulator.run(client.call<EchoReply>({address}, EchoReply())));
+  EXPECT_ERROR(ClusterError::kUnreachable,
+               simulator.run(call_echo(client, {address, 8}, make_echo_request("other"))));
+  EXPECT_ERROR(ClusterError::kUnreachable,
                simulator.run(call_echo(fenced_client, {address, 7}, make_echo_request("fenced"))));
   EXPECT_OK(simulator.run(call_echo(fenced_client, {address}, make_echo_request("any"))));
   EXPECT_OK(simulator.run(call_echo(client, {address, 7}, make_echo_request("match"))));
@@ -123,7 +124,7 @@ TEST_F(RpcTest, CancelledServiceFailsItsCalls) {
   const EchoService service(simulator.get_environment().with_tasks(group), *server, &history);
   simulator.schedule_after(1s, [&] { group.cancel(); });
   for (const char* text : {"running", "withdrawn"}) {
-    EXPECT_ERROR(ECONNRESET,
+    EXPECT_ERROR(ClusterError::kUnreachable,
                  simulator.run(call_echo(client, {server->get_address()}, make_echo_request(text, 1min))));
   }
   EXPECT_THAT(history.started, ElementsAre("running"));
@@ -163,7 +164,7 @@ bool starts_after_drain(uint64_t seed) {
   RpcFixture fixture(seed);
   EXPECT_OK(fixture.run_call("first"));
   fixture.network.partition_one_way("driver", "server");
-  EXPECT_ERROR(ECONNRESET, fixture.run_call("held"));
+  EXPECT_ERROR(ClusterError::kUnreachable, fixture.run_call("held"));
   fixture.network.heal_all();
   EXPECT_OK(fixture.simulator.run(fixture.client.drain(fixture.address, Lane::kControl)));
   const size_t start_count = fixture.history.started.size();
@@ -194,7 +195,7 @@ TEST_P(RpcLaneTest, CorruptFramesFailCallsAtOnceAndReachNoHandler) {
       EXPECT_EQ(*result, text);
       EXPECT_EQ(reply_payload.get_view(), payload.get_view());
     } else {
-      EXPECT_ERROR(ECONNRESET, result);
+      EXPECT_ERROR(ClusterError::kUnreachable, result);
       ++failure_count;
     }
   }
@@ -214,7 +215,8 @@ TEST(RpcOrderTest, HandlersStartOnceAndInOrderUnderFaults) {
                                      .refusal_probability = 0.1};
     const auto check_call = [&](std::string text) -> Task<> {
       const auto result = co_await fixture.start_call(text, fixture.simulator.get_random_duration({}, 1s));
-      result.ok() ? [&] { EXPECT_EQ(*result, text); }() : [&] { EXPECT_ERROR(ECONNRESET, result); }();
+      result.ok() ? [&] { EXPECT_EQ(*result, text); }()
+                  : [&] { EXPECT_ERROR(ClusterError::kUnreachable, result); }();
     };
     fixture.simulator.run([&]() -> Task<> {
       TaskGroup calls(fixture.simulator.get_driver());
@@ -231,4 +233,4 @@ TEST(RpcOrderTest, HandlersStartOnceAndInOrderUnderFaults) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::rpc

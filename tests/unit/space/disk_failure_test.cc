@@ -2,7 +2,7 @@
 
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 using testing::ElementsAre;
@@ -174,4 +174,4 @@ TEST(RepairTest, StopsWritingToASlowDisk) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

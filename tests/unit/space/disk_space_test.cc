@@ -1,10 +1,10 @@
-#include "space/disk_space.h"
+#include "space/server/disk_space.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 TEST(DiskSpaceTest, MatchesModelUnderRandomOperations) {
@@ -49,4 +49,4 @@ TEST(DiskSpaceTest, RefusesSectorsOutsideOfTheDisk) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -2,7 +2,7 @@
 
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 // Returns `length` bytes at `offset` of a write that has one extent.
@@ -77,8 +77,9 @@ TEST(ExtentStoreTest, FailsWithEstaleOnceTheSectorsAreReused) {
   // The read of the live tail shares the cache entry of the failing one.
   cluster.get_store(1).prefetch(stored.extents.front());
   cluster.expect_readable(1, {tail});
-  EXPECT_ERROR(ESTALE, cluster.get_process(1).run(cluster.verify_data(1, stored)));
-  EXPECT_ERROR(ESTALE, cluster.get_process(1).run(cluster.get_store(1).read({999999, 0, 1})));
+  EXPECT_ERROR(ClusterError::kExtentFreed, cluster.get_process(1).run(cluster.verify_data(1, stored)));
+  EXPECT_ERROR(ClusterError::kExtentFreed,
+               cluster.get_process(1).run(cluster.get_store(1).read({999999, 0, 1})));
   EXPECT_ERROR(EIO, cluster.get_process(1).run(cluster.get_store(1).read({1, kInfinity, 2})));
 }
 
@@ -157,7 +158,8 @@ TEST(ExtentStoreTest, GrantsTheSameRegionsToARepeatedReservation) {
   SpaceClient client(context.environment, context.membership);
   request.set_attempt(1);
   request.set_last_region(1);
-  EXPECT_ERROR(ESTALE, cluster.get_process(0).run(client.call_once<proto::SpaceReserveReply>(request)));
+  EXPECT_ERROR(ClusterError::kSuperseded,
+               cluster.get_process(0).run(client.call_once<proto::SpaceReserveReply>(request)));
 }
 
 TEST(ExtentStoreTest, KeepsOnlyTheLoggedExtentsOfADeadOwner) {
@@ -188,4 +190,4 @@ TEST(ExtentStoreTest, LeaksNothingWhenAWriteIsCancelled) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -1,6 +1,6 @@
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 // Returns disks of the given sizes in MiB, of which each `disks_per_group` share a failure group.
@@ -127,4 +127,4 @@ TEST(FullSpaceTest, WaitsForDisksThatAreDown) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -1,6 +1,6 @@
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 // Three sectors of the first row of `stored_` are corrupt, which is one more than its parity covers.
@@ -90,4 +90,4 @@ TEST_F(LossReportTest, NewLeaderVerifiesTheLostRowsAgain) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -7,7 +7,7 @@
 #include "simulator/seeds.h"
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr size_t kNodeCount = 3;
@@ -79,7 +79,7 @@ class RandomFaultScenario {
       const StoredData stored = live_[index];
       const Status status = co_await cluster_.verify_data(node, stored);
       const bool is_freed = std::ranges::count(freed_, stored.extents, &StoredData::extents) > 0;
-      EXPECT_TRUE(status.ok() || (is_freed && get_error_number(status) == ESTALE)) << status;
+      EXPECT_TRUE(status.ok() || (is_freed && has_error(status, ClusterError::kExtentFreed))) << status;
     }
   }
 
@@ -190,4 +190,4 @@ INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
                                          "background_repair"));
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -7,7 +7,7 @@
 #include "space/space_checker.h"
 #include "test_data.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 using testing::Contains;
@@ -32,7 +32,7 @@ class RegionTableFormatTest : public testing::Test {
   std::vector<std::string> check() const { return check_region_table(disks_, parse().value()); }
 
   DiskTable disks_;
-  std::vector<ObjectEntry> entries_;
+  std::vector<storage::ObjectEntry> entries_;
 };
 
 TEST_F(RegionTableFormatTest, ParsesRegionsAndQuarantines) {
@@ -65,10 +65,11 @@ TEST_F(RegionTableFormatTest, RejectsMalformedEntries) {
     add_region(layout, live_bytes);
     EXPECT_ERROR(EIO, parse());
   }
-  for (const ObjectEntry& entry : std::vector<ObjectEntry>{{"", ""},
-                                                           {make_region_key(1), "\xff"},
-                                                           {make_live_range_key(1, 5), encode_key_number(0)},
-                                                           {make_quarantine_key({1, 1, 3, {0, 1}}), ""}}) {
+  for (const storage::ObjectEntry& entry :
+       std::vector<storage::ObjectEntry>{{"", ""},
+                                         {make_region_key(1), "\xff"},
+                                         {make_live_range_key(1, 5), encode_key_number(0)},
+                                         {make_quarantine_key({1, 1, 3, {0, 1}}), ""}}) {
     entries_ = {entry};
     EXPECT_ERROR(EIO, parse());
   }
@@ -93,4 +94,4 @@ TEST_F(RegionTableFormatTest, DetectsInvalidPlacement) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

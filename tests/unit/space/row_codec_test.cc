@@ -6,7 +6,7 @@
 
 #include "test_data.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr uint64_t kFirstRow = 3;
@@ -155,4 +155,4 @@ TEST(CodecThroughputTest, DISABLED_MeasuresOneCore) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -3,17 +3,17 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include "block/client/versioned_client.h"
 #include "block/disk_layout.h"
-#include "block/versioned_client.h"
+#include "space/server/space_manager.h"
 #include "space/space_checker.h"
-#include "space/space_manager.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 Task<> reclaim_nothing() { co_return; }
 
-std::vector<Incarnation> find_members(const Membership& membership, MemberState state) {
+std::vector<Incarnation> find_members(const cluster::Membership& membership, cluster::MemberState state) {
   std::vector<Incarnation> members;
   for (const auto& [incarnation, member] : membership.get_view().members) {
     if (member.state == state) members.push_back(incarnation);
@@ -21,15 +21,16 @@ std::vector<Incarnation> find_members(const Membership& membership, MemberState 
   return members;
 }
 
-Task<> replay_fenced_members(MemberContext context, VersionedStore& store) {
+Task<> replay_fenced_members(MemberContext context, block::VersionedStore& store) {
   const Incarnation leader = context.membership.get_incarnation();
-  for (const Incarnation member : find_members(context.membership, MemberState::kFenced)) {
+  for (const Incarnation member : find_members(context.membership, cluster::MemberState::kFenced)) {
     const Epoch epoch = co_await context.cluster_manager->allocate_epoch(leader);
-    EXPECT_OK(co_await replay_metadata_log(context.environment, store, member, epoch));
-    co_await context.cluster_manager->advance_members(leader, {member}, MemberState::kMetadataReplayed);
+    EXPECT_OK(co_await storage::replay_metadata_log(context.environment, store, member, epoch));
+    co_await context.cluster_manager->advance_members(leader, {member},
+                                                      cluster::MemberState::kMetadataReplayed);
     // The view lags behind the commit, and a second replay would supersede the writes of the object's new
     // owner.
-    while (context.membership.get_view().get_state(member) == MemberState::kFenced) {
+    while (context.membership.get_view().get_state(member) == cluster::MemberState::kFenced) {
       co_await context.membership.get_view_condition().wait();
     }
   }
@@ -44,9 +45,9 @@ std::vector<std::array<uint64_t, 3>> list_extents(const std::map<RegionId, Range
 }
 
 Task<Result<RegionTableContents>> read_table(MemberContext context) {
-  VersionedClient store(context.environment, context.membership.get_rpc_client());
-  ObjectStore objects(context.environment, store, context.membership.get_incarnation());
-  CO_ASSIGN_OR_RETURN(Object* const object, co_await objects.open(kRegionTableObject));
+  block::VersionedClient store(context.environment, context.membership.get_rpc_client());
+  storage::ObjectStore objects(context.environment, store, context.membership.get_incarnation());
+  CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
   co_return co_await load_region_table(context.membership.get_view().disk_table, *object);
 }
 
@@ -86,24 +87,25 @@ Task<> SpaceCluster::run_node(MemberContext context) {
 }
 
 Task<> SpaceCluster::run_manager(MemberContext context) {
-  Membership& membership = context.membership;
+  cluster::Membership& membership = context.membership;
   const Incarnation self = membership.get_incarnation();
-  while (membership.get_view().leader != self || !find_members(membership, MemberState::kExpelled).empty()) {
+  while (membership.get_view().leader != self ||
+         !find_members(membership, cluster::MemberState::kExpelled).empty()) {
     co_await membership.get_view_condition().wait();
   }
-  VersionedClient store(context.environment, membership.get_rpc_client());
+  block::VersionedClient store(context.environment, membership.get_rpc_client());
   co_await replay_fenced_members(context, store);
-  ObjectStore objects(context.environment, store, self);
+  storage::ObjectStore objects(context.environment, store, self);
   const auto manager = co_await SpaceManager::open(context.environment, membership, context.server, objects);
   CO_ASSERT_OK(manager);
   object_stores_[self] = &objects;
   ExtentStore extents(context.environment, membership, context.server, reclaim_nothing);
   for (;;) {
     co_await replay_fenced_members(context, store);
-    for (const Incarnation member : find_members(membership, MemberState::kMetadataReplayed)) {
+    for (const Incarnation member : find_members(membership, cluster::MemberState::kMetadataReplayed)) {
       const WriteRing& ring = write_rings_[member];
       co_await extents.release_regions_of(member, ring.snapshot, ring.logged_extents);
-      co_await context.cluster_manager->advance_members(self, {member}, MemberState::kRecovered);
+      co_await context.cluster_manager->advance_members(self, {member}, cluster::MemberState::kRecovered);
     }
     co_await membership.get_view_condition().wait_until(context.environment.runtime.get_time() + 1s);
   }
@@ -232,7 +234,7 @@ RegionTableContents SpaceCluster::load_table() {
 
 std::vector<std::string> SpaceCluster::check_data(const RegionTableContents& table) {
   const MemberContext& context = fixture_.get_node(0).get_context();
-  BlockClient blocks(context.environment, context.membership.get_rpc_client());
+  block::BlockClient blocks(context.environment, context.membership.get_rpc_client());
   std::vector<std::string> problems;
   for (const auto& [id, region] : table.regions) {
     std::ranges::copy(get_process(0).run(check_region_data(get_process(0), blocks, region)),
@@ -252,7 +254,7 @@ void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& exte
   simulator_.run_for(200ms);
   const Range sectors = layout.shards[shard].get_sectors(layout.get_rows(get_byte_range(extent)));
   fixture_.get_disk(layout.shards[shard].disk)
-      .corrupt_sector(DiskLayout(options_.disk_size).data_offset / kSectorSize + sectors.begin);
+      .corrupt_sector(block::DiskLayout(options_.disk_size).data_offset / kSectorSize + sectors.begin);
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -2,12 +2,12 @@
 
 #include "fixtures/cluster_fixture.h"
 #include "simulator/assertions.h"
-#include "space/extent_store.h"
+#include "space/client/extent_store.h"
 #include "space/region_table_format.h"
 #include "space/space_client.h"
 #include "test_data.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 struct SpaceClusterOptions {
   uint64_t seed = 1;
@@ -95,10 +95,10 @@ class SpaceCluster {
 
   const SpaceClusterOptions options_;
   std::map<Incarnation, ExtentStore*> stores_;
-  std::map<Incarnation, ObjectStore*> object_stores_;
+  std::map<Incarnation, storage::ObjectStore*> object_stores_;
   std::map<Incarnation, WriteRing> write_rings_;
   Simulator simulator_;
   ClusterFixture fixture_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -6,7 +6,7 @@
 #include "base/buffer.h"
 #include "space/region_layout.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 
 inline Buffer make_random_data(uint64_t seed, size_t size) {
   std::mt19937_64 generator(seed);
@@ -25,4 +25,4 @@ inline RegionLayout make_layout(uint32_t data_shard_count, uint32_t parity_shard
   return layout;
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -3,7 +3,7 @@
 #include "space/filler_payload.h"
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 constexpr uint64_t kNarrowRowSize = 3 * kSectorPayloadSize;
@@ -57,7 +57,8 @@ TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
   restart_disk_and_widen();
   cluster_.expect_readable(1, {kept});
   const Extent shared_payload{freed.extents[0].region, freed.extents[0].offset, kSectorPayloadSize};
-  EXPECT_ERROR(ESTALE, cluster_.get_process(1).run(cluster_.get_store(1).read(shared_payload)));
+  EXPECT_ERROR(ClusterError::kExtentFreed,
+               cluster_.get_process(1).run(cluster_.get_store(1).read(shared_payload)));
 }
 
 TEST_F(WideningTest, ReturnsFileDataThatLooksLikeFiller) {
@@ -74,8 +75,9 @@ TEST_F(WideningTest, SectorOfTheNarrowLayoutIsInvalidInTheWideOne) {
   const StoredData stored = cluster_.write(0, 12 * kNarrowRowSize);
   const auto locate_second_sector = [&] {
     const Shard shard = cluster_.load_table().regions.at(stored.extents[0].region).layout.shards[0];
-    return std::pair(&cluster_.get_fixture().get_disk(shard.disk),
-                     DiskLayout(16 * kMiB).data_offset + shard.get_sectors({1, 2}).begin * kSectorSize);
+    return std::pair(
+        &cluster_.get_fixture().get_disk(shard.disk),
+        block::DiskLayout(16 * kMiB).data_offset + shard.get_sectors({1, 2}).begin * kSectorSize);
   };
   const auto [narrow_disk, narrow_offset] = locate_second_sector();
   const Buffer narrow_sector = narrow_disk->read_now(narrow_offset, kSectorSize);
@@ -171,4 +173,4 @@ TEST_P(StallingDiskTest, CostsNoCapacity) {
 INSTANTIATE_TEST_SUITE_P(Seeds, StallingDiskTest, testing::ValuesIn(list_seeds(0, 4)));
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -1,6 +1,6 @@
 #include "space_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::space {
 namespace {
 
 TEST(WireCorruptionTest, WritesStoreNoCorruptSector) {
@@ -30,4 +30,4 @@ TEST(WireCorruptionTest, CorruptRepliesAreNotDiskDamage) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::space

@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 WaitOperation MemoryStore::wait_for_transfer() {
   if (fixed_latency_) return simulator_.sleep_for(*fixed_latency_ / 2);
@@ -12,24 +12,24 @@ WaitOperation MemoryStore::wait_for_transfer() {
       simulator_.get_random_duration(1us, simulator_.get_random_bool(0.05) ? 10ms : 500us));
 }
 
-bool MemoryStore::is_deleted(BlockKey key) {
+bool MemoryStore::is_deleted(block::BlockKey key) {
   return deleted_indexes_[{key.space, key.owner}].find_range(key.index).has_value();
 }
 
-void MemoryStore::apply_write(BlockKey key, VersionedValue value) {
+void MemoryStore::apply_write(block::BlockKey key, block::VersionedValue value) {
   if (is_deleted(key)) return;
-  VersionedValue& block = blocks_[key];
+  block::VersionedValue& block = blocks_[key];
   if (block.version < value.version) block = std::move(value);
 }
 
 void MemoryStore::apply_erase(Owner owner, Range indexes) {
   deleted_indexes_[owner].insert(indexes);
-  const BlockKey begin{owner.first, owner.second, indexes.begin};
-  const BlockKey end{owner.first, owner.second, indexes.end};
+  const block::BlockKey begin{owner.first, owner.second, indexes.begin};
+  const block::BlockKey end{owner.first, owner.second, indexes.end};
   blocks_.erase(blocks_.lower_bound(begin), blocks_.lower_bound(end));
 }
 
-Task<VersionedValue> MemoryStore::read(BlockKey key) {
+Task<block::VersionedValue> MemoryStore::read(block::BlockKey key) {
   ++counts_[key.space].read_count;
   co_await wait_for_transfer();
   for (const auto& [version, value] : writes_in_doubt_[key]) {
@@ -39,7 +39,7 @@ Task<VersionedValue> MemoryStore::read(BlockKey key) {
       simulator_.get_random_bool(surface_probability_)) {
     apply_erase({key.space, key.owner}, {key.index, key.index + 1});
   }
-  VersionedValue result;
+  block::VersionedValue result;
   if (blocks_.contains(key)) result = blocks_[key];
   // Otherwise the deletion appears purged.
   if (is_deleted(key) && simulator_.get_random_bool(0.5)) result.version = {kInfinity, kInfinity};
@@ -47,7 +47,7 @@ Task<VersionedValue> MemoryStore::read(BlockKey key) {
   co_return result;
 }
 
-Task<> MemoryStore::write(BlockKey key, Version version, std::string value) {
+Task<> MemoryStore::write(block::BlockKey key, block::Version version, std::string value) {
   ++counts_[key.space].write_count;
   const auto report_violation = [&](const char* description) {
     violations_.push_back(absl::StrCat("write of block ", key.index, " of ", key.owner, ": ", description));
@@ -66,7 +66,7 @@ Task<> MemoryStore::write(BlockKey key, Version version, std::string value) {
   co_await wait_for_transfer();
 }
 
-Task<> MemoryStore::erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) {
+Task<> MemoryStore::erase(block::KeySpace space, uint64_t owner, std::vector<Range> indexes) {
   ++counts_[space].erase_count;
   for (const Range& range : indexes) deletions_in_doubt_[{space, owner}].insert(range);
   co_await wait_for_transfer();
@@ -74,14 +74,14 @@ Task<> MemoryStore::erase(KeySpace space, uint64_t owner, std::vector<Range> ind
   co_await wait_for_transfer();
 }
 
-Task<std::vector<BlockKey>> MemoryStore::list_keys(KeySpace space) {
-  std::set<BlockKey> keys;
+Task<std::vector<block::BlockKey>> MemoryStore::list_keys(block::KeySpace space) {
+  std::set<block::BlockKey> keys;
   for (const auto& [key, block] : blocks_) keys.insert(key);
   for (const auto& [key, values] : writes_in_doubt_) {
     if (!values.empty() && !is_deleted(key)) keys.insert(key);
   }
-  std::erase_if(keys, [&](BlockKey key) { return key.space != space; });
-  co_return std::vector<BlockKey>(keys.begin(), keys.end());
+  std::erase_if(keys, [&](block::BlockKey key) { return key.space != space; });
+  co_return std::vector<block::BlockKey>(keys.begin(), keys.end());
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -6,11 +6,11 @@
 #include "block/versioned_store.h"
 #include "simulator/simulator.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // A VersionedStore with random delays, for coroutines of the simulator's driver. A cancelled write or
 // deletion stays in doubt, and takes effect at a random later read of its key, or never.
-class MemoryStore final : public VersionedStore {
+class MemoryStore final : public block::VersionedStore {
  public:
   struct RequestCounts {
     uint64_t read_count = 0;
@@ -22,11 +22,11 @@ class MemoryStore final : public VersionedStore {
 
   explicit MemoryStore(Simulator& simulator) : simulator_(simulator) {}
 
-  Task<VersionedValue> read(BlockKey key) override;
-  Task<> write(BlockKey key, Version version, std::string value) override;
-  Task<> erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
+  Task<block::VersionedValue> read(block::BlockKey key) override;
+  Task<> write(block::BlockKey key, block::Version version, std::string value) override;
+  Task<> erase(block::KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
   // Includes the keys of writes in doubt.
-  Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
+  Task<std::vector<block::BlockKey>> list_keys(block::KeySpace space) override;
   bool is_nearly_full() const override { return false; }
   bool is_full() const override { return false; }
   TimePoint get_fill_time() const override { return {}; }
@@ -34,34 +34,34 @@ class MemoryStore final : public VersionedStore {
   // Every request then takes exactly `latency`.
   void set_fixed_latency(Duration latency) { fixed_latency_ = latency; }
   // Called at the start of each write. If it returns false, the write stays in doubt and never returns.
-  void set_write_filter(std::function<bool(BlockKey)> filter) { write_filter_ = std::move(filter); }
+  void set_write_filter(std::function<bool(block::BlockKey)> filter) { write_filter_ = std::move(filter); }
   void set_surface_probability(double probability) { surface_probability_ = probability; }
 
-  RequestCounts& get_counts(KeySpace space) { return counts_[space]; }
-  std::map<BlockKey, VersionedValue>& get_blocks() { return blocks_; }
+  RequestCounts& get_counts(block::KeySpace space) { return counts_[space]; }
+  std::map<block::BlockKey, block::VersionedValue>& get_blocks() { return blocks_; }
   // Descriptions of the requests that broke the contract of VersionedStore.
   const std::vector<std::string>& get_violations() const { return violations_; }
 
  private:
-  using Owner = std::pair<KeySpace, uint64_t>;
+  using Owner = std::pair<block::KeySpace, uint64_t>;
 
   // Waits for one direction of a round trip.
   WaitOperation wait_for_transfer();
-  bool is_deleted(BlockKey key);
-  void apply_write(BlockKey key, VersionedValue value);
+  bool is_deleted(block::BlockKey key);
+  void apply_write(block::BlockKey key, block::VersionedValue value);
   void apply_erase(Owner owner, Range indexes);
 
   Simulator& simulator_;
   std::optional<Duration> fixed_latency_;
-  std::function<bool(BlockKey)> write_filter_;
+  std::function<bool(block::BlockKey)> write_filter_;
   double surface_probability_ = 0.3;
-  std::map<KeySpace, RequestCounts> counts_;
+  std::map<block::KeySpace, RequestCounts> counts_;
   std::vector<std::string> violations_;
 
-  std::map<BlockKey, VersionedValue> blocks_;
+  std::map<block::BlockKey, block::VersionedValue> blocks_;
   std::map<Owner, RangeSet> deleted_indexes_;
-  std::map<BlockKey, std::map<Version, std::string>> writes_in_doubt_;
+  std::map<block::BlockKey, std::map<block::Version, std::string>> writes_in_doubt_;
   std::map<Owner, RangeSet> deletions_in_doubt_;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -7,7 +7,7 @@
 #include "storage/object_inspection.h"
 #include "storage_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 struct ModelObject {
@@ -223,7 +223,7 @@ class ObjectCrashScenario : public StorageFixture {
     ModelObject object;
     if (inspection.exists) object.header = inspection.header;
     for (const ObjectEntry& entry : inspection.entries) object.entries[entry.key] = entry.value;
-    for (const BlockKey& key : co_await store.list_keys(KeySpace::kObject)) {
+    for (const block::BlockKey& key : co_await store.list_keys(block::KeySpace::kObject)) {
       const bool is_listed =
           inspection.reachable_pages.find_range(key.index) || inspection.garbage_pages.find_range(key.index);
       check(key.owner != id || (key.index == 0 ? inspection.exists : is_listed), "a block is leaked");
@@ -306,4 +306,4 @@ TEST(ObjectCrashTest, DetectsASkippedCloseMarker) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

@@ -5,7 +5,7 @@
 #include "storage/object_inspection.h"
 #include "storage_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -13,7 +13,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr ObjectId kId = 10;
-constexpr BlockKey kRootKey{KeySpace::kObject, kId, kRootBlock};
+constexpr block::BlockKey kRootKey{block::KeySpace::kObject, kId, kRootBlock};
 constexpr Duration kRoundTrip = 10ms;
 
 struct ObjectStoreTest : testing::Test, StorageFixture {
@@ -29,7 +29,7 @@ struct ObjectStoreTest : testing::Test, StorageFixture {
   Object& open_object() { return *simulator.run(objects->open(kId)).value(); }
   void close_object(Object& object) { simulator.run(objects->close(&object)); }
   ObjectInspection inspect() { return simulator.run(inspect_object(environment.runtime, store, kId)); }
-  uint64_t get_object_request_count() { return store.get_counts(KeySpace::kObject).get_total(); }
+  uint64_t get_object_request_count() { return store.get_counts(block::KeySpace::kObject).get_total(); }
 
   void put_entries(Object& object, Range keys, uint64_t stride = 1) {
     Transaction transaction;
@@ -103,7 +103,7 @@ TEST_F(ObjectStoreTest, TreeShrinksToItsRootAndGarbageIsDeleted) {
   simulator.run_for(1s);
   EXPECT_EQ(inspect().depth, 0);
   EXPECT_EQ(inspect().entries.size(), 1);
-  EXPECT_THAT(simulator.run(store.list_keys(KeySpace::kObject)), ElementsAre(kRootKey));
+  EXPECT_THAT(simulator.run(store.list_keys(block::KeySpace::kObject)), ElementsAre(kRootKey));
 }
 
 TEST_F(ObjectStoreTest, LowerBoundsCrossLeavesAndEndAtTheLastEntry) {
@@ -139,10 +139,10 @@ TEST_F(ObjectStoreTest, NextOwnerDeletesALongGarbageList) {
   restart_store();
   EXPECT_EQ(simulator.get_counter_total("probe_garbage_overflow"), 1);
   const uint64_t live_block_count = 1 + inspect().reachable_pages.get_total_length();
-  EXPECT_GT(simulator.run(store.list_keys(KeySpace::kObject)).size(), live_block_count);
+  EXPECT_GT(simulator.run(store.list_keys(block::KeySpace::kObject)).size(), live_block_count);
   close_object(open_object());
   simulator.run_for(1s);
-  EXPECT_EQ(simulator.run(store.list_keys(KeySpace::kObject)).size(), live_block_count);
+  EXPECT_EQ(simulator.run(store.list_keys(block::KeySpace::kObject)).size(), live_block_count);
 }
 
 TEST_F(ObjectStoreTest, CacheEvictsOnlyBeyondItsCapacity) {
@@ -160,7 +160,7 @@ TEST_F(ObjectStoreTest, CacheEvictsOnlyBeyondItsCapacity) {
 
 TEST_F(ObjectStoreTest, TransactionsContinueDuringACheckpointUntilTheRingIsFull) {
   config.log_size = 16 * kKiB;
-  store.set_write_filter([](BlockKey key) { return key.space != KeySpace::kObject; });
+  store.set_write_filter([](block::BlockKey key) { return key.space != block::KeySpace::kObject; });
   Object& object = *objects->open_new(kId);
   put_entries(object, {0, 200});
   simulator.run_for(1s);
@@ -254,7 +254,7 @@ TEST_F(ObjectStoreTest, RejectsInvalidRequests) {
 TEST_F(ObjectStoreTest, LostPageFailsReadsAndTransactions) {
   store_object(100);
   const PageId first_leaf = inspect().reachable_pages.get_ranges().front().begin;
-  store.get_blocks().erase({KeySpace::kObject, kId, first_leaf});
+  store.get_blocks().erase({block::KeySpace::kObject, kId, first_leaf});
   EXPECT_THAT(inspect().errors, ElementsAre(HasSubstr("missing")));
   Object& object = open_object();
   EXPECT_ERROR(EIO, simulator.run(object.get(encode_key_number(0))));
@@ -305,7 +305,7 @@ TEST_F(ObjectStoreTest, MisplacedPageFailsReadsAndTransactions) {
 
 TEST_F(ObjectStoreTest, CorruptBlocksGiveResultsOrEio) {
   store_object(100);
-  const std::map<BlockKey, VersionedValue> intact_blocks = store.get_blocks();
+  const std::map<block::BlockKey, block::VersionedValue> intact_blocks = store.get_blocks();
   uint64_t error_count = 0;
   for (int iteration = 0; iteration < 2000; ++iteration) {
     restart_store();
@@ -326,4 +326,4 @@ TEST_F(ObjectStoreTest, CorruptBlocksGiveResultsOrEio) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

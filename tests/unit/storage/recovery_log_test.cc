@@ -6,13 +6,13 @@
 #include "storage/log_layout.h"
 #include "storage_fixture.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr KeySpace kRing = KeySpace::kWriteLog;
+constexpr block::KeySpace kRing = block::KeySpace::kWriteLog;
 constexpr Incarnation kOwner = 7;
 
 struct LogFixture : StorageFixture {
@@ -51,7 +51,7 @@ TEST_F(RecoveryLogTest, AppendsOfOneTurnCostOneWriteAndNoDelay) {
 
 TEST_F(RecoveryLogTest, MissingBlockBlocksAcknowledgementsAndEndsTheLog) {
   store.set_surface_probability(0);
-  store.set_write_filter([](BlockKey key) { return key.index != kFirstRecordBlock + 2; });
+  store.set_write_filter([](block::BlockKey key) { return key.index != kFirstRecordBlock + 2; });
   simulator.run(append_durably("first"));
   log->append(std::string(2000, 'x'));
   log->append(std::string(2000, 'y'));
@@ -83,12 +83,13 @@ TEST_F(RecoveryLogTest, TrimReleasesSpaceAndBlocks) {
   simulator.run(log->trim(1, "small"));
   simulator.run(log->wait_for_space());
   EXPECT_EQ(log->get_used_bytes(), 0);
-  EXPECT_THAT(simulator.run(store.list_keys(kRing)), ElementsAre(BlockKey{kRing, kOwner, kLogHeaderBlock}));
+  EXPECT_THAT(simulator.run(store.list_keys(kRing)),
+              ElementsAre(block::BlockKey{kRing, kOwner, kLogHeaderBlock}));
 }
 
 // The second attempt's seal is in doubt when the third attempt finds that of the first.
 TEST_F(RecoveryLogTest, SealInDoubtCannotReplaceASealThatWasUsed) {
-  store.set_write_filter([](BlockKey) { return false; });
+  store.set_write_filter([](block::BlockKey) { return false; });
   log->append("in doubt");
   simulator.run_for(1s);
   log.reset();
@@ -98,11 +99,11 @@ TEST_F(RecoveryLogTest, SealInDoubtCannotReplaceASealThatWasUsed) {
   store.set_surface_probability(1);
   simulator.run(store.read({kRing, kOwner, kFirstRecordBlock}));
   store.set_surface_probability(0);
-  store.set_write_filter([](BlockKey) { return false; });
+  store.set_write_filter([](block::BlockKey) { return false; });
   EXPECT_THROW(simulator.run(seal(2), 1s), std::exception);
   store.set_write_filter(nullptr);
 
-  const BlockKey header_key{kRing, kOwner, kLogHeaderBlock};
+  const block::BlockKey header_key{kRing, kOwner, kLogHeaderBlock};
   store.set_surface_probability(0.5);
   while (!simulator.run(store.read(header_key)).value) continue;
   store.set_surface_probability(0);
@@ -116,7 +117,7 @@ TEST_F(RecoveryLogTest, ReportsDamage) {
   simulator.run(append_durably("first"));
   simulator.run(append_durably("second"));
   EXPECT_OK(simulator.run(seal(1)).status);
-  const BlockKey second_block{kRing, kOwner, kFirstRecordBlock + 1};
+  const block::BlockKey second_block{kRing, kOwner, kFirstRecordBlock + 1};
   store.get_blocks()[second_block].value = "\xff";
   EXPECT_ERROR(EIO, simulator.run(seal(2)).status);
   store.get_blocks().erase(second_block);
@@ -210,4 +211,4 @@ TEST(RecoveryLogCrashTest, DetectsASkippedSeal) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

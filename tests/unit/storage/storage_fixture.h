@@ -5,7 +5,7 @@
 #include "memory_store.h"
 #include "simulator/assertions.h"
 
-namespace gyrefs {
+namespace gyrefs::storage {
 
 // A simulator and a MemoryStore.
 struct StorageFixture {
@@ -30,4 +30,4 @@ struct StorageFixture {
   Environment environment = simulator.get_environment();
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

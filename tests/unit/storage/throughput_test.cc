@@ -8,7 +8,7 @@
 // Benchmarks of the CPU cost, which includes that of the MemoryStore. They are disabled because they need 2
 // GB of memory and half a minute. Run them with --gtest_also_run_disabled_tests; see
 // journal/metadata-tree.md.
-namespace gyrefs {
+namespace gyrefs::storage {
 namespace {
 
 struct ThroughputTest : testing::Test, StorageFixture {
@@ -17,7 +17,7 @@ struct ThroughputTest : testing::Test, StorageFixture {
   // Prints the rate and the block requests since the previous call.
   void print_interval(const char* unit, uint64_t operation_count) {
     const double seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
-    const MemoryStore::RequestCounts counts = std::exchange(store.get_counts(KeySpace::kObject), {});
+    const MemoryStore::RequestCounts counts = std::exchange(store.get_counts(block::KeySpace::kObject), {});
     std::cout << static_cast<uint64_t>(operation_count / seconds) << " " << unit << " per CPU second, "
               << counts.write_count << " object block writes, " << counts.read_count << " reads\n";
     start_time = std::clock();
@@ -73,9 +73,9 @@ TEST_F(ThroughputTest, DISABLED_SmallObjects) {
       co_await objects.close(object);
     }
     print_interval("removals", kObjectCount);
-    EXPECT_THAT(co_await store.list_keys(KeySpace::kObject), testing::IsEmpty());
+    EXPECT_THAT(co_await store.list_keys(block::KeySpace::kObject), testing::IsEmpty());
   });
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::storage

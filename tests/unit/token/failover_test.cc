@@ -4,7 +4,7 @@
 #include "token/message_streams.h"
 #include "token_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 class TokenFailoverTest : public testing::Test, public TokenCluster {
@@ -21,7 +21,7 @@ TEST_F(TokenFailoverTest, NewServerWaitsForARevokeThatIsInProgress) {
   get_node(0).flush = [&](TokenKey) { return flush_finished.wait(); };
   const auto pin = start(1, get_node(1).tokens.acquire(kKey, TokenMode::kWrite));
   simulator.run_for(100ms);
-  advance_member(crash_and_fence(get_token_server(kFile)), MemberState::kRecovered);
+  advance_member(crash_and_fence(get_token_server(kFile)), cluster::MemberState::kRecovered);
   EXPECT_FALSE(pin->has_value());
   flush_finished.set();
   simulator.run_for(100ms);
@@ -38,7 +38,7 @@ TEST_F(TokenFailoverTest, GrantOfThePreviousServerIsIgnored) {
 
   // Node 2 acts as a new server whose announcement precedes the view that expels the previous one.
   const MemberContext& context = get_node(2).context;
-  const ClusterView& view = context.membership.get_view();
+  const cluster::ClusterView& view = context.membership.get_view();
   std::vector<MessageType> received_types;
   MessageStreams new_server(
       context.environment, context.membership, context.server, StreamEndpoint::kLockServer,
@@ -57,4 +57,4 @@ TEST_F(TokenFailoverTest, GrantOfThePreviousServerIsIgnored) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

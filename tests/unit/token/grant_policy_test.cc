@@ -2,7 +2,7 @@
 
 #include "token_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 using enum TokenMode;
@@ -120,4 +120,4 @@ TEST(GrantPolicyTest, GrantsWidenAgainWhenFileIsQuiet) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

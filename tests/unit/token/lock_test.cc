@@ -6,7 +6,7 @@
 #include "token/waiter_list.h"
 #include "token_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 using enum TokenMode;
@@ -52,7 +52,7 @@ TEST_F(LockTest, TwoFlockUpgradesDoNotDeadlock) {
 TEST_F(LockTest, CancelledWaiterFailsAndHoldsNothing) {
   ASSERT_OK(try_lock(0, make_lock(kWrite)));
   const auto waiter = start_blocking_lock(1, make_lock(kWrite));
-  Membership& membership = get_node(2).context.membership;
+  cluster::Membership& membership = get_node(2).context.membership;
   const auto waiters = run(2, list_token_waiters(membership.get_rpc_client(), membership.get_view())).value();
   ASSERT_EQ(waiters.size(), 1);
   EXPECT_TRUE(waiters[0].is_lock);
@@ -149,9 +149,9 @@ TEST_F(LockTest, DeadOwnerKeepsLockUntilRecovered) {
   ASSERT_OK(try_lock(0, make_lock(kRead)));
   const auto waiter = start_blocking_lock(1, make_lock(kWrite));
   const Incarnation owner = crash_and_fence(cluster.get_node(0));
-  advance_member(owner, MemberState::kMetadataReplayed);
+  advance_member(owner, cluster::MemberState::kMetadataReplayed);
   EXPECT_FALSE(*waiter);
-  advance_member(owner, MemberState::kRecovered);
+  advance_member(owner, cluster::MemberState::kRecovered);
   EXPECT_EQ(*waiter, Status());
 }
 
@@ -228,7 +228,7 @@ TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
       if (server != nullptr) {
         simulator.get_network().get_options() = {};
         simulator.run_for(simulator.get_random_duration(0us, 400us));
-        cluster.advance_member(cluster.crash_and_fence(*server), MemberState::kRecovered);
+        cluster.advance_member(cluster.crash_and_fence(*server), cluster::MemberState::kRecovered);
         server->get_process().restart();
         cluster.cluster.wait_until_ready();
       }
@@ -242,4 +242,4 @@ TEST(LockModelTest, MatchesModelAcrossConnectionResetsAndFailovers) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

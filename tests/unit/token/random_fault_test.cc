@@ -6,7 +6,7 @@
 #include "simulator/seeds.h"
 #include "token_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 using enum TokenMode;
@@ -97,12 +97,12 @@ class RandomScenario {
     TaskGroup& tasks = *member.context.environment.tasks;
     member.flush = std::bind_front(&RandomScenario::flush_token, this, std::ref(member));
     for (uint64_t worker = 1; worker <= kWorkerCount; ++worker) tasks.spawn(run_worker(member, worker));
-    Membership& membership = member.context.membership;
+    cluster::Membership& membership = member.context.membership;
     std::set<Incarnation> recovering;
     while (true) {
       for (const auto& [incarnation, other] : membership.get_view().members) {
-        if (membership.get_view().leader == member.get_incarnation() && other.state >= MemberState::kFenced &&
-            recovering.insert(incarnation).second) {
+        if (membership.get_view().leader == member.get_incarnation() &&
+            other.state >= cluster::MemberState::kFenced && recovering.insert(incarnation).second) {
           tasks.spawn(recover_member(member, incarnation));
         }
       }
@@ -116,11 +116,12 @@ class RandomScenario {
   }
 
   Task<> recover_member(TestMember& leader, Incarnation dead) {
-    ClusterManager& manager = *leader.context.cluster_manager;
-    for (const MemberState state : {MemberState::kMetadataReplayed, MemberState::kRecovered}) {
+    cluster::ClusterManager& manager = *leader.context.cluster_manager;
+    for (const cluster::MemberState state :
+         {cluster::MemberState::kMetadataReplayed, cluster::MemberState::kRecovered}) {
       co_await leader.context.environment.runtime.sleep_for(get_random_duration(2s));
       // The replay of dirty writes needs each file's metanode.
-      for (InodeId inode = 1; inode <= kInodeCount && state == MemberState::kRecovered; ++inode) {
+      for (InodeId inode = 1; inode <= kInodeCount && state == cluster::MemberState::kRecovered; ++inode) {
         co_await leader.tokens.locate_metanode(inode);
       }
       cluster_.checker.end_uses(dead, state);
@@ -275,4 +276,4 @@ INSTANTIATE_TEST_SUITE_P(Token, InjectedBugTest,
                          testing::Values("rebuild_gate", "dead_token_retention", "crossing_release"));
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

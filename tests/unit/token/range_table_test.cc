@@ -7,7 +7,7 @@
 
 #include "token/token_message.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 constexpr uint64_t kModelFileSize = 100;
@@ -95,4 +95,4 @@ TEST(ShardIndexTest, DependsOnBothHalvesOfInodeId) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -5,7 +5,7 @@
 
 #include "token/token_server.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 void ExclusionChecker::begin_use(Resource resource, User user, Range range, TokenMode mode) {
   for (const auto& [other, ranges] : uses_[resource]) {
@@ -22,9 +22,10 @@ void ExclusionChecker::end_use(Resource resource, User user, Range range, TokenM
   uses_[resource][user].lower_mode(range, retained_mode);
 }
 
-void ExclusionChecker::end_uses(Incarnation incarnation, MemberState state) {
+void ExclusionChecker::end_uses(Incarnation incarnation, cluster::MemberState state) {
   for (auto& [resource, users] : uses_) {
-    if (state == MemberState::kRecovered || resource.second >= static_cast<int>(TokenKind::kRename)) {
+    if (state == cluster::MemberState::kRecovered ||
+        resource.second >= static_cast<int>(TokenKind::kRename)) {
       std::erase_if(users, [&](const auto& entry) { return entry.first.first == incarnation; });
     }
   }
@@ -92,11 +93,11 @@ MemberProcess& TokenCluster::get_token_server(InodeId inode) {
 Incarnation TokenCluster::crash_and_fence(MemberProcess& member) {
   const Incarnation incarnation = member.get_incarnation();
   member.get_process().crash();
-  cluster.wait_for_state(incarnation, MemberState::kFenced);
+  cluster.wait_for_state(incarnation, cluster::MemberState::kFenced);
   return incarnation;
 }
 
-void TokenCluster::advance_member(Incarnation incarnation, MemberState state) {
+void TokenCluster::advance_member(Incarnation incarnation, cluster::MemberState state) {
   checker.end_uses(incarnation, state);
   cluster.advance_members({incarnation}, state);
   simulator.run_for(1s);
@@ -116,4 +117,4 @@ Task<> TokenCluster::run_member(MemberContext context) {
   co_await wait_forever();
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

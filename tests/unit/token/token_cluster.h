@@ -8,7 +8,7 @@
 #include "token/mode_ranges.h"
 #include "token/token_client.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 
 // Checks mutual exclusion. A node uses a token range from its first pin until prepare_revoke returns or, if
 // it dies, until its recovery step. Locks are recorded in the same way.
@@ -25,7 +25,7 @@ class ExclusionChecker {
   void begin_use(Resource resource, User user, Range range, TokenMode mode);
   void end_use(Resource resource, User user, Range range, TokenMode retained_mode);
   // Ends the uses that a dead member loses when it reaches `state`.
-  void end_uses(Incarnation incarnation, MemberState state);
+  void end_uses(Incarnation incarnation, cluster::MemberState state);
 
   void add_violation(std::string description) { violations_.push_back(std::move(description)); }
   const std::vector<std::string>& get_violations() const { return violations_; }
@@ -94,7 +94,7 @@ class TokenCluster {
 
   // Kills the process, and returns its incarnation once that is fenced.
   Incarnation crash_and_fence(MemberProcess& member);
-  void advance_member(Incarnation incarnation, MemberState state);
+  void advance_member(Incarnation incarnation, cluster::MemberState state);
 
   Simulator simulator;
   ExclusionChecker checker;
@@ -114,4 +114,4 @@ class TokenCluster {
   ClusterFixture cluster;
 };
 
-}  // namespace gyrefs
+}  // namespace gyrefs::token

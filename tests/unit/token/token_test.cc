@@ -5,7 +5,7 @@
 #include "token/waiter_list.h"
 #include "token_cluster.h"
 
-namespace gyrefs {
+namespace gyrefs::token {
 namespace {
 
 using enum TokenMode;
@@ -32,7 +32,7 @@ class TokenTest : public testing::Test, public TokenCluster {
     return result;
   }
   std::vector<WaiterDescription> list_waiters() {
-    Membership& membership = get_node(2).context.membership;
+    cluster::Membership& membership = get_node(2).context.membership;
     return run(2, list_token_waiters(membership.get_rpc_client(), membership.get_view())).value();
   }
 };
@@ -186,7 +186,7 @@ TEST_F(TokenTest, LocatesMetanodeWithoutRevoking) {
 TEST_F(TokenTest, RebuiltShardKeepsClaimedTokens) {
   TokenPin pin = acquire_pin(0, kData, kWrite, {0, 10});
   const auto waiter = start_acquire(1, kData, kWrite, {0, 10});
-  advance_member(crash_and_fence(get_token_server(kInode)), MemberState::kRecovered);
+  advance_member(crash_and_fence(get_token_server(kInode)), cluster::MemberState::kRecovered);
   EXPECT_FALSE(*waiter);
   pin.reset();
   simulator.run_for(50ms);
@@ -201,8 +201,8 @@ TEST_P(DeadHolderTest, ReleasesTokensAtTheirRecoverySteps) {
   acquire_pin(0, kMetanode, kWrite);
   const Incarnation holder = get_node(0).get_incarnation();
   cluster.get_node(0).get_process().crash();
-  if (GetParam()) advance_member(crash_and_fence(get_token_server(kInode)), MemberState::kRecovered);
-  cluster.wait_for_state(holder, MemberState::kFenced);
+  if (GetParam()) advance_member(crash_and_fence(get_token_server(kInode)), cluster::MemberState::kRecovered);
+  cluster.wait_for_state(holder, cluster::MemberState::kFenced);
 
   const auto data = start_acquire(1, kData, kRead, {0, 10});
   const auto writers = start(2, get_tokens(2).list_holders(kData, kWrite));
@@ -210,13 +210,13 @@ TEST_P(DeadHolderTest, ReleasesTokensAtTheirRecoverySteps) {
   simulator.run_for(1s);
   EXPECT_FALSE(*data || *metanode);
   EXPECT_EQ(list_waiters().size(), 2);
-  advance_member(holder, MemberState::kMetadataReplayed);
+  advance_member(holder, cluster::MemberState::kMetadataReplayed);
   EXPECT_EQ(*metanode, get_node(2).get_incarnation());
   EXPECT_FALSE(*data);
   // A rebuilt shard does not know the dead writer, so it must not answer yet.
   EXPECT_EQ(writers->value_or(std::set<Incarnation>()).size(), GetParam() ? 0 : 1);
   EXPECT_NE(writers->has_value(), GetParam());
-  advance_member(holder, MemberState::kRecovered);
+  advance_member(holder, cluster::MemberState::kRecovered);
   EXPECT_TRUE(*data && *writers);
 }
 
@@ -232,11 +232,11 @@ TEST_F(TokenTest, ReportsStalledHolderUnlessItWaitsForAnotherProcess) {
   remote_wait.reset();
   simulator.run_for(15s);
   EXPECT_EQ(simulator.get_counter_total("probe_token_holder_stalled"), 0);
-  cluster.wait_for_state(holder, MemberState::kExpelled, 20s);
+  cluster.wait_for_state(holder, cluster::MemberState::kExpelled, 20s);
 }
 
 TEST_F(TokenTest, RejectsMalformedBatches) {
-  Membership& membership = get_node(0).context.membership;
+  cluster::Membership& membership = get_node(0).context.membership;
   const auto send_batch = [&](const proto::LockClientBatch& request) {
     return run(0, membership.call_member<proto::LockServerBatch>(get_token_server(kInode).get_incarnation(),
                                                                  request));
@@ -254,4 +254,4 @@ TEST_F(TokenTest, RejectsMalformedBatches) {
 }
 
 }  // namespace
-}  // namespace gyrefs
+}  // namespace gyrefs::token

@@ -1,0 +1,143 @@
+#include "block/client/quorum_client.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "block/backoff.h"
+#include "block/disk_peer.h"
+
+namespace gyrefs::block {
+
+QuorumClient::QuorumClient(const Environment& environment, rpc::RpcClient& rpc)
+    : environment_(environment), rpc_(rpc), placement_(environment.config), tasks_(environment.tasks) {
+  tasks_.spawn(poll_nearly_full_servers());
+}
+
+Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_ptr<const Request> request) {
+  const auto operation = std::make_shared<Operation>();
+  for (const DiskId disk : placement_.get_disks(request->replica_set()))
+    operation->slots.push_back({.disk = disk});
+  operation->request = std::move(request);
+  operation->start_time = environment_.runtime.get_time();
+  waiting_operations_.push_back(*operation);
+  const absl::Cleanup end_wait = [&] { operation->unlink(); };
+  TaskGroup retries(environment_.runtime);
+  for (size_t index = 0; index < operation->slots.size(); ++index)
+    retries.spawn(retry_replica(operation, index));
+
+  std::vector<Reply> replies;
+  size_t reply_count = 0;
+  while (reply_count < get_majority()) {
+    co_await operation->changed.wait();
+    reply_count = 0;
+    for (const Operation::Slot& slot : operation->slots) {
+      if (!slot.reply) continue;
+      if (is_refusal(*slot.reply)) co_return std::vector<Reply>{*slot.reply};
+      ++reply_count;
+    }
+  }
+  for (Operation::Slot& slot : operation->slots) {
+    if (slot.reply) replies.push_back(*std::exchange(slot.reply, std::nullopt));
+  }
+  co_return replies;
+}
+
+std::vector<DiskId> QuorumClient::get_blocking_disks(Duration duration) const {
+  std::vector<DiskId> disks;
+  if (waiting_operations_.empty()) return disks;
+  const Operation& oldest = waiting_operations_.front();
+  if (environment_.runtime.get_time() < oldest.start_time + duration) return disks;
+  for (const Operation::Slot& slot : oldest.slots) {
+    if (slot.is_unreachable) disks.push_back(slot.disk);
+  }
+  return disks;
+}
+
+Task<> QuorumClient::retry_replica(std::shared_ptr<Operation> operation, size_t slot_index) {
+  Operation::Slot& slot = operation->slots[slot_index];
+  Semaphore& budget = budgets_.try_emplace(slot.disk, kMaxBytesInFlight).first->second;
+  const uint64_t cost = kSectorSize + operation->request->ByteSizeLong();
+  BlockRetryBackoff backoff;
+  while (true) {
+    Semaphore::Permit permit = co_await budget.acquire(cost);
+    slot.is_in_flight = true;
+    tasks_.spawn(send_request(operation, slot_index, std::move(permit)));
+    while (slot.is_in_flight || slot.reply) co_await operation->changed.wait();
+    co_await environment_.runtime.sleep_for(backoff.take_delay());
+  }
+}
+
+Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t slot_index,
+                                  Semaphore::Permit permit) {
+  Operation::Slot& slot = operation->slots[slot_index];
+  Result<Reply> reply = co_await call_server(slot.disk, *operation->request);
+  permit.reset();
+  slot.is_in_flight = false;
+  slot.is_unreachable = has_error(reply, ClusterError::kUnreachable);
+  if (reply.ok() && std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
+    slot.reply = *std::move(reply);
+    if (GYREFS_GUARD(boot_number)) discard_superseded_replies(*operation);
+  }
+  operation->changed.notify_all();
+}
+
+Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const Request& request) {
+  environment_.metrics.get_counter("disk_write_bytes") += request.entry().value().size();
+  Result<Reply> reply = co_await rpc_.call<Reply>(get_disk_peer(environment_, disk), request);
+  if (!reply.ok()) {
+    const ErrorCode error = get_error_code(reply.status());
+    if (error == EINVAL || error == EFBIG) {
+      environment_.logger.error("disk {} rejects a versioned block request: {}", disk,
+                                reply.status().ToString());
+    }
+    // A server that is down cannot report that it has space again.
+    if (error == ClusterError::kUnreachable) nearly_full_servers_.erase(disk);
+    co_return reply;
+  }
+  environment_.metrics.get_counter("disk_read_bytes") += reply->entry().value().size();
+  uint64_t& generation = generations_[request.replica_set()];
+  generation = std::max(generation, reply->generation());
+  if (!reply->is_nearly_full()) {
+    nearly_full_servers_.erase(disk);
+  } else if (nearly_full_servers_
+                 .insert_or_assign(disk, NearlyFullServer{request.replica_set(), reply->is_full()})
+                 .second) {
+    if (nearly_full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
+    server_filled_.notify_all();
+  }
+  co_return reply;
+}
+
+// A replica that has restarted since its reply may have lost the write, and may have caught up from its peers
+// before they received it (I2).
+void QuorumClient::discard_superseded_replies(Operation& operation) {
+  std::vector<size_t> superseded;
+  for (size_t index = 0; index < operation.slots.size(); ++index) {
+    const std::optional<Reply>& reply = operation.slots[index].reply;
+    const auto knows_later_boot = [&](const Operation::Slot& other) {
+      return other.reply && other.reply->boot_numbers(index) > reply->boot_numbers(index);
+    };
+    if (reply && std::ranges::any_of(operation.slots, knows_later_boot)) superseded.push_back(index);
+  }
+  for (const size_t index : superseded) {
+    environment_.count_event("probe_superseded_acknowledgement");
+    operation.slots[index].reply.reset();
+  }
+}
+
+Task<> QuorumClient::poll_nearly_full_servers() {
+  constexpr Duration kPollInterval = 500ms;
+  while (true) {
+    while (nearly_full_servers_.empty()) co_await server_filled_.wait();
+    co_await environment_.runtime.sleep_for(kPollInterval);
+    for (const auto& [disk, server] : std::map(nearly_full_servers_)) {
+      Request request;
+      request.set_replica_set(server.replica_set);
+      // An absent key in the only space that a manager without an incarnation may read.
+      request.mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kClusterRecord));
+      request.mutable_entry()->set_index(1);
+      (co_await call_server(disk, request)).IgnoreError();
+    }
+  }
+}
+
+}  // namespace gyrefs::block

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "block/versioned_store.h"
+#include "rpc/rpc_client.h"
+
+namespace gyrefs::block {
+
+class QuorumClient;
+
+// Returns the 2f + 1 block servers, in distinct failure groups, that hold the blocks of (space, owner).
+std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64_t owner);
+
+// The VersionedStore on the block servers.
+class VersionedClient final : public VersionedStore {
+ public:
+  VersionedClient(const Environment& environment, rpc::RpcClient& rpc);
+  ~VersionedClient() override;
+
+  Task<VersionedValue> read(BlockKey key) override;
+  Task<> write(BlockKey key, Version version, std::string value) override;
+  Task<> erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
+  Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
+  bool is_nearly_full() const override;
+  bool is_full() const override;
+  TimePoint get_fill_time() const override;
+
+  // Returns the unreachable block servers that have kept an operation waiting for at least `duration`.
+  std::vector<DiskId> get_blocking_disks(Duration duration) const;
+
+  // Paxos phase 1: a majority durably promises to refuse versions of `key` below `ballot`, and the result is
+  // its newest value. Fails with kSuperseded if a replica has a higher promise, which is stored in
+  // `highest_ballot`; an accepted version counts as a promise. Only reserve and write_reserved obey
+  // promises, so `read` of a reserved key may return a value that was proposed but not chosen.
+  Task<Result<VersionedValue>> reserve(BlockKey key, Version ballot, Version& highest_ballot);
+  // Paxos phase 2: like write, but fails with kSuperseded, in doubt, if a replica has promised or accepted a
+  // higher version.
+  Task<Status> write_reserved(BlockKey key, Version version, std::string value);
+
+ private:
+  std::unique_ptr<QuorumClient> quorum_;
+};
+
+}  // namespace gyrefs::block

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "block/fence_table.h"
+#include "block/lease.h"
+#include "block/server/metadata_store.h"
+
+namespace gyrefs::block {
+
+// The fence table and the lease of a block server.
+class AccessControl {
+ public:
+  // How long a request waits for a lease, or for catch-up, before it is refused.
+  static constexpr Duration kAdmissionTimeout = 1s;
+  static const StoreKey kFenceTableKey;
+
+  // While it exists, apply_fence_table does not return for a table that fences its caller.
+  class AcceptedWrite : public ListHook {
+   public:
+    AcceptedWrite(AccessControl& access, Incarnation caller);
+    ~AcceptedWrite();
+    Incarnation get_caller() const { return caller_; }
+
+   private:
+    AccessControl& access_;
+    Incarnation caller_;
+  };
+
+  AccessControl(const Environment& environment, MetadataStore& store)
+      : environment_(environment), store_(store) {}
+
+  Task<> load_fence_table();
+  void store_fence_table();
+  Task<> apply_fence_table(FenceTable table);
+  Epoch get_fence_epoch() const { return applied_table_.epoch; }
+  void extend_lease(TimePoint deadline);
+
+  // Waits briefly if the server has no lease and `caller` is not fenced.
+  Task<> wait_for_lease(Incarnation caller);
+  // Called without a suspension before a write is submitted, and again before any reply.
+  Status check_access(Incarnation caller) const;
+
+ private:
+  bool has_lease() const { return lease_.is_valid(); }
+
+  Environment environment_;
+  MetadataStore& store_;
+  FenceTable table_;
+  // The last table that is durable and drained.
+  FenceTable applied_table_;
+  Lease lease_{environment_.runtime};
+  bool has_had_lease_ = false;
+  Condition lease_extended_;
+  IntrusiveList<AcceptedWrite> accepted_writes_;
+  Condition write_finished_;
+};
+
+}  // namespace gyrefs::block

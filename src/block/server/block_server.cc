@@ -1,0 +1,140 @@
+#include "block/server/block_server.h"
+
+#include <list>
+
+#include "block/disk_peer.h"
+#include "block/server/admin_service.h"
+#include "block/server/data_service.h"
+#include "block/server/peer_service.h"
+#include "block/server/superblock.h"
+#include "block/server/synchronizer.h"
+#include "block/server/versioned_service.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::block {
+
+struct BlockServer::Components {
+  Components(const Environment& parent, Disk& raw_disk, const DiskLayout& layout)
+      : tasks(parent.tasks),
+        environment(parent.with_tasks(tasks)),
+        disk(environment, raw_disk),
+        store(environment, disk, layout, std::bind_front(&Components::handle_lost_entry, this)),
+        access(environment, store),
+        rpc(environment, kNoIncarnation),
+        boot_id(environment.runtime.get_random_number()) {}
+  ~Components() { tasks.cancel(); }
+
+  Task<Status> recover(DiskId disk_id, uint64_t cluster_id);
+  // Never returns if the disk fails.
+  Task<Status> store_boot_records();
+  void start_services(rpc::RpcServer& server, const DiskLayout& layout);
+  void handle_lost_entry(const StoreKey& key);
+  bool is_caught_up() const {
+    return std::ranges::all_of(replicas, [](const auto& replica) { return replica.second.is_caught_up(); });
+  }
+
+  TaskGroup tasks;
+  Environment environment;
+  MonitoredDisk disk;
+  MetadataStore store;
+  AccessControl access;
+  rpc::RpcClient rpc;
+  uint64_t boot_id;
+  bool is_first_boot = false;
+  bool is_state_loaded = false;
+  ReplicaTable replicas;
+  std::list<Synchronizer> synchronizers;
+  std::optional<DataService> data_service;
+  std::optional<PeerService> peer_service;
+  std::optional<VersionedService> versioned_service;
+  std::optional<AdminService> admin_service;
+};
+
+Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
+  CO_RETURN_IF_ERROR(co_await store.recover());
+  const MetadataLog& log = store.get_log();
+  is_first_boot = log.get_end() == 0 && log.get_initial_integrity() == proto::ReplicaState::COMPLETE;
+  co_await access.load_fence_table();
+  const Placement placement(environment.config);
+  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
+    const std::vector<DiskId> disks = placement.get_disks(replica_set);
+    if (std::ranges::find(disks, disk_id) == disks.end()) continue;
+    Replica& replica =
+        replicas.try_emplace(replica_set, environment, store, replica_set, disks, disk_id).first->second;
+    co_await replica.load_state(cluster_id);
+  }
+  is_state_loaded = true;
+
+  if (log.get_damage_end() != 0) {
+    environment.count_event("probe_metadata_log_corrupt");
+    environment.logger.error("the metadata log is corrupt before position {}", log.get_damage_end());
+    for (auto& [replica_set, replica] : replicas) replica.store_state();
+  }
+  store.start_cleaner();
+  co_return Status();
+}
+
+Task<Status> BlockServer::Components::store_boot_records() {
+  co_await store.wait_for_space();
+  if (is_first_boot) access.store_fence_table();
+  for (auto& [replica_set, replica] : replicas) replica.start_boot();
+  co_await store.flush();
+  co_return Status();
+}
+
+void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
+  for (auto& [replica_set, replica] : replicas)
+    synchronizers.emplace_back(environment, rpc, disk, store, replica);
+  data_service.emplace(environment, server, disk, layout, store, access);
+  peer_service.emplace(environment, server, store, replicas);
+  versioned_service.emplace(environment, server, store, access, replicas);
+  admin_service.emplace(environment, server, disk, store, replicas, boot_id,
+                        [this] { return is_caught_up(); });
+}
+
+void BlockServer::Components::handle_lost_entry(const StoreKey& key) {
+  if (!is_state_loaded) return;
+  if (key == AccessControl::kFenceTableKey) {
+    access.store_fence_table();
+  } else if (key.replica_set == MetadataStore::kLocalSet) {
+    replicas.at(key.index).store_state();
+  } else {
+    Replica& replica = replicas.at(key.replica_set);
+    replica.mark_damaged();
+    replica.start_boot();
+  }
+}
+
+Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environment, rpc::RpcServer& server,
+                                                             Disk& disk, DiskId disk_id) {
+  CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await load_superblock(environment, disk, disk_id));
+  auto components = std::make_unique<Components>(environment, disk, identity.layout);
+  CO_RETURN_IF_ERROR(co_await components->recover(disk_id, identity.cluster_id));
+  CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
+                                              components->disk.wait_for_failure()));
+  if (!environment.config.block_servers[disk_id].is_data_only) set_served_disk(server, disk_id);
+  components->start_services(server, identity.layout);
+  co_return std::unique_ptr<BlockServer>(new BlockServer(std::move(components)));
+}
+
+BlockServer::BlockServer(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+BlockServer::~BlockServer() = default;
+
+Task<> BlockServer::apply_fence_table(FenceTable table) {
+  return components_->access.apply_fence_table(std::move(table));
+}
+
+Epoch BlockServer::get_fence_epoch() const { return components_->access.get_fence_epoch(); }
+
+void BlockServer::extend_lease(TimePoint deadline) { components_->access.extend_lease(deadline); }
+
+uint64_t BlockServer::get_boot_id() const { return components_->boot_id; }
+
+bool BlockServer::is_first_boot() const { return components_->is_first_boot; }
+
+bool BlockServer::is_caught_up() const { return components_->is_caught_up(); }
+
+Task<Status> BlockServer::wait_for_failure() { return components_->disk.wait_for_failure(); }
+
+}  // namespace gyrefs::block

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "block/fence_table.h"
+#include "rpc/rpc_server.h"
+#include "runtime/disk.h"
+
+namespace gyrefs::block {
+
+// Writes an empty block server disk. Fails with EEXIST and writes nothing if the disk holds any data,
+// GyreFS or foreign, unless `overwrite` is set. `cluster_id` is random, and equal for the disks of one
+// cluster. A freshly formatted cluster has no versioned blocks.
+Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk_id, uint64_t cluster_id,
+                         bool overwrite);
+
+// Serves one disk: a data area of raw sectors, and a metadata area that holds versioned blocks.
+// It refuses all requests, except for the cluster record and catch-up, without a current lease.
+class BlockServer {
+ public:
+  // Refuses a foreign disk, a newer format, and the disk of another cluster or block server, and writes
+  // nothing to them. A zeroed disk is a replacement: it is formatted and catches up from its peers.
+  // The disk takes the configured lease_duration, which the caller has confirmed with the cluster.
+  // `disk_id` is the index in Config::block_servers. For a data-only server, the caller calls
+  // set_served_disk.
+  static Task<Result<std::unique_ptr<BlockServer>>> open(Environment environment, rpc::RpcServer& server,
+                                                         Disk& disk, DiskId disk_id);
+  ~BlockServer();
+
+  // Returns once `table` (or a newer one) is durable and the accepted I/O of fenced incarnations has drained.
+  Task<> apply_fence_table(FenceTable table);
+  Epoch get_fence_epoch() const;
+  // Serves nodes until `deadline`. The caller has applied the current fence table.
+  void extend_lease(TimePoint deadline);
+
+  // A random number that differs at each start.
+  uint64_t get_boot_id() const;
+  // True on the first start after format_disk.
+  bool is_first_boot() const;
+  bool is_caught_up() const;
+  // Returns the cause once the disk has failed a write or sync, or its peers have shown that it belongs to
+  // another cluster of the same name. The process must then exit.
+  Task<Status> wait_for_failure();
+
+ private:
+  struct Components;
+
+  explicit BlockServer(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace gyrefs::block

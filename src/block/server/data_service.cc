@@ -1,0 +1,113 @@
+#include "block/server/data_service.h"
+
+#include "block/client/block_client.h"
+
+namespace gyrefs::block {
+
+DataService::DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
+                         const DiskLayout& layout, MetadataStore& store, AccessControl& access)
+    : environment_(environment),
+      disk_(disk),
+      layout_(layout),
+      store_(store),
+      access_(access),
+      cache_(environment, store.get_sector_log()),
+      tasks_(environment.tasks),
+      service_(environment, server) {
+  service_.add_method(this, &DataService::write_sectors);
+  service_.add_method(this, &DataService::read_sectors);
+  service_.add_method(this, &DataService::probe_disk);
+  tasks_.spawn(run_syncs());
+}
+
+Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
+  if (sector_count > BlockClient::kMaxRequestSectors ||
+      !layout_.contains_data_sectors(first_sector, sector_count)) {
+    return make_error(EINVAL, fmt::format("invalid request for {} sectors at {} in a data area of {} sectors",
+                                          sector_count, first_sector, layout_.data_sector_count));
+  }
+  const uint64_t offset = layout_.data_offset + first_sector * kSectorSize;
+  return Range{offset, offset + sector_count * kSectorSize};
+}
+
+Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteSectorsRequest& request,
+                                                             rpc::CallContext& context) {
+  const TimePoint start_time = environment_.runtime.get_time();
+  const uint64_t size = context.payload.size();
+  if (size % kSectorSize != 0) {
+    co_return make_error(EINVAL, fmt::format("payload size {} is not a multiple of the sector size", size));
+  }
+  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), size / kSectorSize));
+  co_await access_.wait_for_lease(context.caller);
+  SectorLog& sector_log = store_.get_sector_log();
+  const bool is_logged = store_.can_log_sectors(size);
+  Semaphore::Permit permit;
+  if (!is_logged) {
+    permit = co_await write_budget_.acquire(size);
+    co_await sector_log.write_back_range(range);
+  }
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  // If the process pauses here, the write lands after the lease. No other client can reuse these sectors
+  // before the next lease, and the fence table that precedes that lease waits for this write.
+  const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
+  if (is_logged) {
+    co_await sector_log.write(range.begin, std::move(context.payload));
+    cache_.invalidate(range);
+  } else {
+    const Status status = co_await disk_.write(range.begin, std::move(context.payload));
+    permit.reset();
+    cache_.invalidate(range);
+    if (!status.ok()) co_return status;
+    CO_RETURN_IF_ERROR(co_await wait_for_sync());
+  }
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  served_write_bytes_ += size;
+  write_latency_.record(environment_.runtime.get_time() - start_time);
+  co_return proto::SectorsReply();
+}
+
+Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSectorsRequest& request,
+                                                            rpc::CallContext& context) {
+  const TimePoint start_time = environment_.runtime.get_time();
+  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), request.sector_count()));
+  co_await access_.wait_for_lease(context.caller);
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  if (request.use_cache()) {
+    CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(range));
+    context.reply_payload_check = {PayloadCheck::Kind::kNone};
+  } else {
+    CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
+    context.reply_payload = {std::move(sectors)};
+  }
+  served_read_bytes_ += range.get_length();
+  read_latency_.record(environment_.runtime.get_time() - start_time);
+  co_return proto::SectorsReply();
+}
+
+Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,
+                                                            rpc::CallContext& /*context*/) {
+  proto::ProbeDiskReply reply;
+  reply.set_is_hung(disk_.is_hung());
+  co_return reply;
+}
+
+Task<Status> DataService::wait_for_sync() {
+  if (!next_sync_) next_sync_ = std::make_shared<Event>();
+  const std::shared_ptr<Event> finished = next_sync_;
+  sync_requested_.notify_all();
+  co_await finished->wait();
+  co_return disk_.get_failure();
+}
+
+Task<> DataService::run_syncs() {
+  while (true) {
+    while (!next_sync_) co_await sync_requested_.wait();
+    const std::shared_ptr<Event> finished = std::exchange(next_sync_, nullptr);
+    // The waiters get a failure from the disk, which retains it.
+    (co_await disk_.sync()).IgnoreError();
+    environment_.count_event("data_area_sync_count");
+    finished->set();
+  }
+}
+
+}  // namespace gyrefs::block

@@ -1,0 +1,99 @@
+#include "block/server/metadata_index.h"
+
+namespace gyrefs::block {
+namespace {
+
+uint64_t hash_entry(const StoreKey& key, Version version) {
+  uint64_t hash = key.space;
+  for (const uint64_t field : {key.owner, key.index, version.epoch, version.counter}) {
+    hash = mix_bits(mix_bits(hash + 1) ^ field);
+  }
+  return hash;
+}
+
+bool is_tombstone_of(const StoreKey& key, ReplicaSetId replica_set) {
+  return key.replica_set == replica_set && key.is_tombstone();
+}
+
+}  // namespace
+
+void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) {
+  const StoreKey& key = record.key;
+  switch (record.type) {
+    case MetadataRecord::Type::kPurge:
+      return purge_tombstones(key.replica_set, record.version.epoch);
+    case MetadataRecord::Type::kDiscard:
+      return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
+    case MetadataRecord::Type::kSectors:
+      return;
+    case MetadataRecord::Type::kPut:
+      break;
+  }
+  if (key.is_tombstone()) {
+    const uint64_t begin = record.version.counter;
+    const uint8_t space = key.space & ~StoreKey::kTombstoneFlag;
+    remove_entries(key.with_space_and_index(key.space, begin), key);
+    remove_entries(key.with_space_and_index(space, begin), key.with_space_and_index(space, key.index));
+  }
+  if (const auto previous = entries_.find(key); previous != entries_.end()) remove_entry(previous);
+  insert_entry(key, {record.version, location, compute_crc32c(record.value.data(), record.value.size())});
+}
+
+const MetadataIndex::Entry* MetadataIndex::find(const StoreKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+bool MetadataIndex::is_deleted(const StoreKey& key) const {
+  const StoreKey tombstone_key = key.with_space_and_index(key.space | StoreKey::kTombstoneFlag, key.index);
+  const auto tombstone = entries_.upper_bound(tombstone_key);
+  return tombstone != entries_.end() && tombstone->first.has_same_owner(tombstone_key) &&
+         tombstone->second.version.counter <= key.index;
+}
+
+bool MetadataIndex::has_tombstones(ReplicaSetId replica_set) const {
+  const auto first = entries_.lower_bound(StoreKey{replica_set});
+  return first != entries_.end() && is_tombstone_of(first->first, replica_set);
+}
+
+MetadataRecord MetadataIndex::merge_tombstone(MetadataRecord tombstone) const {
+  StoreKey& key = tombstone.key;
+  Version& version = tombstone.version;
+  for (auto other = entries_.lower_bound(key.with_space_and_index(key.space, version.counter));
+       other != entries_.end() && other->first.has_same_owner(key) &&
+       other->second.version.counter <= key.index;
+       ++other) {
+    key.index = std::max(key.index, other->first.index);
+    version = {std::max(version.epoch, other->second.version.epoch),
+               std::min(version.counter, other->second.version.counter)};
+  }
+  return tombstone;
+}
+
+void MetadataIndex::insert_entry(const StoreKey& key, const Entry& entry) {
+  entries_.emplace(key, entry);
+  keys_by_position_.emplace_hint(keys_by_position_.end(), entry.location.get_position(), key);
+  digests_[key.replica_set][key.bucket] += hash_entry(key, entry.version);
+  live_bytes_ += MetadataRecord::kHeaderSize + entry.location.size;
+}
+
+MetadataIndex::Entries::iterator MetadataIndex::remove_entry(Entries::iterator entry) {
+  keys_by_position_.erase(entry->second.location.get_position());
+  digests_[entry->first.replica_set][entry->first.bucket] -= hash_entry(entry->first, entry->second.version);
+  live_bytes_ -= MetadataRecord::kHeaderSize + entry->second.location.size;
+  return entries_.erase(entry);
+}
+
+void MetadataIndex::remove_entries(const StoreKey& first, const StoreKey& end) {
+  auto entry = entries_.lower_bound(first);
+  while (entry != entries_.end() && entry->first < end) entry = remove_entry(entry);
+}
+
+void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {
+  auto entry = entries_.lower_bound(StoreKey{replica_set});
+  while (entry != entries_.end() && is_tombstone_of(entry->first, replica_set)) {
+    entry = entry->second.version.epoch < generation_limit ? remove_entry(entry) : std::next(entry);
+  }
+}
+
+}  // namespace gyrefs::block

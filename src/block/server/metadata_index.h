@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <map>
+
+#include "block/server/metadata_log.h"
+
+namespace gyrefs::block {
+
+// The live records of a metadata log, by key and by position. Tombstones of one owner are disjoint and not
+// adjacent, and cover no value.
+class MetadataIndex {
+ public:
+  struct Entry {
+    Version version;
+    ValueLocation location;
+    uint32_t value_checksum = 0;
+  };
+  using Entries = absl::btree_map<StoreKey, Entry>;
+  using BucketDigests = std::array<uint64_t, StoreKey::kBucketCount>;
+
+  // A tombstone record must be the result of merge_tombstone, or an existing tombstone.
+  void apply(const MetadataRecord& record, ValueLocation location);
+  void remove(const StoreKey& key) { remove_entry(entries_.find(key)); }
+
+  // Pointers and iterators are valid until the next change.
+  const Entries& get_entries() const { return entries_; }
+  const Entry* find(const StoreKey& key) const;
+  bool is_deleted(const StoreKey& key) const;
+  bool has_tombstones(ReplicaSetId replica_set) const;
+  // Returns the union of `tombstone` and the tombstones that it touches, with their highest generation.
+  MetadataRecord merge_tombstone(MetadataRecord tombstone) const;
+
+  // The sums of the hashes of the keys and versions in each bucket.
+  const BucketDigests& get_digests(ReplicaSetId replica_set) { return digests_[replica_set]; }
+  const absl::btree_map<uint64_t, StoreKey>& get_keys_by_position() const { return keys_by_position_; }
+  uint64_t get_live_bytes() const { return live_bytes_; }
+
+ private:
+  void insert_entry(const StoreKey& key, const Entry& entry);
+  Entries::iterator remove_entry(Entries::iterator entry);
+  // Removes the entries from `first` up to, but excluding, `end`.
+  void remove_entries(const StoreKey& first, const StoreKey& end);
+  void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
+
+  Entries entries_;
+  absl::btree_map<uint64_t, StoreKey> keys_by_position_;
+  std::map<ReplicaSetId, BucketDigests> digests_;
+  uint64_t live_bytes_ = 0;
+};
+
+}  // namespace gyrefs::block

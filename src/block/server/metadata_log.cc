@@ -1,0 +1,242 @@
+#include "block/server/metadata_log.h"
+
+#include "base/check.h"
+
+namespace gyrefs::block {
+namespace {
+
+struct BatchHeader {
+  DiskUint64 log_id;
+  DiskUint64 position;
+  // Of the header and the records.
+  DiskUint32 size;
+};
+
+struct RecordHeader {
+  uint8_t type;
+  uint8_t space;
+  DiskUint32 replica_set;
+  DiskUint64 owner;
+  DiskUint64 index;
+  DiskUint64 epoch;
+  DiskUint64 counter;
+  DiskUint32 value_size;
+};
+static_assert(sizeof(RecordHeader) == MetadataRecord::kHeaderSize);
+
+uint64_t get_padded_size(uint64_t contents_size) {
+  return round_up_to_sector(contents_size + kBlockChecksumSize);
+}
+
+// Returns whether an anchor's tail and durable end are whole sectors, fit in the log, and cannot overflow.
+bool are_valid_positions(Range positions, uint64_t capacity) {
+  return positions.begin % kSectorSize == 0 && positions.end % kSectorSize == 0 &&
+         positions.get_length() <= capacity && positions.begin < kInfinity / 2;
+}
+
+Status visit_records(std::string_view contents, uint64_t position, const MetadataLog::RecordVisitor& visit) {
+  uint32_t offset = sizeof(BatchHeader);
+  while (offset + sizeof(RecordHeader) <= contents.size()) {
+    const auto header = load_structure<RecordHeader>(contents.substr(offset));
+    const auto type = static_cast<MetadataRecord::Type>(header.type);
+    const uint32_t value_offset = offset + sizeof header;
+    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kSectors) break;
+    if (header.value_size > contents.size() - value_offset) break;
+    visit({type,
+           StoreKey::make(header.replica_set, header.space, header.owner, header.index),
+           {header.epoch, header.counter},
+           contents.substr(value_offset, header.value_size)},
+          {position, value_offset, header.value_size});
+    offset = value_offset + header.value_size;
+  }
+  if (offset == contents.size()) return {};
+  return make_error(EIO, fmt::format("malformed record at metadata log position {}", position + offset));
+}
+
+}  // namespace
+
+Task<Status> MetadataLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first_slot) {
+  const Buffer sector = make_checksummed_block(get_structure_bytes(anchor));
+  for (const uint64_t slot : {first_slot, 1 - first_slot}) {
+    CO_RETURN_IF_ERROR(co_await disk.write(DiskLayout::kAnchorOffset + slot * kSectorSize, sector));
+    CO_RETURN_IF_ERROR(co_await disk.sync());
+  }
+  co_return Status();
+}
+
+Task<Status> MetadataLog::format(Runtime& runtime, Disk& disk, Integrity initial_integrity) {
+  return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity, 0}, 0);
+}
+
+MetadataLog::MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
+    : environment_(environment), disk_(disk), capacity_(layout.log_size), tasks_(environment.tasks) {}
+
+Integrity MetadataLog::get_initial_integrity() const {
+  return static_cast<Integrity>(anchor_.initial_integrity.value());
+}
+
+Task<Result<bool>> MetadataLog::load_anchor() {
+  CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await disk_.read(DiskLayout::kAnchorOffset, 2 * kSectorSize));
+  bool is_found = false;
+  for (const uint64_t slot : {0, 1}) {
+    const std::string_view sector = sectors.get_view().substr(slot * kSectorSize, kSectorSize);
+    const auto anchor = load_structure<Anchor>(sector);
+    if (!has_valid_block_checksum(sector) ||
+        !are_valid_positions({anchor.tail, anchor.durable_end}, capacity_))
+      continue;
+    if (is_found && anchor.tail <= anchor_.tail) continue;
+    is_found = true;
+    anchor_ = anchor;
+    spare_anchor_slot_ = 1 - slot;
+  }
+  co_return is_found;
+}
+
+Task<Status> MetadataLog::recover(RecordVisitor visit) {
+  // A crashed predecessor may have left readable writes that are not durable.
+  CO_RETURN_IF_ERROR(co_await disk_.sync());
+  CO_ASSIGN_OR_RETURN(const bool has_anchor, co_await load_anchor());
+  if (!has_anchor) {
+    environment_.count_event("probe_log_anchors_lost");
+    anchor_ = {environment_.runtime.get_random_number() | 1, 0, 0, proto::ReplicaState::DAMAGED, 0};
+  }
+
+  const RecordVisitor visit_current = [&](const MetadataRecord& record, ValueLocation location) {
+    const bool is_written_back = record.type == MetadataRecord::Type::kSectors &&
+                                 location.get_position() < anchor_.sector_replay_position;
+    if (!is_written_back || !GYREFS_GUARD(sector_replay_position)) visit(record, location);
+  };
+
+  // Only the last batch can be torn, so a valid batch after an invalid one proves corruption.
+  ScanWindow window;
+  end_ = anchor_.tail;
+  uint64_t position = end_;
+  while (position < std::max<uint64_t>(end_, anchor_.durable_end) + 2 * get_max_batch_size()) {
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await replay_batch(window, position, visit_current));
+    if (size == 0) {
+      position += kSectorSize;
+      continue;
+    }
+    if (position > end_) damage_end_ = position;
+    end_ = position += size;
+  }
+  if (end_ < anchor_.durable_end) damage_end_ = end_ = anchor_.durable_end;
+  durable_end_ = end_;
+  CO_RETURN_IF_ERROR(co_await write_anchors(anchor_.tail));
+  tasks_.spawn(run_commits());
+  co_return Status();
+}
+
+Task<Result<std::string_view>> MetadataLog::read_ahead(ScanWindow& window, uint64_t position, uint64_t size) {
+  if (position + size > window.position + window.bytes.size()) {
+    CO_ASSIGN_OR_RETURN(window.bytes, co_await read({position, position + get_max_batch_size()}));
+    window.position = position;
+  }
+  co_return window.bytes.get_view().substr(position - window.position, size);
+}
+
+Task<Result<uint64_t>> MetadataLog::replay_batch(ScanWindow& window, uint64_t position,
+                                                 const RecordVisitor& visit) {
+  CO_ASSIGN_OR_RETURN(const std::string_view sector, co_await read_ahead(window, position, kSectorSize));
+  const auto header = load_structure<BatchHeader>(sector);
+  const uint64_t size = get_padded_size(header.size);
+  if (header.log_id != anchor_.log_id || header.position != position || size > get_max_batch_size()) {
+    co_return 0;
+  }
+  CO_ASSIGN_OR_RETURN(const std::string_view block, co_await read_ahead(window, position, size));
+  if (!has_valid_block_checksum(block)) {
+    environment_.count_event("probe_log_batch_invalid");
+    co_return 0;
+  }
+  CO_RETURN_IF_ERROR(visit_records(block.substr(0, header.size), position, visit));
+  co_return size;
+}
+
+ValueLocation MetadataLog::append(const MetadataRecord& record) {
+  GYREFS_CHECK(record.value.size() <= get_max_value_size());
+  const uint64_t record_size = sizeof(RecordHeader) + record.value.size();
+  if (queued_batches_.empty() ||
+      get_padded_size(queued_batches_.back().contents.size() + record_size) > get_max_batch_size()) {
+    queued_batches_.push_back({end_, std::string(sizeof(BatchHeader), '\0')});
+    batch_queued_.notify_all();
+  }
+  Batch& batch = queued_batches_.back();
+  const RecordHeader header{static_cast<uint8_t>(record.type),
+                            record.key.space,
+                            record.key.replica_set,
+                            record.key.owner,
+                            record.key.index,
+                            record.version.epoch,
+                            record.version.counter,
+                            record.value.size()};
+  batch.contents += get_structure_bytes(header);
+  const ValueLocation location{batch.position, static_cast<uint32_t>(batch.contents.size()),
+                               header.value_size};
+  batch.contents += record.value;
+  end_ = batch.position + get_padded_size(batch.contents.size());
+  return location;
+}
+
+Task<> MetadataLog::wait_until_durable(uint64_t end) {
+  while (durable_end_ < end) co_await progress_.wait();
+}
+
+Task<Result<Buffer>> MetadataLog::read(Range positions) {
+  if (positions.is_empty()) co_return Buffer();
+  const uint64_t end = round_up_to_sector(positions.end);
+  BufferList parts;
+  for (uint64_t position = positions.begin / kSectorSize * kSectorSize; position < end;) {
+    const uint64_t offset = position % capacity_;
+    const uint64_t size = std::min(end - position, capacity_ - offset);
+    CO_ASSIGN_OR_RETURN(Buffer part, co_await disk_.read(DiskLayout::kLogOffset + offset, size));
+    parts.push_back(std::move(part));
+    position += size;
+  }
+  co_return concatenate_buffers(parts).get_slice(positions.begin % kSectorSize, positions.get_length());
+}
+
+Task<Status> MetadataLog::write_anchors(uint64_t tail) {
+  const Mutex::Permit lock = co_await anchor_mutex_.acquire();
+  anchor_.tail = std::max<uint64_t>(anchor_.tail, tail);
+  anchor_.durable_end = durable_end_;
+  CO_RETURN_IF_ERROR(co_await store_anchor(disk_, anchor_, spare_anchor_slot_));
+  tail_ = anchor_.tail;
+  progress_.notify_all();
+  co_return Status();
+}
+
+Task<Status> MetadataLog::advance_sector_replay_position(uint64_t position) {
+  // After a crash, new records take the positions beyond the durable end.
+  co_await wait_until_durable(position);
+  anchor_.sector_replay_position = position;
+  co_return co_await write_anchors(tail_);
+}
+
+Task<Status> MetadataLog::commit_batch(Batch batch) {
+  const BatchHeader header{anchor_.log_id, batch.position, batch.contents.size()};
+  batch.contents.replace(0, sizeof header, get_structure_bytes(header));
+  const Buffer block = make_checksummed_block(batch.contents);
+  GYREFS_CHECK(batch.position + block.size() <= tail_ + capacity_);
+  for (uint64_t written_size = 0; written_size < block.size();) {
+    const uint64_t offset = (batch.position + written_size) % capacity_;
+    const Buffer part =
+        block.get_slice(written_size, std::min(block.size() - written_size, capacity_ - offset));
+    CO_RETURN_IF_ERROR(co_await disk_.write_durably(DiskLayout::kLogOffset + offset, part));
+    written_size += part.size();
+  }
+  durable_end_ = batch.position + block.size();
+  environment_.count_event("metadata_commit_count");
+  progress_.notify_all();
+  co_return Status();
+}
+
+Task<> MetadataLog::run_commits() {
+  while (true) {
+    while (queued_batches_.empty()) co_await batch_queued_.wait();
+    Batch batch = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    if (!(co_await commit_batch(std::move(batch))).ok()) co_return;
+  }
+}
+
+}  // namespace gyrefs::block

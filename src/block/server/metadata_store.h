@@ -1,0 +1,78 @@
+#pragma once
+
+#include "block/server/metadata_index.h"
+#include "block/server/sector_log.h"
+
+namespace gyrefs::block {
+
+// The key-value store in the metadata area: the log, its index, and the cleaner that moves live records from
+// the tail to the head. A change is visible at once and durable after flush.
+class MetadataStore {
+ public:
+  // The pseudo replica set of the entries that belong to this block server alone.
+  static constexpr ReplicaSetId kLocalSet = std::numeric_limits<ReplicaSetId>::max();
+
+  // `on_entry_lost` is called after a corrupt entry has been removed from the index.
+  MetadataStore(const Environment& environment, Disk& disk, const DiskLayout& layout,
+                std::function<void(const StoreKey&)> on_entry_lost);
+
+  Task<Status> recover();
+  // Called once the damage that recover found is recorded, because the cleaner removes the evidence.
+  void start_cleaner() { tasks_.spawn(run_cleaner()); }
+  const MetadataLog& get_log() const { return log_; }
+  MetadataIndex& get_index() { return index_; }
+  SectorLog& get_sector_log() { return sector_log_; }
+  // True if the caller may pass `size` bytes to SectorLog::write before its next suspension.
+  bool can_log_sectors(uint64_t size) const;
+
+  // Afterwards, until its next suspension, the caller may make one change of any size.
+  Task<> wait_for_space();
+  // Stores a value or a tombstone, unless it is superseded. Fails if the metadata area is full.
+  Status merge(const StoreKey& key, Version version, std::string_view value, bool is_catch_up = false);
+  // True if merge would change the store.
+  bool is_newer(const StoreKey& key, Version version) const;
+  void write_local(const StoreKey& key, std::string_view value);
+  void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
+  void discard_set(ReplicaSetId replica_set);
+  // Waits until the changes made before the call are durable.
+  Task<> flush() { return log_.wait_until_durable(log_.get_end()); }
+
+  // Returns a durable and verified entry, or nullopt if the key is absent or was lost.
+  Task<std::optional<proto::StoreEntry>> read(StoreKey key);
+  // Returns a bounded page of the keys and versions from `first` on, in the buckets below `end_bucket`.
+  proto::StorePage list(const StoreKey& first, uint32_t end_bucket) const;
+  bool is_nearly_full() const { return index_.get_live_bytes() >= get_live_limit() / 4 * 3; }
+  bool is_full() const { return index_.get_live_bytes() >= get_live_limit() / 6 * 5; }
+
+ private:
+  struct LiveRecord {
+    StoreKey key;
+    MetadataIndex::Entry entry;
+  };
+
+  void append(const MetadataRecord& record) { index_.apply(record, log_.append(record)); }
+  bool is_current(const LiveRecord& record) const;
+  // Returns the value of `record` from `bytes`, which were read at `position`. Removes it if it is corrupt.
+  std::optional<std::string_view> verify_value(const LiveRecord& record, const Result<Buffer>& bytes,
+                                               uint64_t position);
+
+  uint64_t get_live_limit() const;
+  uint64_t get_used_limit() const;
+  uint64_t get_first_live_position() const;
+  bool needs_cleaning() const;
+  bool needs_anchors() const;
+  std::vector<std::vector<LiveRecord>> select_oldest_batches() const;
+  Task<> relocate_oldest_batches();
+  Task<> run_cleaner();
+
+  Environment environment_;
+  std::function<void(const StoreKey&)> on_entry_lost_;
+  MetadataLog log_;
+  MetadataIndex index_;
+  SectorLog sector_log_;
+  // The tail must pass this position, so that the next recovery does not find the same damage again.
+  uint64_t damage_end_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::block

@@ -1,0 +1,74 @@
+#include "block/server/peer_service.h"
+
+#include "runtime/combinators.h"
+
+namespace gyrefs::block {
+
+PeerService::PeerService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
+                         ReplicaTable& replicas)
+    : environment_(environment), store_(store), replicas_(replicas), service_(environment, server) {
+  service_.add_method(this, &PeerService::compare_replica);
+  service_.add_method(this, &PeerService::list_entries);
+  service_.add_method(this, &PeerService::fetch_entries);
+}
+
+Task<Result<proto::CompareReplicaReply>> PeerService::compare_replica(
+    const proto::CompareReplicaRequest& request, rpc::CallContext& /*context*/) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_replica(replicas_, request.replica_set()));
+  co_await store_.wait_for_space();
+  // Each write is either in the digests below, or acknowledged with the caller's new boot number.
+  CO_RETURN_IF_ERROR(replica->merge_peer_state(request.state()));
+  proto::CompareReplicaReply reply;
+  *reply.mutable_state() = replica->get_state();
+  reply.set_is_caught_up(replica->is_caught_up());
+  // A caller that catches up may discard its entries, so it needs the digests even if they are equal now.
+  const bool is_equal = request.digest() == replica->get_digest();
+  if (!is_equal || !request.is_caught_up()) {
+    const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(request.replica_set());
+    reply.mutable_bucket_digests()->Add(digests.begin(), digests.end());
+  }
+  if (!is_equal || request.state().generation() > reply.state().generation()) {
+    replica->request_synchronization();
+  }
+  co_await store_.flush();
+  co_return reply;
+}
+
+Status PeerService::check_boot_number(ReplicaSetId replica_set, uint64_t boot_number) {
+  ASSIGN_OR_RETURN(const Replica* const replica, find_replica(replicas_, replica_set));
+  if (replica->get_boot_number() == boot_number) return {};
+  return make_error(ClusterError::kSuperseded, "the replica has restarted since the comparison");
+}
+
+Task<Result<proto::StorePage>> PeerService::list_entries(const proto::ListReplicaRequest& request,
+                                                         rpc::CallContext& /*context*/) {
+  CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
+  const StoreKey first = StoreKey::decode_cursor(request.replica_set(), request.first_key());
+  co_return store_.list(first, first.bucket + 1);
+}
+
+Task<Result<proto::FetchReplicaReply>> PeerService::fetch_entries(const proto::FetchReplicaRequest& request,
+                                                                  rpc::CallContext& /*context*/) {
+  constexpr uint64_t kMaxReadSize = 1 * kMiB;
+  CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
+  std::vector<Task<std::optional<proto::StoreEntry>>> reads;
+  uint64_t read_size = 0;
+  for (const proto::StoreEntry& encoded_key : request.keys()) {
+    if (read_size >= kMaxReadSize) break;
+    const StoreKey key = StoreKey::decode(request.replica_set(), encoded_key);
+    const MetadataIndex::Entry* entry = store_.get_index().find(key);
+    read_size += kSectorSize + (entry == nullptr ? 0 : entry->location.size);
+    reads.push_back(store_.read(key));
+  }
+  proto::FetchReplicaReply reply;
+  reply.set_key_count(reads.size());
+  for (std::optional<proto::StoreEntry>& entry :
+       co_await collect_all(environment_.runtime, std::move(reads))) {
+    if (entry) *reply.add_entries() = *std::move(entry);
+  }
+  // The loss of a corrupt entry has changed the boot number.
+  CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
+  co_return reply;
+}
+
+}  // namespace gyrefs::block

@@ -1,0 +1,134 @@
+#include "block/server/replica.h"
+
+#include <numeric>
+
+namespace gyrefs::block {
+
+Replica::Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set,
+                 std::vector<DiskId> disks, DiskId own_disk)
+    : environment_(environment),
+      store_(store),
+      replica_set_(replica_set),
+      disks_(std::move(disks)),
+      own_slot_(std::ranges::find(disks_, own_disk) - disks_.begin()) {}
+
+Task<> Replica::load_state(uint64_t cluster_id) {
+  const bool is_stored = store_.get_index().find(get_state_key()) != nullptr;
+  const std::optional<proto::StoreEntry> entry = co_await store_.read(get_state_key());
+  const bool is_loaded = entry && state_.ParseFromString(entry->value());
+  if (!is_loaded) {
+    state_.set_cluster_id(cluster_id);
+    state_.set_integrity(store_.get_log().get_initial_integrity());
+  }
+  if (is_stored != is_loaded || store_.get_log().get_damage_end() != 0) {
+    // Lost tombstones may have uncovered deleted values, so the generation no longer holds.
+    mark_damaged();
+    state_.set_generation(0);
+  }
+  state_.mutable_boot_numbers()->Resize(disks_.size(), 0);
+}
+
+void Replica::store_state() { store_.write_local(get_state_key(), state_.SerializeAsString()); }
+
+void Replica::start_boot() {
+  // The random lower half distinguishes this boot from one that a rolled-back disk has forgotten.
+  const uint64_t boot_count = (get_boot_number() >> 32) + 1;
+  state_.set_boot_numbers(own_slot_, (boot_count << 32) | (environment_.runtime.get_random_number() >> 32));
+  is_caught_up_ = false;
+  store_state();
+  changed_.notify_all();
+}
+
+void Replica::finish_catch_up() {
+  state_.set_integrity(proto::ReplicaState::COMPLETE);
+  store_state();
+  is_caught_up_ = true;
+  changed_.notify_all();
+}
+
+void Replica::record_loss() {
+  environment_.count_event("probe_metadata_loss");
+  environment_.logger.error(
+      "replica set {}: more than fault_tolerance = {} replicas have lost their contents", replica_set_,
+      environment_.config.fault_tolerance);
+  state_.set_loss_count(state_.loss_count() + 1);
+}
+
+void Replica::acknowledge_loss() {
+  state_.set_acknowledged_loss_count(state_.loss_count());
+  store_state();
+  request_synchronization();
+}
+
+Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
+  if (peer.boot_numbers_size() != state_.boot_numbers_size()) {
+    return make_error(EINVAL, fmt::format("the peer has {} replicas instead of {}", peer.boot_numbers_size(),
+                                          state_.boot_numbers_size()));
+  }
+  bool is_changed = false;
+  if (peer.cluster_id() != 0 && peer.cluster_id() != state_.cluster_id()) {
+    if (state_.cluster_id() != 0) {
+      return make_error(EXDEV, "the disk belongs to another cluster than its peers: the cluster ids differ");
+    }
+    state_.set_cluster_id(peer.cluster_id());
+    is_changed = true;
+  }
+  if (peer.loss_count() > state_.loss_count() ||
+      peer.acknowledged_loss_count() > state_.acknowledged_loss_count()) {
+    state_.set_loss_count(std::max(state_.loss_count(), peer.loss_count()));
+    state_.set_acknowledged_loss_count(
+        std::max(state_.acknowledged_loss_count(), peer.acknowledged_loss_count()));
+    is_changed = true;
+  }
+  const uint64_t boot_number = get_boot_number();
+  for (int slot = 0; slot < peer.boot_numbers_size(); ++slot) {
+    if (peer.boot_numbers(slot) <= state_.boot_numbers(slot)) continue;
+    state_.set_boot_numbers(slot, peer.boot_numbers(slot));
+    is_changed = true;
+  }
+  if (get_boot_number() != boot_number) {
+    environment_.count_event("probe_boot_number_forgotten");
+    start_boot();
+  } else if (is_changed) {
+    store_state();
+    changed_.notify_all();
+  }
+  return {};
+}
+
+void Replica::raise_generation(uint64_t generation) {
+  if (generation <= state_.generation()) return;
+  state_.set_generation(generation);
+  store_state();
+  if (generation > kObsoleteGenerationLag) {
+    store_.purge_tombstones(replica_set_, generation - kObsoleteGenerationLag);
+  }
+}
+
+void Replica::discard_entries() {
+  if (state_.integrity() == proto::ReplicaState::COMPLETE) {
+    environment_.count_event("probe_rollback_detected");
+    environment_.logger.warn("replica set {}: this disk was rolled back to generation {}", replica_set_,
+                             state_.generation());
+    state_.set_integrity(proto::ReplicaState::EMPTY);
+    store_state();
+  }
+  store_.discard_set(replica_set_);
+}
+
+void Replica::request_synchronization() {
+  if (!std::exchange(needs_synchronization_, true)) changed_.notify_all();
+}
+
+uint64_t Replica::get_digest() const {
+  const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(replica_set_);
+  return std::accumulate(digests.begin(), digests.end(), uint64_t{0});
+}
+
+Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set) {
+  const auto replica = replicas.find(replica_set);
+  if (replica != replicas.end()) return &replica->second;
+  return make_error(EINVAL, fmt::format("this block server is not in replica set {}", replica_set));
+}
+
+}  // namespace gyrefs::block

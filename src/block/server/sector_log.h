@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "block/server/metadata_log.h"
+
+namespace gyrefs::block {
+
+// Makes small writes of the data area durable as records of the metadata log, where they share one disk write
+// with each other and with versioned blocks. The sectors stay in memory until a write-back has coalesced them
+// into the data area, synced it, and moved the anchor's replay position past their records. Offsets are disk
+// offsets in bytes. After a disk failure, no wait ends.
+class SectorLog {
+ public:
+  SectorLog(const Environment& environment, Disk& disk, const DiskLayout& layout, MetadataLog& log)
+      : environment_(environment), disk_(disk), layout_(layout), log_(log), tasks_(environment.tasks) {}
+
+  // Buffers a record that the recovery of the log has found.
+  void restore_record(const MetadataRecord& record, ValueLocation location);
+  // Called once the log is recovered.
+  void start_write_back() { tasks_.spawn(run_write_backs()); }
+
+  bool can_buffer(uint64_t size) const;
+  // Returns once `data` is durable. The caller has checked can_buffer and the space of the log.
+  Task<> write(uint64_t offset, Buffer data);
+  // Reads the data area as if every buffered sector had been written back.
+  Task<Result<Buffer>> read(uint64_t offset, size_t size);
+  // Afterwards, until its next suspension, the caller may start a write of `range` that bypasses the log:
+  // neither a write-back nor a replay will overwrite it.
+  Task<> write_back_range(Range range);
+  // Afterwards the log may discard the batches before `position`, which is at most its durable end.
+  Task<> write_back_before(uint64_t position);
+
+ private:
+  // The records of one write-back.
+  struct Generation {
+    absl::btree_map<uint64_t, Buffer> sectors_by_offset;
+    // Includes overwritten sectors, whose memory may still be held.
+    uint64_t size = 0;
+    // The log positions from the first record's value to the end of the last.
+    Range positions;
+    TimePoint deadline = TimePoint::max();
+
+    bool overlaps(Range range) const;
+    bool has_record_before(uint64_t position) const { return size > 0 && positions.begin < position; }
+  };
+
+  void buffer_sectors(uint64_t offset, const Buffer& data, ValueLocation location);
+  // Returns when a write-back has finished.
+  Task<> expedite_write_back();
+  Task<Status> write_back_generation();
+  Task<> run_write_backs();
+
+  Environment environment_;
+  Disk& disk_;
+  DiskLayout layout_;
+  MetadataLog& log_;
+  // Receives new records.
+  Generation open_;
+  // Is being written back.
+  Generation closed_;
+  Condition deadline_changed_;
+  Condition write_back_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::block

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "block/disk_layout.h"
+#include "runtime/disk.h"
+#include "runtime/environment.h"
+
+namespace gyrefs::block {
+
+struct DiskIdentity {
+  // Zero on a replacement disk.
+  uint64_t cluster_id = 0;
+  DiskLayout layout;
+};
+
+// Checks the superblock against the configuration, except for lease_duration, and writes nothing. Returns 0
+// for a zeroed disk and for format version 1, which store no lease_duration.
+Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk, DiskId disk_id);
+
+// Makes the same checks. Then stores the current format version and the configured lease_duration in both
+// copies of the superblock, or formats a zeroed disk as a replacement. Writes nothing to a disk that it
+// refuses.
+Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id);
+
+}  // namespace gyrefs::block

@@ -1,0 +1,259 @@
+#include "block/server/synchronizer.h"
+
+#include "base/invariant.h"
+#include "block/backoff.h"
+#include "block/disk_peer.h"
+
+namespace gyrefs::block {
+
+Synchronizer::Synchronizer(const Environment& environment, rpc::RpcClient& rpc, MonitoredDisk& disk,
+                           MetadataStore& store, Replica& replica)
+    : environment_(environment),
+      rpc_(rpc),
+      disk_(disk),
+      store_(store),
+      replica_(replica),
+      is_peer_foreign_(replica.get_disks().size()),
+      tasks_(environment.tasks) {
+  tasks_.spawn(run_boots());
+}
+
+Task<> Synchronizer::run_boots() {
+  while (true) {
+    boot_number_ = replica_.get_boot_number();
+    TaskGroup boot(environment_.runtime);
+    boot.spawn(run_boot());
+    while (is_boot_current()) co_await replica_.get_condition().wait();
+  }
+}
+
+Task<> Synchronizer::run_boot() {
+  Runtime& runtime = environment_.runtime;
+  if (GYREFS_GUARD(catch_up)) co_await catch_up();
+  co_await store_.wait_for_space();
+  if (!is_boot_current()) co_return;
+  if (is_beyond_fault_tolerance()) replica_.record_loss();
+  // Together with this replica, the peers that have reported in this boot form a majority.
+  GYREFS_CHECK_INVARIANT(
+      I2, std::cmp_greater_equal(std::ranges::count_if(reports_, &std::optional<PeerReport>::has_value),
+                                 replica_.get_disks().size() / 2));
+  replica_.finish_catch_up();
+
+  Duration round_duration{};
+  while (true) {
+    // Long rounds take at most a fifth of the time.
+    co_await runtime.sleep_for(std::max(kAntiEntropyInterval, 4 * round_duration));
+    replica_.take_synchronization_request();
+    const TimePoint start_time = runtime.get_time();
+    const bool is_settled = co_await run_anti_entropy_round();
+    round_duration = std::min(runtime.get_time() - start_time, kAntiEntropyInterval);
+    while (is_settled && !replica_.take_synchronization_request()) co_await replica_.get_condition().wait();
+  }
+}
+
+Task<> Synchronizer::catch_up() {
+  const size_t replica_count = replica_.get_disks().size();
+  reports_.assign(replica_count, std::nullopt);
+  is_peer_absent_.assign(replica_count, false);
+  TaskGroup peers(environment_.runtime);
+  for (size_t slot = 0; slot < replica_count; ++slot) {
+    if (slot != replica_.get_own_slot()) peers.spawn(catch_up_from_peer(slot));
+  }
+  const TimePoint deadline = environment_.runtime.get_time() + kCatchUpTimeout;
+  while (environment_.runtime.get_time() < deadline) {
+    if (is_catch_up_complete(false)) co_return;
+    co_await replica_.get_condition().wait_until(deadline);
+  }
+  if (!is_catch_up_complete(true)) {
+    environment_.logger.warn("replica set {} is waiting for block servers with intact metadata",
+                             replica_.get_set());
+  }
+  while (!is_catch_up_complete(true)) co_await replica_.get_condition().wait();
+  if (!is_catch_up_complete(false)) environment_.count_event("probe_catch_up_by_timeout");
+}
+
+Task<> Synchronizer::catch_up_from_peer(size_t slot) {
+  BlockRetryBackoff backoff;
+  while (true) {
+    while (has_current_report(slot)) co_await replica_.get_condition().wait();
+    const Result<PeerReport> report = co_await compare_with_peer(slot);
+    is_peer_absent_[slot] = !report.ok();
+    const bool is_merged = report.ok() && (co_await merge_for_catch_up(slot, *report)).ok();
+    replica_.get_condition().notify_all();
+    if (is_merged) {
+      reports_[slot] = *report;
+      continue;
+    }
+    // A peer that starts registers its boot number, which ends the delay.
+    const uint64_t peer_boot_number = replica_.get_state().boot_numbers(slot);
+    const TimePoint retry_time = environment_.runtime.get_time() + backoff.take_delay();
+    while (replica_.get_state().boot_numbers(slot) == peer_boot_number &&
+           co_await replica_.get_condition().wait_until(retry_time)) {
+    }
+    if (replica_.get_state().boot_numbers(slot) != peer_boot_number) is_peer_absent_[slot] = false;
+  }
+}
+
+Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& report) {
+  const Mutex::Permit permit = co_await merge_mutex_.acquire();
+  co_await store_.wait_for_space();
+  if (replica_.is_obsolete(report.state().generation())) co_return Status();
+  if (is_rolled_back(report) && GYREFS_GUARD(rollback_discard)) {
+    replica_.discard_entries();
+    std::ranges::fill(reports_, std::nullopt);
+    replica_.get_condition().notify_all();
+  }
+  CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
+  replica_.raise_generation(report.state().generation());
+  co_return Status();
+}
+
+// A peer that has restarted since its report may have forgotten this boot number.
+bool Synchronizer::has_current_report(size_t slot) const {
+  return reports_[slot] &&
+         reports_[slot]->state().boot_numbers(slot) == replica_.get_state().boot_numbers(slot);
+}
+
+bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
+  size_t heard_count = 0;
+  size_t caught_up_count = 0;
+  size_t complete_count = 0;
+  bool is_any_damaged = false;
+  for (size_t slot = 0; slot < reports_.size(); ++slot) {
+    const bool is_own = slot == replica_.get_own_slot();
+    if (!is_own && !has_current_report(slot)) {
+      // A peer that answers is no failure, however long its transfer takes.
+      is_timed_out &= is_peer_absent_[slot];
+      continue;
+    }
+    const proto::ReplicaState& state = is_own ? replica_.get_state() : reports_[slot]->state();
+    ++heard_count;
+    is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
+    if (!replica_.is_complete(state)) continue;
+    ++complete_count;
+    if (!is_own && reports_[slot]->is_caught_up()) ++caught_up_count;
+  }
+  const size_t majority = reports_.size() / 2 + 1;
+  // Without any complete replica, a damaged one would present older values as current.
+  return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
+         (heard_count == reports_.size() && (complete_count > 0 || !is_any_damaged));
+}
+
+// Every incomplete replica is still incomplete when the first of them ends its catch-up.
+bool Synchronizer::is_beyond_fault_tolerance() const {
+  const size_t incomplete_peer_count = std::ranges::count_if(
+      reports_, [&](const auto& report) { return report && !replica_.is_complete(report->state()); });
+  return !replica_.is_complete(replica_.get_state()) &&
+         incomplete_peer_count >= environment_.config.fault_tolerance;
+}
+
+Task<bool> Synchronizer::run_anti_entropy_round() {
+  const uint64_t generation = replica_.get_state().generation();
+  bool can_advance = true;
+  bool is_behind = false;
+  bool is_equal = true;
+  for (size_t slot = 0; slot < replica_.get_disks().size(); ++slot) {
+    if (slot == replica_.get_own_slot()) continue;
+    const Result<PeerReport> report = co_await compare_with_peer(slot);
+    if (!report.ok() || !report->is_caught_up() || replica_.is_obsolete(report->state().generation())) {
+      can_advance = false;
+      continue;
+    }
+    if (is_rolled_back(*report)) {
+      replica_.start_boot();
+      co_return false;
+    }
+    const bool is_merged = (co_await merge_entries(slot, *report)).ok();
+    can_advance &= is_merged && report->state().generation() >= generation;
+    is_behind |= report->state().generation() > generation;
+    is_equal &= report->bucket_digests().empty();
+  }
+  const bool should_advance = is_behind || store_.get_index().has_tombstones(replica_.get_set());
+  co_await store_.wait_for_space();
+  if (can_advance && should_advance && is_boot_current()) replica_.raise_generation(generation + 1);
+  co_return can_advance&& is_equal && !should_advance;
+}
+
+template <typename Reply, typename Request>
+Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request, Lane lane) {
+  const rpc::Peer peer = get_disk_peer(environment_, replica_.get_disks()[slot]);
+  return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = MonitoredDisk::kHangTimeout});
+}
+
+Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t slot) {
+  proto::CompareReplicaRequest request;
+  request.set_replica_set(replica_.get_set());
+  *request.mutable_state() = replica_.get_state();
+  request.set_is_caught_up(replica_.is_caught_up());
+  request.set_digest(replica_.get_digest());
+  Result<PeerReport> report = co_await call_peer<PeerReport>(slot, request, Lane::kControl);
+  is_peer_foreign_[slot] = has_error(report, EXDEV);
+  if (std::count(is_peer_foreign_.begin(), is_peer_foreign_.end(), true) > std::ssize(is_peer_foreign_) / 2) {
+    disk_.set_failure(report.status());
+  }
+  if (!report.ok()) co_return report;
+  if (!report->bucket_digests().empty() && report->bucket_digests_size() != StoreKey::kBucketCount) {
+    co_return make_error(EPROTO, "wrong number of bucket digests");
+  }
+  co_await store_.wait_for_space();
+  CO_RETURN_IF_ERROR(replica_.merge_peer_state(report->state()));
+  if (!is_boot_current()) co_return make_error(ClusterError::kSuperseded, "the boot number is superseded");
+  co_return report;
+}
+
+bool Synchronizer::is_rolled_back(const PeerReport& report) const {
+  return replica_.get_state().generation() + Replica::kObsoleteGenerationLag <= report.state().generation();
+}
+
+Task<Status> Synchronizer::merge_entries(size_t slot, const PeerReport& report) {
+  const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(replica_.get_set());
+  for (int bucket = 0; bucket < report.bucket_digests_size(); ++bucket) {
+    const uint64_t peer_digest = report.bucket_digests(bucket);
+    if (peer_digest == 0 || peer_digest == digests[bucket]) continue;
+    CO_RETURN_IF_ERROR(co_await merge_bucket(slot, report.state().boot_numbers(slot), bucket));
+  }
+  co_return Status();
+}
+
+Task<Status> Synchronizer::merge_bucket(size_t slot, uint64_t peer_boot_number, uint32_t bucket) {
+  proto::ListReplicaRequest list;
+  list.set_replica_set(replica_.get_set());
+  list.set_boot_number(peer_boot_number);
+  list.mutable_first_key()->set_bucket(bucket);
+  proto::FetchReplicaRequest fetch;
+  fetch.set_replica_set(replica_.get_set());
+  fetch.set_boot_number(peer_boot_number);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::StorePage page,
+                        co_await call_peer<proto::StorePage>(slot, list, Lane::kBulk));
+    for (const proto::StoreEntry& entry : page.entries()) {
+      const StoreKey key = StoreKey::decode(replica_.get_set(), entry);
+      if (!store_.is_newer(key, decode_version(entry))) continue;
+      if (!key.is_tombstone()) {
+        *fetch.add_keys() = entry;
+      } else if (!replica_.is_tombstone_expired(entry.epoch())) {
+        CO_RETURN_IF_ERROR(co_await merge_entry(entry));
+      }
+    }
+    while (!fetch.keys().empty()) {
+      CO_ASSIGN_OR_RETURN(const proto::FetchReplicaReply reply,
+                          co_await call_peer<proto::FetchReplicaReply>(slot, fetch, Lane::kBulk));
+      if (reply.key_count() == 0 || std::cmp_greater(reply.key_count(), fetch.keys_size())) {
+        co_return make_error(EPROTO, "wrong number of fetched keys");
+      }
+      for (const proto::StoreEntry& entry : reply.entries()) CO_RETURN_IF_ERROR(co_await merge_entry(entry));
+      fetch.mutable_keys()->DeleteSubrange(0, reply.key_count());
+    }
+    if (!page.has_next_key()) co_return Status();
+    *list.mutable_first_key() = page.next_key();
+  }
+}
+
+Task<Status> Synchronizer::merge_entry(const proto::StoreEntry& entry) {
+  co_await store_.wait_for_space();
+  environment_.count_event("synchronized_entry_count");
+  co_return store_.merge(StoreKey::decode(replica_.get_set(), entry), decode_version(entry), entry.value(),
+                         /*is_catch_up=*/true);
+}
+
+}  // namespace gyrefs::block

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "block/server/monitored_disk.h"
+#include "block/server/replica.h"
+#include "rpc/rpc_client.h"
+
+namespace gyrefs::block {
+
+// Copies entries from the peers of one replica: first to catch up after each boot (I2), then as anti-entropy,
+// which repairs missed writes and advances the generation. Idle while the replicas are equal.
+class Synchronizer {
+ public:
+  static constexpr Duration kCatchUpTimeout = 3s;
+  static constexpr Duration kAntiEntropyInterval = 4s;
+
+  // Fails `disk` if a majority of the replica set belongs to another cluster.
+  Synchronizer(const Environment& environment, rpc::RpcClient& rpc, MonitoredDisk& disk, MetadataStore& store,
+               Replica& replica);
+
+ private:
+  // The state of a peer before its entries were merged.
+  using PeerReport = proto::CompareReplicaReply;
+
+  Task<> run_boots();
+  Task<> run_boot();
+  bool is_boot_current() const { return replica_.get_boot_number() == boot_number_; }
+
+  Task<> catch_up();
+  Task<> catch_up_from_peer(size_t slot);
+  Task<Status> merge_for_catch_up(size_t slot, const PeerReport& report);
+  bool has_current_report(size_t slot) const;
+  bool is_catch_up_complete(bool is_timed_out) const;
+  bool is_beyond_fault_tolerance() const;
+  // Returns true if the replicas are equal and have nothing to purge.
+  Task<bool> run_anti_entropy_round();
+
+  Task<Result<PeerReport>> compare_with_peer(size_t slot);
+  bool is_rolled_back(const PeerReport& report) const;
+  Task<Status> merge_entries(size_t slot, const PeerReport& report);
+  Task<Status> merge_bucket(size_t slot, uint64_t peer_boot_number, uint32_t bucket);
+  Task<Status> merge_entry(const proto::StoreEntry& entry);
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> call_peer(size_t slot, const Request& request, Lane lane);
+
+  Environment environment_;
+  rpc::RpcClient& rpc_;
+  MonitoredDisk& disk_;
+  MetadataStore& store_;
+  Replica& replica_;
+  uint64_t boot_number_ = 0;
+  // By slot: the peers whose entries the current catch-up has merged, those whose last comparison failed, and
+  // those of another cluster.
+  std::vector<std::optional<PeerReport>> reports_;
+  std::vector<bool> is_peer_absent_;
+  std::vector<bool> is_peer_foreign_;
+  Mutex merge_mutex_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::block

@@ -1,0 +1,148 @@
+#include "block/server/versioned_service.h"
+
+#include "base/invariant.h"
+
+namespace gyrefs::block {
+namespace {
+
+using Request = proto::VersionedRequest;
+using Reply = proto::VersionedReply;
+
+StoreKey get_promise_key(const StoreKey& key) {
+  return key.with_space_and_index(key.space | StoreKey::kPromiseFlag, key.index);
+}
+
+}  // namespace
+
+VersionedService::VersionedService(const Environment& environment, rpc::RpcServer& server,
+                                   MetadataStore& store, AccessControl& access, ReplicaTable& replicas)
+    : environment_(environment),
+      store_(store),
+      access_(access),
+      replicas_(replicas),
+      service_(environment, server) {
+  service_.add_method(this, &VersionedService::serve_request);
+}
+
+Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc::CallContext& context) {
+  const uint32_t space = request.entry().space();
+  if (space == 0 || space >= StoreKey::kTombstoneFlag || request.range_bounds_size() % 2 != 0) {
+    co_return make_error(EINVAL, "malformed versioned block request");
+  }
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_replica(replicas_, request.replica_set()));
+  Call call{.request = request,
+            .caller = context.caller,
+            .replica = *replica,
+            .key = StoreKey::decode(request.replica_set(), request.entry())};
+  if (!call.is_exempt()) co_await access_.wait_for_lease(call.caller);
+  if (!replica->is_caught_up()) {
+    const TimePoint deadline = environment_.runtime.get_time() + AccessControl::kAdmissionTimeout;
+    while (!replica->is_caught_up() && co_await replica->get_condition().wait_until(deadline)) {
+    }
+  }
+  call.boot_number = replica->get_boot_number();
+  CO_RETURN_IF_ERROR(check_call(call));
+  // Taken before the operation, so that a value that is read was not deleted in this generation.
+  call.reply.set_generation(replica->get_state().generation());
+  CO_RETURN_IF_ERROR(co_await run_operation(call));
+  CO_RETURN_IF_ERROR(check_call(call));
+  GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
+  *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
+  call.reply.set_is_nearly_full(store_.is_nearly_full());
+  call.reply.set_is_full(store_.is_full());
+  co_return std::move(call.reply);
+}
+
+Status VersionedService::check_call(const Call& call) const {
+  if (!call.is_exempt()) RETURN_IF_ERROR(access_.check_access(call.caller));
+  if (call.replica.is_caught_up() && call.replica.get_boot_number() == call.boot_number) return {};
+  return make_error(ClusterError::kUnavailable, "the block server is catching up");
+}
+
+Task<Status> VersionedService::admit_change(Call& call) {
+  co_await store_.wait_for_space();
+  CO_RETURN_IF_ERROR(check_call(call));
+  call.replica.request_synchronization();
+  co_return Status();
+}
+
+Task<Status> VersionedService::run_operation(Call& call) {
+  switch (call.request.operation()) {
+    case Request::READ:
+      co_await read_block(call);
+      co_return Status();
+    case Request::WRITE:
+    case Request::WRITE_RESERVED:
+      co_return co_await write_block(call);
+    case Request::RESERVE:
+      co_return co_await reserve_block(call);
+    case Request::ERASE:
+      co_return co_await erase_blocks(call);
+    case Request::LIST:
+      *call.reply.mutable_page() = store_.list(
+          StoreKey::decode_cursor(call.key.replica_set, call.request.first_key()), StoreKey::kBucketCount);
+      co_return Status();
+    default:
+      co_return make_error(EINVAL, "unknown versioned block operation");
+  }
+}
+
+Task<> VersionedService::read_block(Call& call) {
+  if (std::optional<proto::StoreEntry> entry = co_await store_.read(call.key)) {
+    *call.reply.mutable_entry() = *std::move(entry);
+  } else if (store_.get_index().is_deleted(call.key)) {
+    call.reply.set_outcome(Reply::DELETED);
+    co_await store_.flush();
+  }
+}
+
+bool VersionedService::refuse_if_superseded(Call& call) {
+  const Version version = decode_version(call.request.entry());
+  Version highest = version;
+  for (const StoreKey& key : {call.key, get_promise_key(call.key)}) {
+    if (const auto* entry = store_.get_index().find(key)) highest = std::max(highest, entry->version);
+  }
+  if (highest == version) return false;
+  call.reply.set_outcome(Reply::SUPERSEDED);
+  encode_version(highest, *call.reply.mutable_entry());
+  return true;
+}
+
+Task<Status> VersionedService::write_block(Call& call) {
+  CO_RETURN_IF_ERROR(co_await admit_change(call));
+  if (call.request.operation() == Request::WRITE_RESERVED && refuse_if_superseded(call)) co_return Status();
+  // The tombstone of an absent key may have been purged since the write was sent.
+  if (call.replica.is_obsolete(call.request.generation()) && store_.get_index().find(call.key) == nullptr &&
+      GYREFS_GUARD(tombstone_generation)) {
+    call.reply.set_outcome(Reply::STALE_GENERATION);
+    call.reply.set_generation(call.replica.get_state().generation());
+    co_return Status();
+  }
+  const proto::StoreEntry& entry = call.request.entry();
+  CO_RETURN_IF_ERROR(store_.merge(call.key, decode_version(entry), entry.value()));
+  co_await store_.flush();
+  co_return Status();
+}
+
+Task<Status> VersionedService::reserve_block(Call& call) {
+  CO_RETURN_IF_ERROR(co_await admit_change(call));
+  if (refuse_if_superseded(call)) co_return Status();
+  CO_RETURN_IF_ERROR(store_.merge(get_promise_key(call.key), decode_version(call.request.entry()), {}));
+  co_await store_.flush();
+  co_await read_block(call);
+  co_return Status();
+}
+
+Task<Status> VersionedService::erase_blocks(Call& call) {
+  const auto& bounds = call.request.range_bounds();
+  for (int index = 0; index < bounds.size(); index += 2) {
+    CO_RETURN_IF_ERROR(co_await admit_change(call));
+    const StoreKey key =
+        call.key.with_space_and_index(call.key.space | StoreKey::kTombstoneFlag, bounds[index + 1]);
+    CO_RETURN_IF_ERROR(store_.merge(key, {call.replica.get_state().generation(), bounds[index]}, {}));
+  }
+  co_await store_.flush();
+  co_return Status();
+}
+
+}  // namespace gyrefs::block

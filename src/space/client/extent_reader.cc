@@ -1,0 +1,105 @@
+#include "space/client/extent_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+
+#include "space/client/hedged_read.h"
+#include "space/filler_payload.h"
+#include "space/repair/row_repairer.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+// The cached layout is tried again if the space manager takes longer, since a disk may have come back.
+constexpr Duration kRefetchTimeout = 1s;
+// One attempt can see a shard before its repair and another one after a later failure.
+constexpr int kLossConfirmationCount = 3;
+constexpr size_t kMaxPendingReportCount = 4096;
+
+}  // namespace
+
+ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
+                           DiskHealth& health, LayoutCache& layouts)
+    : environment_(environment),
+      manager_(manager),
+      blocks_(blocks),
+      health_(health),
+      layouts_(layouts),
+      tasks_(environment.tasks) {}
+
+Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
+  const Range bytes = round_to_sectors(get_byte_range(extent));
+  CO_ASSIGN_OR_RETURN(RegionLayout layout, co_await layouts_.get(extent));
+  if (bytes.end > layout.get_size()) {
+    co_return make_error(EIO, absl::StrCat("offset ", bytes.end, " is outside of region ", extent.region));
+  }
+  int loss_count = 0;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
+    const DecodedBytes result =
+        co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
+    permit.reset();
+    if (!result.data.is_empty() && (!GYREFS_GUARD(filler) || !contains_filler(result.data))) {
+      if (result.invalid_shards.any()) {
+        report_corruption(extent, layout, is_first_attempt ? result.invalid_shards : ShardSet());
+      }
+      co_return result.data;
+    }
+    environment_.count_event("probe_space_read_retried");
+    auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
+    if (!fetched) continue;
+    CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
+    // The extent is live in this layout, so the bytes that look like filler are file data.
+    if (!result.data.is_empty() && current_layout == layout) co_return result.data;
+    loss_count = !is_first_attempt && result.is_lost && current_layout == layout ? loss_count + 1 : 0;
+    if (loss_count == kLossConfirmationCount) {
+      report_corruption(extent, layout, {});
+      co_return make_error(EIO, absl::StrCat("too few valid shards for ", extent.length, " bytes at offset ",
+                                             extent.offset, " of region ", extent.region));
+    }
+    layout = std::move(current_layout);
+    if (!is_first_attempt) co_await environment_.runtime.sleep_for(kRetryDelay);
+  }
+}
+
+void ExtentReader::report_corruption(const Extent& extent, const RegionLayout& layout,
+                                     ShardSet unconfirmed_shards) {
+  environment_.count_event("probe_space_invalid_sector_read");
+  if (pending_reports_.size() == kMaxPendingReportCount || !pending_reports_.insert(extent).second) return;
+  tasks_.spawn(send_corruption_report(extent, layout, unconfirmed_shards));
+}
+
+Task<bool> ExtentReader::are_shards_valid(RegionLayout layout, Range rows, ShardSet shards) {
+  RowBatch batch{layout, rows, BufferList(layout.shards.size())};
+  co_await read_shards(environment_.runtime, blocks_, batch, shards);
+  if (batch.get_present_shards() != shards) co_return false;
+  const auto invalid_rows = co_await run_codec(environment_.runtime, get_total_size(batch.shards),
+                                               [batch] { return find_invalid_rows(batch); });
+  co_return std::ranges::all_of(invalid_rows, &RangeSet::is_empty);
+}
+
+Task<> ExtentReader::send_corruption_report(Extent extent, RegionLayout layout, ShardSet unconfirmed_shards) {
+  const absl::Cleanup finish_report = [&] { pending_reports_.erase(extent); };
+  const Semaphore::Permit permit = co_await reports_in_flight_.acquire(1);
+  if (unconfirmed_shards.any() &&
+      co_await are_shards_valid(layout, layout.get_rows(get_byte_range(extent)), unconfirmed_shards)) {
+    for (size_t index = 0; index < layout.shards.size(); ++index) {
+      if (!unconfirmed_shards[index]) continue;
+      transient_errors_.add_error(
+          fmt::format("A sector from disk {} was invalid, but is valid on the disk: it was "
+                      "corrupted in transit, or has just been repaired",
+                      layout.shards[index].disk));
+    }
+    co_return;
+  }
+  proto::SpaceCorruptionRequest request;
+  *request.mutable_extent() = encode_extent(extent);
+  // The sector also looks invalid if its shard has moved.
+  (co_await layouts_.fetch(extent)).IgnoreError();
+  // The leader replies when it has repaired the rows or stored their loss, so a new leader gets the report
+  // too.
+  co_await manager_.call(std::move(request));
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "runtime/rate_limited_log.h"
+#include "space/client/layout_cache.h"
+#include "space/disk_health.h"
+
+namespace gyrefs::space {
+
+// Reads from the disks until the result is certain, and reports invalid sectors for repair.
+class ExtentReader {
+ public:
+  static constexpr uint64_t kMaxReadSize = 512 * kSectorPayloadSize;
+
+  ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
+               DiskHealth& health, LayoutCache& layouts);
+
+  // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
+  Task<Result<Buffer>> read_sectors(Extent extent);
+
+ private:
+  // `unconfirmed_shards` were invalid in a reply without a payload checksum. They are read again first, and
+  // nothing is reported if they are valid on their disks.
+  void report_corruption(const Extent& extent, const RegionLayout& layout, ShardSet unconfirmed_shards);
+  Task<> send_corruption_report(Extent extent, RegionLayout layout, ShardSet unconfirmed_shards);
+  // Returns true if `rows` of all `shards` are readable and valid on the disks.
+  Task<bool> are_shards_valid(RegionLayout layout, Range rows, ShardSet shards);
+
+  Environment environment_;
+  SpaceClient& manager_;
+  block::BlockClient& blocks_;
+  DiskHealth& health_;
+  LayoutCache& layouts_;
+  Semaphore bytes_in_flight_{64 * kMiB};
+  std::set<Extent> pending_reports_;
+  Semaphore reports_in_flight_{64};
+  RateLimitedLog transient_errors_{environment_, "transient_sector_errors", "transient sector errors"};
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space

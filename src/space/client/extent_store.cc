@@ -1,0 +1,124 @@
+#include "space/client/extent_store.h"
+
+#include "space/client/data_cache.h"
+#include "space/client/extent_writer.h"
+#include "space/coalesced_task.h"
+
+namespace gyrefs::space {
+
+struct ExtentStore::Components {
+  Components(const Environment& parent, cluster::Membership& membership, rpc::RpcServer& server,
+             std::function<Task<>()> reclaim_space)
+      : tasks(parent.tasks),
+        environment(parent.with_tasks(tasks)),
+        manager(environment, membership),
+        blocks(environment, membership.get_rpc_client()),
+        health(environment, membership, blocks),
+        layouts(environment, manager),
+        pool(environment, membership, manager, blocks),
+        reserver(environment, membership, manager, health, pool, layouts),
+        writer(environment, blocks, health, pool, reserver),
+        reader(environment, manager, blocks, health, layouts),
+        cache(environment, reader),
+        reclamation(std::move(reclaim_space)),
+        service(environment, server) {
+    service.add_method(this, &Components::handle_return);
+  }
+  ~Components() { tasks.cancel(); }
+
+  Task<Result<proto::SpaceEmptyReply>> handle_return(const proto::SpaceReturnRequest& request,
+                                                     rpc::CallContext& /*context*/) {
+    co_await pool.return_unused_space();
+    if (request.is_short_of_space()) {
+      co_await reclamation.run();
+      co_await pool.return_unused_space();
+    }
+    co_return proto::SpaceEmptyReply();
+  }
+
+  TaskGroup tasks;
+  Environment environment;
+  SpaceClient manager;
+  block::BlockClient blocks;
+  DiskHealth health;
+  LayoutCache layouts;
+  RegionPool pool;
+  RegionReserver reserver;
+  ExtentWriter writer;
+  ExtentReader reader;
+  DataCache cache;
+  CoalescedTask reclamation;
+  rpc::RpcService service;
+};
+
+ExtentStore::ExtentStore(const Environment& environment, cluster::Membership& membership,
+                         rpc::RpcServer& server, std::function<Task<>()> reclaim_space)
+    : components_(std::make_unique<Components>(environment, membership, server, std::move(reclaim_space))) {}
+
+ExtentStore::~ExtentStore() = default;
+
+Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space) {
+  return components_->writer.write(std::move(data), wait_for_space);
+}
+
+Task<Status> ExtentStore::ensure_space(uint64_t size) {
+  return components_->reserver.ensure_space(size, size, true);
+}
+
+void ExtentStore::commit(std::span<const Extent> extents) {
+  for (const Extent& extent : extents) components_->pool.commit(extent);
+}
+
+void ExtentStore::discard(std::span<const Extent> extents) {
+  for (const Extent& extent : extents) components_->pool.discard(extent);
+}
+
+std::string ExtentStore::make_snapshot() const {
+  return components_->pool.make_snapshot().SerializeAsString();
+}
+
+Task<> ExtentStore::release_regions() {
+  co_await components_->reserver.wait_for_reservation();
+  co_await components_->pool.release_regions();
+}
+
+Task<Result<BufferList>> ExtentStore::read(Extent extent) { return components_->cache.read(extent); }
+
+void ExtentStore::prefetch(Extent extent) { components_->cache.prefetch(extent); }
+
+Task<> ExtentStore::free(std::vector<Extent> extents) {
+  constexpr int kMaxBatchSize = 4096;
+  for (auto extent = extents.begin(); extent != extents.end();) {
+    proto::SpaceFreeRequest request;
+    while (extent != extents.end() && request.extents_size() < kMaxBatchSize) {
+      *request.add_extents() = encode_extent(*extent++);
+    }
+    co_await components_->manager.call(std::move(request));
+  }
+}
+
+Task<> ExtentStore::release_regions_of(Incarnation owner, std::string snapshot,
+                                       std::vector<Extent> logged_extents) {
+  proto::SpaceSnapshot message;
+  if (!message.ParseFromString(snapshot)) {
+    // Leaking the regions is safe. Releasing them would free extents that files refer to.
+    components_->environment.logger.error("malformed space snapshot: the regions of {} stay open", owner);
+    co_return;
+  }
+  proto::SpaceReleaseOwnerRequest request;
+  request.set_owner(owner);
+  if (GYREFS_GUARD(kept_extents)) {
+    request.mutable_kept_extents()->Swap(message.mutable_extents());
+  }
+  for (const Extent& extent : logged_extents) *request.add_kept_extents() = encode_extent(extent);
+  co_await components_->manager.call(std::move(request));
+}
+
+Task<SpaceUsage> ExtentStore::get_usage() {
+  proto::SpaceUsageRequest request;
+  *request.mutable_progress() = components_->pool.make_progress_report();
+  const auto reply = co_await components_->manager.call<proto::SpaceUsageReply>(std::move(request));
+  co_return SpaceUsage{reply.total_bytes(), reply.free_bytes()};
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "cluster/membership.h"
+#include "space/extent.h"
+
+namespace gyrefs::space {
+
+struct SpaceUsage {
+  // Both in usable bytes, after redundancy. Space that nodes have reserved but not written counts as free.
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+// A node's access to file data: allocation, erasure coding, checksums and the data cache.
+//
+// The node reserves regions from the SpaceManager and allocates within them without messages. What a region
+// keeps when it is released is decided by the write ring of the node's recovery log (I10): an extent is in
+// use if a durable record names it. Every extent from write is passed to either commit or discard.
+class ExtentStore {
+ public:
+  // `reclaim_space` is called when the cluster is short of space, and returns once this node has freed what
+  // it can free promptly.
+  ExtentStore(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
+              std::function<Task<>()> reclaim_space);
+  ~ExtentStore();
+
+  // Writes `data` durably, with full redundancy, and returns its extents in order. Retries on other disks
+  // until it succeeds. Fails only with ENOSPC: after reclamation across the cluster, or, without
+  // `wait_for_space`, as soon as the space manager has none or does not answer promptly.
+  Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true);
+  // Succeeds if this node has, or can reserve, `size` unwritten bytes. Sends no message in the common case.
+  Task<Status> ensure_space(uint64_t size);
+  // A record that names `extents` is durable.
+  void commit(std::span<const Extent> extents);
+  // No record names `extents`, and none will.
+  void discard(std::span<const Extent> extents);
+  // Returns the committed extents of the regions that this node has not released, for RecoveryLog::trim.
+  std::string make_snapshot() const;
+  // Releases every region. Used before leaving the cluster.
+  Task<> release_regions();
+
+  // Returns verified bytes, from the cache, the data shards, or by reconstruction. Waits while too many disks
+  // are unreachable. Fails with kExtentFreed if the extent has been freed, and with EIO if it is lost.
+  Task<Result<BufferList>> read(Extent extent);
+  // Starts reading `extent` into the cache, unless too much is in flight already.
+  void prefetch(Extent extent);
+
+  // Durably frees `extents`, to which no durable metadata refers any more. Idempotent. Never fails.
+  Task<> free(std::vector<Extent> extents);
+  // Releases the regions of the fenced incarnation `owner`, keeping the extents in `snapshot` (from its
+  // make_snapshot, or empty) and in `logged_extents`. Idempotent.
+  Task<> release_regions_of(Incarnation owner, std::string snapshot, std::vector<Extent> logged_extents);
+
+  Task<SpaceUsage> get_usage();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace gyrefs::space

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "space/disk_health.h"
+#include "space/row_codec.h"
+
+namespace gyrefs::space {
+
+// One attempt to read bytes of a region. It requests the data shards that hold them, and further shards when
+// a disk is avoided, fails or is slow, or a sector is invalid. Each shard is requested at most once.
+class HedgedRead {
+ public:
+  // The bounds of `bytes` are multiples of kSectorPayloadSize.
+  HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
+             RegionLayout layout, Range bytes, bool use_server_cache);
+
+  Task<DecodedBytes> run();
+
+ private:
+  void order_shards();
+  void request_shards(size_t count);
+  Task<> read_shard(size_t shard_index);
+  bool can_decode() const;
+  // Returns how many more shards reconstruction needs if all of `expected_shards` are valid.
+  size_t count_missing_shards(ShardSet expected_shards) const;
+
+  Environment environment_;
+  block::BlockClient& blocks_;
+  DiskHealth& health_;
+  RowBatch batch_;
+  Range bytes_;
+  bool use_server_cache_;
+  ShardSet needed_;
+  // The shards that are not requested yet, the most preferred last.
+  std::vector<size_t> candidates_;
+  ShardSet outstanding_;
+  Condition finished_read_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space

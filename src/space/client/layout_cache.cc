@@ -1,0 +1,70 @@
+#include "space/client/layout_cache.h"
+
+#include <absl/strings/str_cat.h>
+
+namespace gyrefs::space {
+namespace {
+
+constexpr size_t kMaxLayoutCount = 8192;
+constexpr size_t kMaxBatchSize = 1024;
+
+}  // namespace
+
+LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
+    : manager_(manager), tasks_(environment.tasks) {}
+
+void LayoutCache::insert(const RegionLayout& layout) {
+  erase(layout.id);
+  positions_[layout.id] = layouts_.insert(layouts_.end(), layout);
+  if (layouts_.size() > kMaxLayoutCount) erase(layouts_.front().id);
+}
+
+void LayoutCache::erase(RegionId id) {
+  if (const auto position = positions_.extract(id)) layouts_.erase(position.mapped());
+}
+
+Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
+  const auto position = positions_.find(extent.region);
+  if (position == positions_.end()) co_return co_await fetch(extent);
+  layouts_.splice(layouts_.end(), layouts_, position->second);
+  co_return layouts_.back();
+}
+
+Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
+  const auto lookup = std::make_shared<Lookup>();
+  lookup->extent = extent;
+  // Lookups whose caller has given up would otherwise accumulate while there is no leader.
+  while (!queued_lookups_.empty() && queued_lookups_.front().use_count() == 1) queued_lookups_.pop_front();
+  queued_lookups_.push_back(lookup);
+  if (!std::exchange(is_sending_, true)) tasks_.spawn(send_lookups());
+  co_await lookup->finished.wait();
+  co_return lookup->layout;
+}
+
+Task<> LayoutCache::send_lookups() {
+  while (!queued_lookups_.empty()) {
+    std::vector<std::shared_ptr<Lookup>> batch;
+    proto::SpaceLookupRequest request;
+    for (; !queued_lookups_.empty() && batch.size() < kMaxBatchSize; queued_lookups_.pop_front()) {
+      batch.push_back(queued_lookups_.front());
+      *request.add_extents() = encode_extent(batch.back()->extent);
+    }
+    const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
+    for (int index = 0; const std::shared_ptr<Lookup>& lookup : batch) {
+      if (index >= reply.results_size()) {
+        lookup->layout = make_error(EIO, "the lookup reply has too few results");
+      } else if (!reply.results(index).has_layout()) {
+        lookup->layout = make_error(ClusterError::kExtentFreed,
+                                    absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
+      } else {
+        lookup->layout = decode_layout(reply.results(index).layout());
+      }
+      if (lookup->layout.ok()) insert(*lookup->layout);
+      lookup->finished.set();
+      ++index;
+    }
+  }
+  is_sending_ = false;
+}
+
+}  // namespace gyrefs::space

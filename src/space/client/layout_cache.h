@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "space/region_layout.h"
+#include "space/space_client.h"
+
+namespace gyrefs::space {
+
+// The layouts of recently used regions. A cached layout may be obsolete, which sector verification detects.
+class LayoutCache {
+ public:
+  LayoutCache(const Environment& environment, SpaceClient& manager);
+
+  void insert(const RegionLayout& layout);
+  // Returns the cached layout of the extent's region, or else fetches it.
+  Task<Result<RegionLayout>> get(Extent extent);
+  // Asks the space manager, in a batch with concurrent calls. Fails with kExtentFreed unless all of `extent`
+  // is live.
+  Task<Result<RegionLayout>> fetch(Extent extent);
+
+ private:
+  struct Lookup {
+    Extent extent;
+    Result<RegionLayout> layout;
+    Event finished;
+  };
+
+  void erase(RegionId id);
+  Task<> send_lookups();
+
+  SpaceClient& manager_;
+  // Least recently used first.
+  std::list<RegionLayout> layouts_;
+  std::map<RegionId, std::list<RegionLayout>::iterator> positions_;
+  std::deque<std::shared_ptr<Lookup>> queued_lookups_;
+  bool is_sending_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space

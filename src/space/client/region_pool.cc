@@ -1,0 +1,200 @@
+#include "space/client/region_pool.h"
+
+#include "runtime/combinators.h"
+#include "space/region_placement.h"
+
+namespace gyrefs::space {
+namespace {
+
+// The unit in which a write is encoded and sent. A remainder of up to half of it joins the last piece.
+constexpr uint64_t kPieceSize = 1 * kMiB;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kRegionIdleTimeout = 10s;
+
+proto::SpaceReleaseRequest make_release_request(const OpenRegion& region) {
+  proto::SpaceReleaseRequest request;
+  request.set_region(region.layout.id);
+  request.set_is_final(region.pending_bytes.is_empty());
+  for (const RangeSet* kept : {&region.committed_bytes, &region.pending_bytes}) {
+    for (const Range& bytes : kept->get_ranges()) {
+      *request.add_kept_extents() = encode_extent(make_extent(region.layout.id, bytes));
+    }
+  }
+  for (const auto& [shard, row_set] : region.rows_in_doubt) {
+    for (const Range& rows : row_set.get_ranges()) {
+      proto::SpaceRowsInDoubt& message = *request.add_rows_in_doubt();
+      message.set_shard(shard);
+      message.set_first_row(rows.begin);
+      message.set_end_row(rows.end);
+    }
+  }
+  return request;
+}
+
+}  // namespace
+
+RegionPool::RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager,
+                       block::BlockClient& blocks)
+    : environment_(environment),
+      membership_(membership),
+      manager_(manager),
+      blocks_(blocks),
+      tasks_(environment.tasks) {
+  tasks_.spawn(run_maintenance());
+}
+
+void RegionPool::add_region(RegionLayout layout) {
+  const auto region = std::make_shared<OpenRegion>();
+  region->layout = std::move(layout);
+  regions_.emplace(region->layout.id, region);
+  writable_regions_.push_back(region);
+  unused_bytes_ += region->get_unused_bytes();
+  record_use();
+  tasks_.spawn(release_when_settled(region));
+  changed_.notify_all();
+}
+
+Allocation RegionPool::allocate(uint64_t size) {
+  const size_t candidate_count = std::min(
+      writable_regions_.size(), get_rotation_length(environment_.config, membership_.get_view().disk_table));
+  const std::shared_ptr<OpenRegion> region = writable_regions_[allocation_count_++ % candidate_count];
+  const RegionLayout& layout = region->layout;
+  if (size > kPieceSize + kPieceSize / 2) size = kPieceSize / layout.get_row_size() * layout.get_row_size();
+  const uint64_t offset = region->next_row * layout.get_row_size();
+  const Range bytes{offset, offset + std::min(size, region->get_unused_bytes())};
+  const Range rows = layout.get_rows(bytes);
+  region->next_row = rows.end;
+  unused_bytes_ -= layout.get_bytes(rows).get_length();
+  record_use();
+  if (region->get_unused_bytes() == 0) retire_region(*region);
+  return {region, bytes};
+}
+
+void RegionPool::commit(const Extent& extent) {
+  OpenRegion* region = find_region(extent.region);
+  if (region == nullptr) return;
+  for (const Range& bytes : region->pending_bytes.get_ranges(get_byte_range(extent))) {
+    region->committed_bytes.insert(bytes);
+    region->settle(bytes);
+  }
+}
+
+void RegionPool::discard(const Extent& extent) {
+  if (OpenRegion* region = find_region(extent.region)) region->settle(get_byte_range(extent));
+}
+
+proto::SpaceSnapshot RegionPool::make_snapshot() const {
+  proto::SpaceSnapshot snapshot;
+  for (const auto& [id, region] : regions_) {
+    for (const Range& bytes : region->committed_bytes.get_ranges()) {
+      *snapshot.add_extents() = encode_extent(make_extent(id, bytes));
+    }
+  }
+  return snapshot;
+}
+
+proto::SpaceProgressRequest RegionPool::make_progress_report() const {
+  proto::SpaceProgressRequest report;
+  for (const auto& [id, region] : regions_) {
+    report.add_regions(id);
+    report.add_used_row_counts(region->next_row);
+  }
+  return report;
+}
+
+void RegionPool::retire_regions_on(DiskId disk) {
+  for (const auto& [id, region] : regions_) {
+    if (region->layout.uses_disk(disk)) retire_region(*region);
+  }
+}
+
+Task<> RegionPool::return_unused_space() {
+  retire_all_regions();
+  std::vector<std::pair<std::shared_ptr<OpenRegion>, uint64_t>> requests;
+  for (const auto& [id, region] : regions_) {
+    requests.emplace_back(region, ++region->release_request_count);
+    region->changed.notify_all();
+  }
+  for (const auto& [region, request_count] : requests) {
+    while (regions_.contains(region->layout.id) && region->served_release_request_count < request_count) {
+      co_await changed_.wait();
+    }
+  }
+}
+
+Task<> RegionPool::release_regions() {
+  while (!regions_.empty()) {
+    retire_all_regions();
+    co_await changed_.wait();
+  }
+}
+
+OpenRegion* RegionPool::find_region(RegionId id) const {
+  const auto found = regions_.find(id);
+  return found == regions_.end() ? nullptr : found->second.get();
+}
+
+void RegionPool::retire_region(OpenRegion& region) {
+  if (std::exchange(region.is_retired, true)) return;
+  if (region.get_unused_bytes() > 0) ++region.release_request_count;
+  unused_bytes_ -= region.get_unused_bytes();
+  std::erase_if(writable_regions_, [&](const auto& writable) { return writable.get() == &region; });
+  region.changed.notify_all();
+}
+
+void RegionPool::retire_all_regions() {
+  while (!writable_regions_.empty()) retire_region(*writable_regions_.back());
+}
+
+Task<> RegionPool::release_when_settled(std::shared_ptr<OpenRegion> region) {
+  for (bool is_final = false; !is_final;) {
+    while (!region->is_retired || (!region->pending_bytes.is_empty() &&
+                                   region->served_release_request_count == region->release_request_count)) {
+      co_await region->changed.wait();
+    }
+    const uint64_t request_count = region->release_request_count;
+    proto::SpaceReleaseRequest request = make_release_request(*region);
+    if (!GYREFS_GUARD(row_quarantine)) request.clear_rows_in_doubt();
+    is_final = request.is_final();
+    co_await manager_.call(std::move(request));
+    region->served_release_request_count = request_count;
+    // The region stays in snapshots until its final release is durable.
+    if (is_final) regions_.erase(region->layout.id);
+    changed_.notify_all();
+  }
+  for (const auto& [shard, rows] : region->rows_in_doubt) {
+    tasks_.spawn(end_quarantine(region->layout.id, region->layout.shards[shard].disk));
+  }
+}
+
+Task<> RegionPool::end_quarantine(RegionId region, DiskId disk) {
+  co_await blocks_.drain_writes(disk);
+  proto::SpaceDrainedRequest request;
+  request.set_region(region);
+  request.set_disk(disk);
+  co_await manager_.call(std::move(request));
+  environment_.count_event("probe_space_quarantine_ended");
+}
+
+Task<> RegionPool::run_maintenance() {
+  Runtime& runtime = environment_.runtime;
+  TimePoint last_use_time = runtime.get_time();
+  uint64_t reported_allocation_count = 0;
+  Incarnation reported_leader = kNoIncarnation;
+  for (;;) {
+    while (regions_.empty()) co_await changed_.wait();
+    co_await runtime.sleep_for(kMaintenanceInterval);
+    if (std::exchange(is_used_, false)) last_use_time = runtime.get_time();
+    if (runtime.get_time() - last_use_time >= kRegionIdleTimeout) retire_all_regions();
+
+    const uint64_t allocation_count = allocation_count_;
+    const Incarnation leader = membership_.get_view().leader;
+    if (allocation_count == reported_allocation_count && leader == reported_leader) continue;
+    if ((co_await manager_.call_once<proto::SpaceEmptyReply>(make_progress_report())).ok()) {
+      reported_allocation_count = allocation_count;
+      reported_leader = leader;
+    }
+  }
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "storage/object_store.h"
+
+namespace gyrefs::space {
+
+// Keeps the region table (the object kRegionTableObject): for each region its layout on the disks, its owner
+// while it is being written, and its live bytes. It serves the ExtentStores, reuses rows without live bytes,
+// and repairs shards in the background.
+//
+// It runs on ClusterView::leader, from when the metadata logs of all earlier leaders are replayed until the
+// incarnation ends.
+class SpaceManager {
+ public:
+  // Creates the region table if it does not exist.
+  static Task<Result<std::unique_ptr<SpaceManager>>> open(Environment environment,
+                                                          cluster::Membership& membership,
+                                                          rpc::RpcServer& server,
+                                                          storage::ObjectStore& objects);
+  ~SpaceManager();
+
+ private:
+  struct Components;
+  explicit SpaceManager(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace gyrefs::space
