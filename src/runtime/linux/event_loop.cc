@@ -7,7 +7,7 @@
 
 #include "runtime/synchronization.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 namespace {
 
 // Other threads can post faster than the event loop runs their callbacks.
@@ -42,6 +42,11 @@ EventLoop::EventLoop(size_t worker_count, Duration spin_duration) : spin_duratio
 EventLoop::~EventLoop() {
   worker_context_.stop();
   for (std::thread& worker : workers_) worker.join();
+  // A pending handler of either context may own a descriptor of the other, which needs its context's
+  // services.
+  deferred_.clear();
+  worker_context_.shutdown();
+  context_.shutdown();
 }
 
 void EventLoop::run_deferred() {
@@ -91,4 +96,4 @@ Status make_system_error(int error_number, std::string_view action) {
                     fmt::format("{}: {}", action, std::generic_category().message(error_number)));
 }
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime

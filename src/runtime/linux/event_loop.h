@@ -12,7 +12,7 @@
 #include "base/types.h"
 #include "runtime/task.h"
 
-namespace gyrefs {
+namespace gyrefs::inline runtime {
 
 namespace asio = boost::asio;
 using Descriptor = asio::posix::stream_descriptor;
@@ -41,9 +41,14 @@ class EventLoop {
   // Polls until spin_duration_ after `start`. Returns whether a handler ran.
   bool spin_for_handler(TimePoint start);
 
-  // First, because handlers in context_ may own descriptors of worker_context_.
-  asio::io_context worker_context_;
-  asio::io_context context_{1};
+  // Exposes the first half of the destructor, which destroys the pending handlers but keeps the services.
+  struct Context : asio::io_context {
+    using io_context::io_context;
+    using io_context::shutdown;
+  };
+
+  Context worker_context_;
+  Context context_{1};
   WorkGuard worker_guard_{worker_context_.get_executor()};
   WorkGuard guard_{context_.get_executor()};
   std::vector<std::function<void()>> deferred_;
@@ -66,4 +71,4 @@ Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction)
 // Returns the error "`action`: <text of error_number>".
 Status make_system_error(int error_number, std::string_view action);
 
-}  // namespace gyrefs
+}  // namespace gyrefs::inline runtime
