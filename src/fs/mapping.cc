@@ -11,7 +11,8 @@ Mapping Mapping::parse(const proto::FileMapping& message) {
   return {.range = {message.offset(), message.offset() + message.length()},
           .kind = message.has_region() ? Kind::kExtent : Kind::kHole,
           .region = message.region(),
-          .region_offset = message.region_offset()};
+          .region_offset = message.region_offset(),
+          .padding = message.padding()};
 }
 
 void Mapping::serialize(proto::FileMapping& message) const {
@@ -21,6 +22,7 @@ void Mapping::serialize(proto::FileMapping& message) const {
   if (kind == Kind::kExtent) {
     message.set_region(region);
     message.set_region_offset(region_offset);
+    message.set_padding(padding);
   }
 }
 
@@ -30,6 +32,7 @@ Mapping Mapping::get_slice(Range part) const {
           .kind = kind,
           .region = region,
           .region_offset = region_offset + skipped_bytes,
+          .padding = part.end == range.end && !part.is_empty() ? padding : 0,
           .data = kind == Kind::kInline ? data.get_slice(skipped_bytes, part.get_length()) : Buffer()};
 }
 
@@ -39,7 +42,8 @@ std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Exten
     mappings.push_back({.range = {offset, offset + extent.length},
                         .kind = Mapping::Kind::kExtent,
                         .region = extent.region,
-                        .region_offset = extent.offset});
+                        .region_offset = extent.offset,
+                        .padding = extent.padding});
     offset += extent.length;
   }
   return mappings;

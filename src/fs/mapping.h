@@ -24,12 +24,14 @@ struct Mapping {
 
   // `part` is within `range`.
   Mapping get_slice(Range part) const;
-  space::Extent get_extent() const { return {region, region_offset, range.get_length()}; }
+  space::Extent get_extent() const { return {region, region_offset, range.get_length(), padding}; }
 
   Range range;
   Kind kind = Kind::kHole;
   RegionId region = 0;
   uint64_t region_offset = 0;
+  // See Extent::padding.
+  uint64_t padding = 0;
   Buffer data;
 };
 

@@ -7,6 +7,7 @@
 #include "proto/manager.pb.h"
 #include "space/space_checker.h"
 #include "space/space_client.h"
+#include "space/table_checker.h"
 #include "storage/object_inspection.h"
 
 namespace gyrefs::fsck {

@@ -57,7 +57,7 @@ void InodeChecker::check_block_map(InodeId id, const proto::Inode& record,
 }
 
 void InodeChecker::add_extent(InodeId id, const proto::FileMapping& mapping) {
-  const Range range{mapping.region_offset(), mapping.region_offset() + mapping.length()};
+  const Range range = space::get_padded_range(fs::Mapping::parse(mapping).get_extent());
   RangeSet& referenced = referenced_bytes_[mapping.region()];
   if (referenced.overlaps(range)) {
     report(id, fmt::format("the extent at offset {} is owned twice", mapping.offset()));

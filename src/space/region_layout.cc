@@ -6,8 +6,19 @@
 
 namespace gyrefs::space {
 
+std::vector<DiskId> RegionLayout::get_disks() const {
+  std::vector<DiskId> disks(shards.size());
+  std::ranges::transform(shards, disks.begin(), &Shard::disk);
+  return disks;
+}
+
 bool RegionLayout::uses_disk(DiskId disk) const {
   return std::ranges::find(shards, disk, &Shard::disk) != shards.end();
+}
+
+bool RegionLayout::has_shard(DiskId disk, uint64_t version) const {
+  const auto shard = std::ranges::find(shards, disk, &Shard::disk);
+  return shard != shards.end() && shard->version == version;
 }
 
 proto::SpaceExtent encode_extent(const Extent& extent) {
@@ -31,6 +42,7 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout) {
   for (const Shard& shard : layout.shards) {
     proto::SpaceShard& encoded = *message.add_shards();
     encoded.set_disk(shard.disk);
+    encoded.set_version(shard.version);
     encoded.set_base_sector(shard.base_sector);
     encoded.set_verified_boot_id(shard.verified_boot_id);
   }
@@ -44,7 +56,7 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
     if (shard.disk() >= disk_count) {
       return make_error(EIO, absl::StrCat("region ", layout.id, " names the unknown disk ", shard.disk()));
     }
-    layout.shards.push_back({shard.disk(), shard.base_sector(), shard.verified_boot_id()});
+    layout.shards.push_back({shard.disk(), shard.version(), shard.verified_boot_id(), shard.base_sector()});
   }
   if (layout.row_count == 0 || layout.row_count > kMaxRowCount || layout.data_shard_count == 0 ||
       layout.data_shard_count > layout.shards.size() || layout.shards.size() > kMaxShardCount) {

@@ -6,6 +6,7 @@
 #include "base/disk_table.h"
 #include "base/range.h"
 #include "base/result.h"
+#include "block/shard_id.h"
 #include "proto/space.pb.h"
 #include "space/extent.h"
 
@@ -19,14 +20,20 @@ constexpr uint64_t kMaxRowCount = uint64_t{1} << 24;
 // A set of shard indexes of one region.
 using ShardSet = std::bitset<kMaxShardCount>;
 
+// The versions of shards. Each move of a region assigns a higher one, which is never used again.
+constexpr uint64_t kFormat1ShardVersion = 0;
+constexpr uint64_t kFirstShardVersion = 1;
+// In a result of RegionPlacement, until the region table assigns a version.
+constexpr uint64_t kNewShardVersion = kInfinity;
+
 struct Shard {
   DiskId disk = 0;
-  // Row r is in sector base_sector + r. May be negative for a moved shard whose first rows were dead.
-  int64_t base_sector = 0;
+  uint64_t version = kFirstShardVersion;
   // The boot of the block server in which the shard was created or last verified.
   uint64_t verified_boot_id = 0;
+  // Only with kFormat1ShardVersion: row r is in sector base_sector + r of the data area. May be negative.
+  int64_t base_sector = 0;
 
-  Range get_sectors(Range rows) const { return {base_sector + rows.begin, base_sector + rows.end}; }
   bool operator==(const Shard&) const = default;
 };
 
@@ -47,18 +54,20 @@ struct RegionLayout {
   }
   Range get_bytes(Range rows) const { return {rows.begin * get_row_size(), rows.end * get_row_size()}; }
   ShardSet get_all_shards() const { return ~ShardSet() >> (kMaxShardCount - shards.size()); }
+  block::ShardId get_shard_id(size_t index) const { return {id, shards[index].version}; }
+  std::vector<DiskId> get_disks() const;
   bool uses_disk(DiskId disk) const;
+  bool has_shard(DiskId disk, uint64_t version) const;
   bool operator==(const RegionLayout&) const = default;
 };
 
-inline Range get_byte_range(const Extent& extent) { return {extent.offset, extent.offset + extent.length}; }
-inline Extent make_extent(RegionId region, Range bytes) { return {region, bytes.begin, bytes.get_length()}; }
 // Extends `bytes` of a region to whole sector payloads.
 inline Range round_to_sectors(Range bytes) {
   return {bytes.begin / kSectorPayloadSize * kSectorPayloadSize,
           divide_rounding_up(bytes.end, kSectorPayloadSize) * kSectorPayloadSize};
 }
 
+// Omits the padding.
 proto::SpaceExtent encode_extent(const Extent& extent);
 Extent decode_extent(const proto::SpaceExtent& message);
 proto::SpaceLayout encode_layout(const RegionLayout& layout);

@@ -11,7 +11,8 @@ size_t get_rotation_length(const Config& config, const DiskTable& disks) {
                                                          config.max_data_shards + config.fault_tolerance));
 }
 
-RegionPlacement::RegionPlacement(const Config& config, const cluster::ClusterView& view, RegionTable& table)
+RegionPlacement::RegionPlacement(const Config& config, const cluster::ClusterView& view,
+                                 const RegionTable& table)
     : config_(config), view_(view), table_(table) {}
 
 const std::vector<std::vector<DiskId>>& RegionPlacement::get_groups() const {
@@ -83,7 +84,7 @@ uint64_t RegionPlacement::count_usable_bytes(const std::vector<uint64_t>& sector
 uint64_t RegionPlacement::count_total_bytes() const {
   std::vector<uint64_t> sector_counts(view_.disks.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
-    sector_counts[disk] = table_.get_disk_space(disk).get_sector_count();
+    sector_counts[disk] = table_.get_capacity_sectors(disk);
   }
   return count_usable_bytes(sector_counts);
 }
@@ -91,7 +92,7 @@ uint64_t RegionPlacement::count_total_bytes() const {
 uint64_t RegionPlacement::count_available_bytes(const DiskMask& disks) const {
   std::vector<uint64_t> sector_counts(disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (disks[disk]) sector_counts[disk] = table_.get_disk_space(disk).get_available_count();
+    if (disks[disk]) sector_counts[disk] = table_.get_available_sectors(disk);
   }
   return count_usable_bytes(sector_counts);
 }
@@ -101,54 +102,32 @@ std::optional<RegionLayout> RegionPlacement::place_region(const DiskMask& disks,
   if (stripe.size() <= config_.fault_tolerance) return std::nullopt;
   stripe.resize(std::min(stripe.size(), get_max_width()));
   // Reads use only the data shards, so every disk should hold its share of them.
-  const size_t rotation = table_.get_regions().empty() ? 0 : table_.get_regions().rbegin()->first;
   std::ranges::sort(stripe);
-  std::ranges::rotate(stripe, stripe.begin() + rotation % stripe.size());
+  std::ranges::rotate(stripe, stripe.begin() + (table_.get_next_region() - 1) % stripe.size());
 
   RegionLayout layout{.data_shard_count = static_cast<uint32_t>(stripe.size() - config_.fault_tolerance)};
   layout.row_count = divide_rounding_up(size, layout.get_row_size());
   for (const DiskId disk : stripe) {
-    const Range run = table_.get_disk_space(disk).find_run(layout.row_count);
-    layout.row_count = std::min(layout.row_count, run.get_length());
-  }
-  for (const DiskId disk : stripe) {
-    const Range run = table_.get_disk_space(disk).find_run(layout.row_count);
-    layout.shards.push_back({disk, static_cast<int64_t>(run.begin), view_.disks[disk].boot_id});
+    layout.row_count = std::min(layout.row_count, table_.get_available_sectors(disk));
+    layout.shards.push_back(make_shard(disk));
   }
   return layout;
 }
 
-std::optional<RegionTarget> RegionPlacement::place_wider_layout(const Region& region,
-                                                                const DiskMask& disks) const {
-  const size_t width = get_stripe_width(disks);
-  if (width <= region.layout.shards.size() || !has_space_for_widest_stripe(disks)) return std::nullopt;
-  RegionLayout layout{.data_shard_count = static_cast<uint32_t>(width - config_.fault_tolerance)};
-  const Range rows = layout.get_rows(region.get_live_span());
-  layout = place_region(disks, layout.get_bytes(rows).get_length()).value();
-  if (layout.row_count < rows.get_length()) return std::nullopt;
-  layout.id = region.layout.id;
-  layout.row_count = divide_rounding_up(region.layout.get_size(), layout.get_row_size());
-  for (Shard& shard : layout.shards) shard.base_sector -= static_cast<int64_t>(rows.begin);
-  return RegionTarget{std::move(layout), rows};
-}
-
 std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, size_t shard_index,
-                                                  Range rows) const {
-  DiskMask disks = get_usable_disks({layout.shards[shard_index].disk});
+                                                  uint64_t row_count, DiskMask disks) const {
+  const DiskId current_disk = layout.shards[shard_index].disk;
+  disks[current_disk] = false;
   for (const std::vector<DiskId>& group : get_groups()) {
-    const bool has_other_shard = std::ranges::any_of(group, [&](DiskId disk) {
-      return disk != layout.shards[shard_index].disk && layout.uses_disk(disk);
-    });
+    const bool has_other_shard = std::ranges::any_of(
+        group, [&](DiskId disk) { return disk != current_disk && layout.uses_disk(disk); });
     for (const DiskId disk : group) {
-      const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
-      if (has_other_shard || run.get_length() < rows.get_length()) disks[disk] = false;
+      if (has_other_shard || table_.get_available_sectors(disk) < row_count) disks[disk] = false;
     }
   }
   const std::vector<DiskId> candidates = rank_disks(disks);
   if (candidates.empty()) return std::nullopt;
-  const DiskId disk = candidates.front();
-  const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
-  return Shard{disk, static_cast<int64_t>(run.begin - rows.begin), view_.disks[disk].boot_id};
+  return make_shard(candidates.front());
 }
 
 std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
@@ -163,7 +142,7 @@ std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
     uint64_t group_shard_count = 0;
     for (const DiskId disk : group) {
       if (!disks[disk]) continue;
-      const uint64_t sector_count = table_.get_disk_space(disk).get_available_count();
+      const uint64_t sector_count = table_.get_available_sectors(disk);
       best = std::max(best, {get_score(sector_count, table_.get_open_shard_count(disk)), disk});
       group_sector_count += sector_count;
       group_shard_count += table_.get_open_shard_count(disk);

@@ -12,16 +12,10 @@ using DiskMask = std::vector<bool>;
 // Returns the number of regions on different disks among which a node alternates its writes.
 size_t get_rotation_length(const Config& config, const DiskTable& disks);
 
-// Another layout for the bytes of a region. Only `rows` of it have sectors.
-struct RegionTarget {
-  RegionLayout layout;
-  Range rows;
-};
-
-// Chooses disks and sectors. It changes nothing.
+// Chooses disks. It changes nothing. The shards in its results have kNewShardVersion.
 class RegionPlacement {
  public:
-  RegionPlacement(const Config& config, const cluster::ClusterView& view, RegionTable& table);
+  RegionPlacement(const Config& config, const cluster::ClusterView& view, const RegionTable& table);
 
   // Returns the disks that are active, up and not in `excluded_disks`.
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
@@ -40,15 +34,15 @@ class RegionPlacement {
   // Returns the file data that fits into the available sectors of `disks`.
   uint64_t count_available_bytes(const DiskMask& disks) const;
 
-  // Returns the widest stripe on `disks`, with `size` bytes or as many as its contiguous sectors hold.
+  // Returns the widest stripe on `disks`, with `size` bytes or as many as their available sectors hold.
   std::optional<RegionLayout> place_region(const DiskMask& disks, uint64_t size) const;
-  // Returns the widest stripe on `disks` for the live bytes of `region`, if it is wider than the present one
-  // and fits. `region` has live bytes. The caller sets the checksum seed.
-  std::optional<RegionTarget> place_wider_layout(const Region& region, const DiskMask& disks) const;
-  // Returns a new position for `rows` of a shard, in a failure group without another shard of `layout`.
-  std::optional<Shard> place_shard(const RegionLayout& layout, size_t shard_index, Range rows) const;
+  // Returns another of `disks` for `row_count` rows of a shard, in a failure group without another shard of
+  // `layout`.
+  std::optional<Shard> place_shard(const RegionLayout& layout, size_t shard_index, uint64_t row_count,
+                                   DiskMask disks) const;
 
  private:
+  Shard make_shard(DiskId disk) const { return {disk, kNewShardVersion, view_.disks[disk].boot_id}; }
   // Returns the best disk with available sectors of each failure group, best group first.
   std::vector<DiskId> rank_disks(const DiskMask& disks) const;
   size_t get_max_width() const;
@@ -58,7 +52,7 @@ class RegionPlacement {
 
   const Config& config_;
   const cluster::ClusterView& view_;
-  RegionTable& table_;
+  const RegionTable& table_;
   // Derived from the disk table of groups_epoch_.
   mutable std::vector<std::vector<DiskId>> groups_;
   mutable Epoch groups_epoch_ = 0;

@@ -1,103 +1,96 @@
 #include "space/region_table_format.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_cat.h>
 
 #include "base/key_encoding.h"
 
 namespace gyrefs::space {
 namespace {
 
-constexpr char kQuarantinePrefix = 'q';
-constexpr char kRegionPrefix = 'r';
-constexpr char kLostRangePrefix = 'u';
 constexpr size_t kNumberSize = sizeof(uint64_t);
-constexpr size_t kScanEntryCount = 4096;
 
-std::string make_key(char prefix, std::initializer_list<uint64_t> numbers) {
-  std::string key(1, prefix);
-  for (const uint64_t number : numbers) key += encode_key_number(number);
-  return key;
-}
-
-bool has_key_format(const std::string& key, char prefix, size_t number_count) {
-  return key.size() == 1 + number_count * kNumberSize && key[0] == prefix;
-}
-
-uint64_t get_key_number(const std::string& key, size_t index) {
-  return decode_key_number(key, 1 + index * kNumberSize);
-}
-
-bool parse_region(const DiskTable& disks, const storage::ObjectEntry& entry, RegionTableContents& table) {
+bool parse_record(const storage::ObjectEntry& entry, size_t disk_count, Region& region) {
   proto::SpaceRegionRecord record;
   if (!record.ParseFromString(entry.value)) return false;
-  Result<RegionLayout> layout = decode_layout(record.layout(), disks.entries.size());
-  const RegionId id = get_key_number(entry.key, 0);
-  if (!layout.ok() || layout->id != id || id >= table.next_region) return false;
-  table.regions[id] = {*std::move(layout), record.owner(), {}, record.is_narrowed()};
+  Result<RegionLayout> layout = decode_layout(record.layout(), disk_count);
+  if (!layout.ok() || layout->id != get_key_number(entry.key, 0) || layout->id == 0) return false;
+  region = {.layout = *std::move(layout), .owner = record.owner(), .is_narrowed = record.is_narrowed()};
   return true;
 }
 
-// Parses a range of live bytes or of lost bytes. The keys of all live ranges precede those of the lost ones.
-bool parse_byte_range(const storage::ObjectEntry& entry, RegionTableContents& table) {
-  const auto found = table.regions.find(get_key_number(entry.key, 0));
-  if (found == table.regions.end() || entry.value.size() != kNumberSize) return false;
-  Region& region = found->second;
-  const bool is_lost = entry.key[0] == kLostRangePrefix;
+// The keys of all live ranges precede those of the lost ones.
+bool parse_byte_range(const storage::ObjectEntry& entry, Region& region) {
+  if (region.layout.id == 0 || entry.value.size() != kNumberSize) return false;
+  const bool is_lost = TablePrefix{entry.key[0]} == TablePrefix::kLostRange;
   RangeSet& ranges = is_lost ? region.lost_bytes : region.live_bytes;
   const Range bytes{decode_key_number(entry.value, 0), get_key_number(entry.key, 1)};
   const bool is_separate = ranges.is_empty() || ranges.get_end() < bytes.begin;
   if (bytes.is_empty() || bytes.end > region.layout.get_size() || !is_separate) return false;
   if (is_lost && !region.live_bytes.contains(bytes)) return false;
+  if (!is_lost) {
+    const uint64_t counted_row_end =
+        ranges.is_empty() ? 0 : region.layout.get_rows(region.get_live_span()).end;
+    region.live_row_count +=
+        region.layout.get_rows(bytes).intersect({counted_row_end, kInfinity}).get_length();
+  }
   ranges.insert(bytes);
   return true;
 }
 
-bool parse_quarantine(const DiskTable& disks, const std::string& key, RegionTableContents& table) {
-  if (get_key_number(key, 2) >= disks.entries.size()) return false;
-  table.quarantines.push_back({static_cast<Incarnation>(get_key_number(key, 0)),
-                               get_key_number(key, 1),
-                               static_cast<DiskId>(get_key_number(key, 2)),
-                               {get_key_number(key, 3), get_key_number(key, 4)}});
-  return true;
-}
-
-bool parse_entry(const DiskTable& disks, const storage::ObjectEntry& entry, RegionTableContents& table) {
-  if (has_key_format(entry.key, kRegionPrefix, 1)) return parse_region(disks, entry, table);
-  if (has_key_format(entry.key, kRegionPrefix, 2) || has_key_format(entry.key, kLostRangePrefix, 2)) {
-    return parse_byte_range(entry, table);
-  }
-  return has_key_format(entry.key, kQuarantinePrefix, 5) && parse_quarantine(disks, entry.key, table);
-}
-
-Status parse_entries(const DiskTable& disks, std::span<const storage::ObjectEntry> entries,
-                     RegionTableContents& table) {
-  for (const storage::ObjectEntry& entry : entries) {
-    if (!parse_entry(disks, entry, table)) {
-      return make_error(EIO,
-                        absl::StrCat("malformed region table entry ", absl::BytesToHexString(entry.key)));
+Status parse_table_entry(const storage::ObjectEntry& entry, size_t disk_count, RegionTableContents& table) {
+  if (entry.key.size() <= kNumberSize) return make_malformed_entry_error(entry.key);
+  switch (TablePrefix{entry.key[0]}) {
+    case TablePrefix::kRegion:
+    case TablePrefix::kLostRange: {
+      const RegionId id = get_key_number(entry.key, 0);
+      if (id >= table.header.next_region()) return make_malformed_entry_error(entry.key);
+      return parse_region_entry(entry, disk_count, table.regions[id]);
     }
+    case TablePrefix::kPendingTrim: {
+      ASSIGN_OR_RETURN(const PendingTrim trim, parse_trim_key(entry.key));
+      table.pending_trims.push_back(trim);
+      return {};
+    }
+    default:
+      table.derived_entries.emplace(entry.key, entry.value);
+      return {};
   }
-  return {};
 }
 
 }  // namespace
 
-RangeSet Region::get_live_rows(Range rows) const {
-  RangeSet live_rows;
-  for (const Range& bytes : live_bytes.get_ranges(layout.get_bytes(rows))) {
-    live_rows.insert(layout.get_rows(bytes));
-  }
-  return live_rows;
+std::string make_table_key(TablePrefix prefix, std::initializer_list<uint64_t> numbers) {
+  std::string key(1, static_cast<char>(prefix));
+  key.reserve(1 + numbers.size() * kNumberSize);
+  for (const uint64_t number : numbers) key += encode_key_number(number);
+  return key;
 }
 
-std::string encode_table_header(RegionId next_region) {
+// No number in a key is as large as the one that this appends, unless it is the last of a pending trim.
+std::string make_table_end_key(std::string key) { return key.append(kNumberSize + 1, '\xff'); }
+
+bool has_number_count(std::string_view key, size_t number_count) {
+  return key.size() == 1 + number_count * kNumberSize;
+}
+
+uint64_t get_key_number(std::string_view key, size_t index) {
+  return decode_key_number(key, 1 + index * kNumberSize);
+}
+
+proto::SpaceTableHeader make_empty_table_header() {
   proto::SpaceTableHeader header;
-  header.set_next_region(next_region);
-  return header.SerializeAsString();
+  header.set_next_region(1);
+  header.set_has_indexes(true);
+  return header;
 }
 
-std::string make_region_key(RegionId region) { return make_key(kRegionPrefix, {region}); }
+Result<proto::SpaceTableHeader> parse_table_header(const std::string& value) {
+  proto::SpaceTableHeader header;
+  if (!header.ParseFromString(value) || header.next_region() == 0) {
+    return make_error(EIO, "malformed region table header");
+  }
+  return header;
+}
 
 std::string encode_region_record(const Region& region) {
   proto::SpaceRegionRecord record;
@@ -107,42 +100,53 @@ std::string encode_region_record(const Region& region) {
   return record.SerializeAsString();
 }
 
-std::string make_live_range_key(RegionId region, uint64_t end) {
-  return make_key(kRegionPrefix, {region, end});
+std::vector<std::string> list_index_keys(const Region& region) {
+  const RegionId id = region.layout.id;
+  std::vector<std::string> keys;
+  if (region.is_deleted) return keys;
+  for (const Shard& shard : region.layout.shards) {
+    keys.push_back(make_table_key(TablePrefix::kDiskIndex, {shard.disk, id}));
+  }
+  std::ranges::sort(keys);
+  if (region.is_narrowed) keys.push_back(make_table_key(TablePrefix::kNarrowedIndex, {id}));
+  if (region.is_open()) keys.push_back(make_table_key(TablePrefix::kOpenIndex, {id}));
+  if (region.is_sparse()) keys.push_back(make_table_key(TablePrefix::kSparseIndex, {id}));
+  return keys;
 }
 
-std::string make_lost_range_key(RegionId region, uint64_t end) {
-  return make_key(kLostRangePrefix, {region, end});
+std::string make_trim_key(const PendingTrim& trim) {
+  return make_table_key(TablePrefix::kPendingTrim,
+                        {trim.disk, trim.shard.region, trim.shard.version, trim.rows.begin, trim.rows.end});
 }
 
-std::string make_quarantine_key(const Quarantine& quarantine) {
-  return make_key(kQuarantinePrefix, {quarantine.writer, quarantine.region, quarantine.disk,
-                                      quarantine.sectors.begin, quarantine.sectors.end});
+Result<PendingTrim> parse_trim_key(std::string_view key) {
+  if (!has_number_count(key, 5) || get_key_number(key, 0) >= kMaxDiskCount) {
+    return make_malformed_entry_error(key);
+  }
+  return PendingTrim{static_cast<DiskId>(get_key_number(key, 0)),
+                     {get_key_number(key, 1), get_key_number(key, 2)},
+                     {get_key_number(key, 3), get_key_number(key, 4)}};
+}
+
+Status make_malformed_entry_error(std::string_view key) {
+  return make_error(EIO, "malformed region table entry " + absl::BytesToHexString(std::string(key)));
+}
+
+Status parse_region_entry(const storage::ObjectEntry& entry, size_t disk_count, Region& region) {
+  const bool is_record = has_number_count(entry.key, 1) && TablePrefix{entry.key[0]} == TablePrefix::kRegion;
+  const bool is_valid = is_record ? parse_record(entry, disk_count, region)
+                                  : has_number_count(entry.key, 2) && parse_byte_range(entry, region);
+  return is_valid ? Status() : make_malformed_entry_error(entry.key);
 }
 
 Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
                                                std::span<const storage::ObjectEntry> entries) {
-  proto::SpaceTableHeader message;
-  if (!message.ParseFromString(header) || message.next_region() == 0) {
-    return make_error(EIO, "malformed region table header");
+  RegionTableContents table;
+  ASSIGN_OR_RETURN(table.header, parse_table_header(header));
+  for (const storage::ObjectEntry& entry : entries) {
+    RETURN_IF_ERROR(parse_table_entry(entry, disks.entries.size(), table));
   }
-  RegionTableContents table{.next_region = message.next_region()};
-  RETURN_IF_ERROR(parse_entries(disks, entries, table));
   return table;
-}
-
-Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object) {
-  const Mutex::Permit permit = co_await object.lock();
-  if (!object.exists()) co_return RegionTableContents{};
-  CO_ASSIGN_OR_RETURN(RegionTableContents table, parse_region_table(disks, object.get_header(), {}));
-  const std::string end_key(storage::Object::kMaxKeySize, '\xff');
-  for (std::string begin_key;;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<storage::ObjectEntry> entries,
-                        co_await object.scan(begin_key, end_key, kScanEntryCount));
-    CO_RETURN_IF_ERROR(parse_entries(disks, entries, table));
-    if (entries.size() < kScanEntryCount) co_return table;
-    begin_key = entries.back().key + '\0';
-  }
 }
 
 }  // namespace gyrefs::space

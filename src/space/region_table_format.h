@@ -3,62 +3,63 @@
 #include <map>
 #include <span>
 
-#include "base/range_set.h"
-#include "space/region_layout.h"
+#include "space/region.h"
 #include "storage/object_store.h"
 
 // The contents of the object kRegionTableObject, and their encoding.
 namespace gyrefs::space {
 
-struct Region {
-  RegionLayout layout;
-  // The incarnation that may write the region, or kNoIncarnation once it is closed.
-  Incarnation owner = kNoIncarnation;
-  // The bytes that are neither freed nor dropped by a release. Those of an open region may be unwritten.
-  // A row occupies its sectors if and only if it has a live byte.
-  RangeSet live_bytes;
-  // The stripe is narrower than the active disks allow, because one was down, failed or slow.
-  bool is_narrowed = false;
-  // The live bytes of the rows that had too few valid sectors, until they are seen to have enough again.
-  RangeSet lost_bytes{};
-
-  bool is_open() const { return owner != kNoIncarnation; }
-  // Returns the parts of `rows` that have live bytes.
-  RangeSet get_live_rows(Range rows) const;
-  RangeSet get_live_rows() const { return get_live_rows({0, layout.row_count}); }
-  // Returns the range from the first live byte to the last. The region has live bytes.
-  Range get_live_span() const { return {live_bytes.find_next_range(0)->begin, live_bytes.get_end()}; }
+// The first byte of a key. Numbers follow it, as listed in docs/internals/space.md.
+enum class TablePrefix : char {
+  kDiskCounter = 'c',
+  kDiskIndex = 'd',
+  kNarrowedIndex = 'n',
+  kOpenIndex = 'o',
+  // Only in disk format 1.
+  kQuarantine = 'q',
+  kRegion = 'r',
+  kSparseIndex = 's',
+  kPendingTrim = 't',
+  kLostRange = 'u',
 };
 
-// Sectors that a failed write of `writer` to `region` may still reach (I3).
-struct Quarantine {
-  Incarnation writer = kNoIncarnation;
-  RegionId region = 0;
+// Rows of a shard that the table no longer refers to, and that its disk may still have allocated.
+struct PendingTrim {
   DiskId disk = 0;
-  Range sectors{};
+  block::ShardId shard{};
+  Range rows{};
 
-  auto operator<=>(const Quarantine&) const = default;
+  auto operator<=>(const PendingTrim&) const = default;
 };
 
 struct RegionTableContents {
-  RegionId next_region = 1;
+  proto::SpaceTableHeader header;
   std::map<RegionId, Region> regions;
-  std::vector<Quarantine> quarantines;
+  std::vector<PendingTrim> pending_trims;
+  // The entries of the indexes and the disk counters, which follow from `regions`.
+  std::map<std::string, std::string> derived_entries;
 };
 
-std::string encode_table_header(RegionId next_region);
-std::string make_region_key(RegionId region);
-std::string encode_region_record(const Region& region);
-// The value of these two is encode_key_number of the range's begin.
-std::string make_live_range_key(RegionId region, uint64_t end);
-std::string make_lost_range_key(RegionId region, uint64_t end);
-// The value is empty.
-std::string make_quarantine_key(const Quarantine& quarantine);
+std::string make_table_key(TablePrefix prefix, std::initializer_list<uint64_t> numbers = {});
+// Returns a key that is above all keys that start with `key`, and below all other keys that are above `key`.
+std::string make_table_end_key(std::string key);
+bool has_number_count(std::string_view key, size_t number_count);
+uint64_t get_key_number(std::string_view key, size_t index);
 
-// `entries` are in ascending order. Fails with EIO if one is malformed or inconsistent with its region.
+proto::SpaceTableHeader make_empty_table_header();
+Result<proto::SpaceTableHeader> parse_table_header(const std::string& value);
+std::string encode_region_record(const Region& region);
+// Returns the ascending keys of `region` in the indexes. Their values are empty.
+std::vector<std::string> list_index_keys(const Region& region);
+std::string make_trim_key(const PendingTrim& trim);
+Result<PendingTrim> parse_trim_key(std::string_view key);
+Status make_malformed_entry_error(std::string_view key);
+
+// Adds an entry with the prefix kRegion or kLostRange to `region`, which starts empty and receives its
+// entries in ascending order. Fails with EIO if the entry is malformed or inconsistent with the earlier ones.
+Status parse_region_entry(const storage::ObjectEntry& entry, size_t disk_count, Region& region);
+// Parses a whole table, for fsck. `entries` are in ascending order.
 Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
                                                std::span<const storage::ObjectEntry> entries);
-// Reads and parses all of `object`. An object that does not exist is an empty table.
-Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object);
 
 }  // namespace gyrefs::space

@@ -34,39 +34,6 @@ std::vector<std::string> check_batch(const RowBatch& batch) {
 
 }  // namespace
 
-std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table) {
-  std::vector<std::string> problems;
-  std::vector<RangeSet> claimed_sectors(disks.entries.size());
-  for (const auto& [id, region] : table.regions) {
-    if (!region.is_open() && region.live_bytes.is_empty()) {
-      problems.push_back(absl::StrCat("region ", id, " is closed and has no live bytes"));
-    }
-    const std::vector<Range> live_rows = region.get_live_rows().get_ranges();
-    std::set<std::string> groups;
-    for (const Shard& shard : region.layout.shards) {
-      const DiskEntry& server = disks.entries[shard.disk];
-      if (server.phase == DiskPhase::kRemoved) {
-        problems.push_back(absl::StrCat("region ", id, " has a shard on the removed disk ", server.name));
-      }
-      if (!groups.insert(server.failure_group).second) {
-        problems.push_back(
-            absl::StrCat("region ", id, " has two shards in failure group ", server.failure_group));
-      }
-      for (const Range& rows : live_rows) {
-        const Range sectors = shard.get_sectors(rows);
-        if (sectors.is_empty() || sectors.end > block::get_data_sector_count(server.size)) {
-          problems.push_back(describe_rows(id, rows, absl::StrCat("outside of disk ", shard.disk)));
-        } else if (claimed_sectors[shard.disk].overlaps(sectors)) {
-          problems.push_back(describe_rows(
-              id, rows, absl::StrCat("another region claims their sectors on disk ", shard.disk)));
-        }
-        claimed_sectors[shard.disk].insert(sectors);
-      }
-    }
-  }
-  return problems;
-}
-
 Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockClient& blocks,
                                                  Region region) {
   const RegionLayout& layout = region.layout;

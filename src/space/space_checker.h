@@ -3,13 +3,9 @@
 #include "block/client/block_client.h"
 #include "space/region_table_format.h"
 
-// Read-only checks for fsck, on the result of load_region_table or parse_region_table.
+// Read-only checks for fsck, on the result of parse_region_table.
 // Each returns one description for each problem.
 namespace gyrefs::space {
-
-// Finds sectors that two rows claim or that are outside of their disk, shards that share a failure group, and
-// closed regions without live bytes.
-std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table);
 
 // Verifies the checksum, the identity and the parity of every sector of the live rows. The live bytes of an
 // open region include unwritten ones, so the caller first restricts them to those that files refer to.

@@ -5,6 +5,13 @@
 #include "space/coalesced_task.h"
 
 namespace gyrefs::space {
+namespace {
+
+proto::SpaceExtent encode_padded_extent(const Extent& extent) {
+  return encode_extent(make_extent(extent.region, get_padded_range(extent)));
+}
+
+}  // namespace
 
 struct ExtentStore::Components {
   Components(const Environment& parent, cluster::Membership& membership, rpc::RpcServer& server,
@@ -15,7 +22,7 @@ struct ExtentStore::Components {
         blocks(environment, membership.get_rpc_client()),
         health(environment, membership, blocks),
         layouts(environment, manager),
-        pool(environment, membership, manager, blocks),
+        pool(environment, membership, manager),
         reserver(environment, membership, manager, health, pool, layouts),
         writer(environment, blocks, health, pool, reserver),
         reader(environment, manager, blocks, health, layouts),
@@ -91,7 +98,7 @@ Task<> ExtentStore::free(std::vector<Extent> extents) {
   for (auto extent = extents.begin(); extent != extents.end();) {
     proto::SpaceFreeRequest request;
     while (extent != extents.end() && request.extents_size() < kMaxBatchSize) {
-      *request.add_extents() = encode_extent(*extent++);
+      *request.add_extents() = encode_padded_extent(*extent++);
     }
     co_await components_->manager.call(std::move(request));
   }
@@ -110,7 +117,7 @@ Task<> ExtentStore::release_regions_of(Incarnation owner, std::string snapshot,
   if (GYREFS_GUARD(kept_extents)) {
     request.mutable_kept_extents()->Swap(message.mutable_extents());
   }
-  for (const Extent& extent : logged_extents) *request.add_kept_extents() = encode_extent(extent);
+  for (const Extent& extent : logged_extents) *request.add_kept_extents() = encode_padded_extent(extent);
   co_await components_->manager.call(std::move(request));
 }
 

@@ -27,6 +27,7 @@ std::vector<Extent> detach_extents(Pieces& pieces) {
     if (!extents.empty() && extents.back().region == extent.region &&
         get_byte_range(extents.back()).end == extent.offset) {
       extents.back().length += extent.length;
+      extents.back().padding = extent.padding;
     } else {
       extents.push_back(extent);
     }

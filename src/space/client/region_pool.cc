@@ -8,6 +8,8 @@ namespace {
 
 // The unit in which a write is encoded and sent. A remainder of up to half of it joins the last piece.
 constexpr uint64_t kPieceSize = 1 * kMiB;
+// An extent keeps its padding only if it is this many times as long, because compaction copies the padding.
+constexpr uint64_t kMinLengthPerPaddingByte = 8;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRegionIdleTimeout = 10s;
 
@@ -20,26 +22,13 @@ proto::SpaceReleaseRequest make_release_request(const OpenRegion& region) {
       *request.add_kept_extents() = encode_extent(make_extent(region.layout.id, bytes));
     }
   }
-  for (const auto& [shard, row_set] : region.rows_in_doubt) {
-    for (const Range& rows : row_set.get_ranges()) {
-      proto::SpaceRowsInDoubt& message = *request.add_rows_in_doubt();
-      message.set_shard(shard);
-      message.set_first_row(rows.begin);
-      message.set_end_row(rows.end);
-    }
-  }
   return request;
 }
 
 }  // namespace
 
-RegionPool::RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager,
-                       block::BlockClient& blocks)
-    : environment_(environment),
-      membership_(membership),
-      manager_(manager),
-      blocks_(blocks),
-      tasks_(environment.tasks) {
+RegionPool::RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager)
+    : environment_(environment), membership_(membership), manager_(manager), tasks_(environment.tasks) {
   tasks_.spawn(run_maintenance());
 }
 
@@ -50,7 +39,7 @@ void RegionPool::add_region(RegionLayout layout) {
   writable_regions_.push_back(region);
   unused_bytes_ += region->get_unused_bytes();
   record_use();
-  tasks_.spawn(release_when_settled(region));
+  tasks_.spawn(run_releases(region));
   changed_.notify_all();
 }
 
@@ -67,20 +56,23 @@ Allocation RegionPool::allocate(uint64_t size) {
   unused_bytes_ -= layout.get_bytes(rows).get_length();
   record_use();
   if (region->get_unused_bytes() == 0) retire_region(*region);
-  return {region, bytes};
+  Extent extent = make_extent(layout.id, bytes);
+  const uint64_t padding = layout.get_bytes(rows).end - bytes.end;
+  if (padding * kMinLengthPerPaddingByte <= extent.length) extent.padding = padding;
+  return {region, extent};
 }
 
 void RegionPool::commit(const Extent& extent) {
   OpenRegion* region = find_region(extent.region);
   if (region == nullptr) return;
-  for (const Range& bytes : region->pending_bytes.get_ranges(get_byte_range(extent))) {
+  for (const Range& bytes : region->pending_bytes.get_ranges(get_padded_range(extent))) {
     region->committed_bytes.insert(bytes);
-    region->settle(bytes);
+    region->remove_pending_bytes(bytes);
   }
 }
 
 void RegionPool::discard(const Extent& extent) {
-  if (OpenRegion* region = find_region(extent.region)) region->settle(get_byte_range(extent));
+  if (OpenRegion* region = find_region(extent.region)) region->remove_pending_bytes(get_padded_range(extent));
 }
 
 proto::SpaceSnapshot RegionPool::make_snapshot() const {
@@ -146,7 +138,7 @@ void RegionPool::retire_all_regions() {
   while (!writable_regions_.empty()) retire_region(*writable_regions_.back());
 }
 
-Task<> RegionPool::release_when_settled(std::shared_ptr<OpenRegion> region) {
+Task<> RegionPool::run_releases(std::shared_ptr<OpenRegion> region) {
   for (bool is_final = false; !is_final;) {
     while (!region->is_retired || (!region->pending_bytes.is_empty() &&
                                    region->served_release_request_count == region->release_request_count)) {
@@ -154,7 +146,6 @@ Task<> RegionPool::release_when_settled(std::shared_ptr<OpenRegion> region) {
     }
     const uint64_t request_count = region->release_request_count;
     proto::SpaceReleaseRequest request = make_release_request(*region);
-    if (!GYREFS_GUARD(row_quarantine)) request.clear_rows_in_doubt();
     is_final = request.is_final();
     co_await manager_.call(std::move(request));
     region->served_release_request_count = request_count;
@@ -162,18 +153,6 @@ Task<> RegionPool::release_when_settled(std::shared_ptr<OpenRegion> region) {
     if (is_final) regions_.erase(region->layout.id);
     changed_.notify_all();
   }
-  for (const auto& [shard, rows] : region->rows_in_doubt) {
-    tasks_.spawn(end_quarantine(region->layout.id, region->layout.shards[shard].disk));
-  }
-}
-
-Task<> RegionPool::end_quarantine(RegionId region, DiskId disk) {
-  co_await blocks_.drain_writes(disk);
-  proto::SpaceDrainedRequest request;
-  request.set_region(region);
-  request.set_disk(disk);
-  co_await manager_.call(std::move(request));
-  environment_.count_event("probe_space_quarantine_ended");
 }
 
 Task<> RegionPool::run_maintenance() {

@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "block/client/block_client.h"
 #include "space/client/open_region.h"
 #include "space/space_client.h"
 
@@ -11,8 +10,7 @@ namespace gyrefs::space {
 // A node's open regions, from their grant to their final release.
 class RegionPool {
  public:
-  RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager,
-             block::BlockClient& blocks);
+  RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager);
 
   void add_region(RegionLayout layout);
   // Returns the bytes that can be allocated.
@@ -38,14 +36,12 @@ class RegionPool {
   OpenRegion* find_region(RegionId id) const;
   void retire_region(OpenRegion& region);
   void retire_all_regions();
-  Task<> release_when_settled(std::shared_ptr<OpenRegion> region);
-  Task<> end_quarantine(RegionId region, DiskId disk);
+  Task<> run_releases(std::shared_ptr<OpenRegion> region);
   Task<> run_maintenance();
 
   Environment environment_;
   cluster::Membership& membership_;
   SpaceClient& manager_;
-  block::BlockClient& blocks_;
   std::map<RegionId, std::shared_ptr<OpenRegion>> regions_;
   // The regions that are not retired, oldest first.
   std::vector<std::shared_ptr<OpenRegion>> writable_regions_;

@@ -1,253 +1,293 @@
 #include "space/server/region_table.h"
 
-#include <absl/strings/str_cat.h>
-
 #include "base/invariant.h"
 #include "base/key_encoding.h"
 #include "block/client/block_client.h"
 
 namespace gyrefs::space {
+namespace {
+
+constexpr size_t kListStepCount = 1024;
+
+TablePrefix get_index_prefix(RegionIndex index) {
+  constexpr std::array kPrefixes{TablePrefix::kRegion, TablePrefix::kOpenIndex, TablePrefix::kNarrowedIndex,
+                                 TablePrefix::kSparseIndex, TablePrefix::kLostRange};
+  return kPrefixes.at(static_cast<size_t>(index));
+}
+
+}  // namespace
 
 Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environment,
                                                              cluster::Membership& membership,
                                                              storage::ObjectStore& objects) {
   CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  CO_ASSIGN_OR_RETURN(RegionTableContents contents,
-                      co_await load_region_table(membership.get_view().disk_table, *object));
-  auto table = std::make_unique<RegionTable>(environment, membership, objects, *object);
-  table->next_region_ = contents.next_region;
-  for (auto& [id, region] : contents.regions) CO_RETURN_IF_ERROR(table->insert_region(std::move(region)));
-  for (const Quarantine& quarantine : contents.quarantines) {
-    table->quarantines_.insert(quarantine);
-    table->get_disk_space(quarantine.disk).pin(quarantine.sectors);
-  }
+  CO_ASSIGN_OR_RETURN(proto::SpaceTableHeader header, object->exists()
+                                                          ? parse_table_header(object->get_header())
+                                                          : make_empty_table_header());
+  auto table = std::make_unique<RegionTable>(environment, membership, objects, *object, std::move(header));
+  if (!object->exists()) table->object_.mark_changed();
+  CO_RETURN_IF_ERROR(co_await table->object_.visit_entries(
+      make_table_key(TablePrefix::kDiskCounter),
+      std::bind_front(&RegionCounters::load_disk_counter, &table->counters_)));
+  if (!table->header_.has_indexes()) CO_RETURN_IF_ERROR(co_await table->build_indexes());
+  CO_RETURN_IF_ERROR(co_await table->visit_regions(
+      RegionIndex::kOpen, 0, std::bind_front(&RegionTable::add_open_region, table.get())));
   CO_RETURN_IF_ERROR(co_await table->commit());
   co_return table;
 }
 
 RegionTable::RegionTable(const Environment& environment, cluster::Membership& membership,
-                         storage::ObjectStore& objects, storage::Object& object)
-    : environment_(environment), membership_(membership), objects_(objects), object_(object) {}
-
-DiskSpace& RegionTable::get_disk_space(DiskId disk) {
-  const std::vector<DiskEntry>& entries = membership_.get_view().disk_table.entries;
-  while (disks_.size() <= disk)
-    disks_.emplace_back(block::get_data_sector_count(entries.at(disks_.size()).size));
-  return disks_[disk];
+                         storage::ObjectStore& objects, storage::Object& object,
+                         proto::SpaceTableHeader header)
+    : environment_(environment),
+      view_(membership.get_view()),
+      header_(std::move(header)),
+      object_(environment, membership, objects, object, [this] { return prepare_transaction(); }),
+      cache_(view_, object_, environment.config.page_cache_size),
+      trims_(object_) {
+  counters_.load_totals(header_);
 }
 
-const Region* RegionTable::find_region(RegionId id) const {
-  const auto found = regions_.find(id);
-  return found == regions_.end() ? nullptr : &found->second;
+Task<Result<RegionHandle>> RegionTable::load_region(RegionId id) {
+  co_await object_.wait_for_buffer_space();
+  if (id >= header_.next_region()) co_return nullptr;
+  const bool may_have_lost_bytes = get_totals().lost_bytes > 0 || !header_.has_indexes();
+  CO_ASSIGN_OR_RETURN(RegionHandle region, co_await cache_.load_region(id, may_have_lost_bytes));
+  co_return region;
 }
 
-bool RegionTable::has_rows_of(const RegionLayout& layout) const {
-  const Region* region = find_region(layout.id);
-  return region != nullptr && region->layout.data_shard_count == layout.data_shard_count;
+Task<Result<std::vector<RegionId>>> RegionTable::list_regions(RegionIndex index, RegionId after,
+                                                              size_t max_count) {
+  return list_ids(make_table_key(get_index_prefix(index)), after, max_count);
 }
 
-std::vector<RegionId> RegionTable::get_regions_of(Incarnation owner, RegionId last_region) const {
-  std::vector<RegionId> ids;
+Task<Result<std::vector<RegionId>>> RegionTable::list_regions_on(DiskId disk, RegionId after,
+                                                                 size_t max_count) {
+  return list_ids(make_table_key(TablePrefix::kDiskIndex, {disk}), after, max_count);
+}
+
+std::vector<RegionHandle> RegionTable::get_regions_of(Incarnation owner, RegionId last_region) const {
+  std::vector<RegionHandle> regions;
   for (auto entry = open_regions_.upper_bound({owner, last_region});
-       entry != open_regions_.end() && entry->first == owner; ++entry) {
-    ids.push_back(entry->second);
+       entry != open_regions_.end() && entry->first.first == owner; ++entry) {
+    regions.push_back(entry->second);
   }
-  return ids;
+  return regions;
 }
 
-const Region& RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
-  const RegionId id = next_region_++;
-  history_.record_region(id);
-  layout.id = id;
+uint64_t RegionTable::get_capacity_sectors(DiskId disk) const {
+  return block::get_data_sector_count(view_.disk_table.entries.at(disk).size);
+}
+
+uint64_t RegionTable::get_unoccupied_sectors(DiskId disk) const {
+  return Range{get_disk_totals(disk).sector_count, get_capacity_sectors(disk)}.get_length();
+}
+
+uint64_t RegionTable::get_available_sectors(DiskId disk) const {
+  return Range{held_sector_counts_[disk], get_unoccupied_sectors(disk)}.get_length();
+}
+
+RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
+  layout.id = header_.next_region();
+  header_.set_next_region(layout.id + 1);
   layout.checksum_seed = environment_.runtime.get_random_number();
-  Region region{std::move(layout), owner, {}, is_narrowed};
-  region.live_bytes.insert({0, region.layout.get_size()});
-  store_region(region);
-  put_entry(make_live_range_key(id, region.layout.get_size()), encode_key_number(0));
-  GYREFS_CHECK(insert_region(std::move(region)).ok());
-  return regions_.at(id);
+  for (Shard& shard : layout.shards) shard.version = kFirstShardVersion;
+  RegionHandle handle =
+      cache_.insert_region({.layout = std::move(layout), .owner = owner, .is_narrowed = is_narrowed});
+  Region& region = cache_.start_change(handle);
+  region.live_row_count = region.layout.row_count;
+  update_ranges(TablePrefix::kRegion, region.layout.id, region.live_bytes, {0, region.layout.get_size()},
+                true);
+  store_record(region);
+  index_region(region);
+  cache_.finish_change(region);
+  add_open_region(handle);
+  return handle;
 }
 
-void RegionTable::free_bytes(RegionId id, Range bytes) {
-  const auto found = regions_.find(id);
-  if (found == regions_.end()) return;
-  Region& region = found->second;
-  if (!region.lost_bytes.is_empty()) set_bytes_lost(id, bytes, false);
-  for (const Range& freed : region.live_bytes.get_ranges(bytes)) {
-    const Range live = *region.live_bytes.find_range(freed.begin);
-    if (live.begin < freed.begin)
-      put_entry(make_live_range_key(id, freed.begin), encode_key_number(live.begin));
-    if (freed.end < live.end) {
-      put_entry(make_live_range_key(id, live.end), encode_key_number(freed.end));
+void RegionTable::free_bytes(const RegionHandle& region, std::span<const Range> ranges) {
+  const auto is_live = [&](const Range& bytes) { return region->live_bytes.overlaps(bytes); };
+  if (std::ranges::none_of(ranges, is_live)) return;
+  update_region(region, [&](Region& changed) {
+    const RegionId id = changed.layout.id;
+    RangeSet dead_rows;
+    for (const Range& bytes : ranges) {
+      for (const Range& lost : changed.lost_bytes.get_ranges(bytes)) {
+        update_ranges(TablePrefix::kLostRange, id, changed.lost_bytes, lost, false);
+      }
+      for (const Range& freed : changed.live_bytes.get_ranges(bytes)) {
+        update_ranges(TablePrefix::kRegion, id, changed.live_bytes, freed, false);
+        const Range rows = changed.layout.get_rows(freed);
+        for (const Range& gap : changed.get_live_rows(rows).get_gaps(rows)) dead_rows.insert(gap);
+      }
+    }
+    changed.live_row_count -= dead_rows.get_total_length();
+    for (const Range& rows : dead_rows.get_ranges()) trim_rows(changed, rows);
+  });
+  changed_.notify_all();
+}
+
+void RegionTable::keep_bytes(const RegionHandle& region, const RangeSet& kept_bytes) {
+  free_bytes(region, kept_bytes.get_gaps(kWholeRange));
+}
+
+void RegionTable::close_region(const RegionHandle& region) {
+  if (!region->is_open()) return;
+  const auto key = std::pair(region->owner, region->layout.id);
+  for (const Shard& shard : region->layout.shards) --open_shard_counts_[shard.disk];
+  update_region(region, [&](Region& changed) {
+    changed.owner = kNoIncarnation;
+    store_record(changed);
+  });
+  open_regions_.erase(key);
+  changed_.notify_all();
+}
+
+void RegionTable::set_narrowed(const RegionHandle& region, bool is_narrowed) {
+  update_region(region, [&](Region& changed) {
+    changed.is_narrowed = is_narrowed;
+    store_record(changed);
+  });
+}
+
+void RegionTable::set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id) {
+  update_region(region, [&](Region& changed) {
+    changed.layout.shards.at(shard_index).verified_boot_id = boot_id;
+    store_record(changed);
+  });
+}
+
+bool RegionTable::set_bytes_lost(const RegionHandle& region, Range bytes, bool is_lost) {
+  std::vector<Range> parts = (is_lost ? region->live_bytes : region->lost_bytes).get_ranges(bytes);
+  if (is_lost) std::erase_if(parts, [&](const Range& part) { return region->lost_bytes.contains(part); });
+  if (parts.empty()) return false;
+  update_region(region, [&](Region& changed) {
+    for (const Range& part : parts) {
+      update_ranges(TablePrefix::kLostRange, changed.layout.id, changed.lost_bytes, part, is_lost);
+    }
+  });
+  return true;
+}
+
+Task<Status> RegionTable::build_indexes() {
+  CO_RETURN_IF_ERROR(co_await visit_regions(RegionIndex::kAll, header_.last_indexed_region(),
+                                            [&](const RegionHandle& region) {
+                                              index_region(*region);
+                                              header_.set_last_indexed_region(region->layout.id);
+                                              environment_.count_event("probe_space_region_indexed");
+                                            }));
+  // Every block server has restarted since, so no write of format 1 is in flight.
+  CO_RETURN_IF_ERROR(co_await object_.visit_entries(make_table_key(TablePrefix::kQuarantine),
+                                                    [&](const storage::ObjectEntry& entry) {
+                                                      object_.erase_entry(entry.key);
+                                                      return Status();
+                                                    }));
+  header_.clear_last_indexed_region();
+  header_.set_has_indexes(true);
+  object_.mark_changed();
+  co_return Status();
+}
+
+Task<Status> RegionTable::visit_regions(RegionIndex index, RegionId after,
+                                        std::function<void(const RegionHandle&)> visit) {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids, co_await list_regions(index, after, kListStepCount));
+    for (const RegionId id : ids) {
+      CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await load_region(id));
+      if (region == nullptr)
+        co_return make_malformed_entry_error(make_table_key(get_index_prefix(index), {id}));
+      visit(region);
+    }
+    if (ids.size() < kListStepCount) co_return Status();
+    after = ids.back();
+  }
+}
+
+Task<Result<std::vector<RegionId>>> RegionTable::list_ids(std::string prefix, RegionId after,
+                                                          size_t max_count) {
+  std::vector<RegionId> ids;
+  while (ids.size() < max_count && after < kInfinity) {
+    // An id may have many entries. Each step skips those of the last id that the previous step has not read.
+    const size_t step_count = std::min(kListStepCount, max_count - ids.size());
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await object_.scan(prefix + encode_key_number(after + 1),
+                                                                  make_table_end_key(prefix), step_count));
+    for (const storage::ObjectEntry& entry : entries) {
+      if (entry.key.size() < prefix.size() + sizeof(RegionId))
+        co_return make_malformed_entry_error(entry.key);
+      const RegionId id = decode_key_number(entry.key, prefix.size());
+      if (std::exchange(after, id) != id) ids.push_back(id);
+    }
+    if (entries.size() < step_count) break;
+  }
+  co_return ids;
+}
+
+std::string RegionTable::prepare_transaction() {
+  for (auto& [key, value] : counters_.take_changed_entries()) object_.set_entry(key, std::move(value));
+  counters_.store_totals(header_);
+  cache_.release_changed_regions();
+  return header_.SerializeAsString();
+}
+
+void RegionTable::update_region(const RegionHandle& handle, absl::FunctionRef<void(Region&)> change) {
+  if (handle->is_deleted) return;
+  Region& region = cache_.start_change(handle);
+  const std::vector<std::string> old_keys = list_index_keys(region);
+  counters_.subtract_region(region);
+  change(region);
+  region.is_deleted = !region.is_open() && region.live_bytes.is_empty();
+  if (region.is_deleted) object_.erase_entry(make_table_key(TablePrefix::kRegion, {region.layout.id}));
+  counters_.add_region(region);
+  const std::vector<std::string> new_keys = list_index_keys(region);
+  for (const std::string& key : old_keys) {
+    if (!std::ranges::binary_search(new_keys, key)) object_.erase_entry(key);
+  }
+  for (const std::string& key : new_keys) {
+    if (!std::ranges::binary_search(old_keys, key)) object_.set_entry(key, "");
+  }
+  cache_.finish_change(region);
+}
+
+void RegionTable::index_region(const Region& region) {
+  for (std::string& key : list_index_keys(region)) object_.set_entry(std::move(key), "");
+  counters_.add_region(region);
+}
+
+void RegionTable::add_open_region(const RegionHandle& region) {
+  for (const Shard& shard : region->layout.shards) ++open_shard_counts_[shard.disk];
+  open_regions_.emplace(std::pair(region->owner, region->layout.id), region);
+}
+
+void RegionTable::store_record(const Region& region) {
+  object_.set_entry(make_table_key(TablePrefix::kRegion, {region.layout.id}), encode_region_record(region));
+}
+
+void RegionTable::update_ranges(TablePrefix prefix, RegionId id, RangeSet& ranges, Range part,
+                                bool is_inserted) {
+  // The stored ranges are maximal, so those adjacent to `part` may change too.
+  const Range window{part.begin - (part.begin > 0 ? 1 : 0), part.end + 1};
+  for (const Range& range : ranges.get_ranges(window)) {
+    object_.erase_entry(make_table_key(prefix, {id, ranges.find_range(range.begin)->end}));
+  }
+  is_inserted ? ranges.insert(part) : ranges.erase(part);
+  for (const Range& range : ranges.get_ranges(window)) {
+    const Range stored = *ranges.find_range(range.begin);
+    object_.set_entry(make_table_key(prefix, {id, stored.end}), encode_key_number(stored.begin));
+  }
+}
+
+void RegionTable::trim_rows(const Region& region, Range rows) {
+  RegionMove* const move = region.is_moving ? moves_.at(region.layout.id) : nullptr;
+  for (const Shard& shard : region.layout.shards) {
+    const PendingTrim trim{shard.disk, {region.layout.id, shard.version}, rows};
+    if (move == nullptr) {
+      trims_.add_trim(trim);
     } else {
-      erase_entry(make_live_range_key(id, live.end));
-    }
-    region.live_bytes.erase(freed);
-    const Range rows = region.layout.get_rows(freed);
-    vacate_rows(region.layout, region.get_live_rows(rows).get_gaps(rows));
-  }
-  delete_region_if_dead(region);
-}
-
-void RegionTable::keep_bytes(RegionId id, const RangeSet& kept_bytes) {
-  for (const Range& dropped : kept_bytes.get_gaps(kWholeRange)) free_bytes(id, dropped);
-}
-
-void RegionTable::close_region(RegionId id) {
-  Region& region = regions_.at(id);
-  open_regions_.erase({region.owner, id});
-  for (const Shard& shard : region.layout.shards) --open_shard_counts_[shard.disk];
-  region.owner = kNoIncarnation;
-  store_region(region);
-  delete_region_if_dead(region);
-}
-
-void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& shard) {
-  Region& region = regions_.at(id);
-  Shard& stored = region.layout.shards[shard_index];
-  for (const Range& rows : region.get_live_rows().get_ranges()) {
-    get_disk_space(stored.disk).vacate(stored.get_sectors(rows));
-    GYREFS_CHECK(get_disk_space(shard.disk).occupy(shard.get_sectors(rows)));
-  }
-  stored = shard;
-  store_region(region);
-}
-
-void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
-  Region& region = regions_.at(layout.id);
-  vacate_rows(region.layout, region.get_live_rows().get_ranges());
-  set_bytes_lost(layout.id, kWholeRange, false);
-  region.layout = layout;
-  region.is_narrowed = is_narrowed;
-  GYREFS_CHECK(occupy_live_rows(region).ok());
-  store_region(region);
-}
-
-void RegionTable::pin_copy_target(const Shard& shard, Range rows) {
-  get_disk_space(shard.disk).pin(shard.get_sectors(rows));
-  history_.record_copy_target(shard.disk, shard.get_sectors(rows));
-}
-
-bool RegionTable::set_bytes_lost(RegionId id, Range bytes, bool is_lost) {
-  Region& region = regions_.at(id);
-  RangeSet& lost_bytes = region.lost_bytes;
-  bool is_changed = false;
-  for (const Range& part : region.live_bytes.get_ranges(bytes)) {
-    if (is_lost ? lost_bytes.contains(part) : !lost_bytes.overlaps(part)) continue;
-    is_changed = true;
-    // The stored ranges are maximal, so those adjacent to `part` may change too.
-    const Range window{part.begin - (part.begin > 0 ? 1 : 0), part.end + 1};
-    for (const Range& range : lost_bytes.get_ranges(window)) {
-      erase_entry(make_lost_range_key(id, lost_bytes.find_range(range.begin)->end));
-    }
-    is_lost ? lost_bytes.insert(part) : lost_bytes.erase(part);
-    for (const Range& range : lost_bytes.get_ranges(window)) {
-      const Range stored = *lost_bytes.find_range(range.begin);
-      put_entry(make_lost_range_key(id, stored.end), encode_key_number(stored.begin));
+      trims_.add_suspended_trim(move->suspended_trims_.emplace_back(trim));
     }
   }
-  return is_changed;
+  if (move != nullptr)
+    move->source_hold_.set_sector_count(move->source_hold_.get_sector_count() + rows.get_length());
 }
-
-uint64_t RegionTable::count_lost_bytes() const {
-  uint64_t byte_count = 0;
-  for (const auto& [id, region] : regions_) byte_count += region.lost_bytes.get_total_length();
-  return byte_count;
-}
-
-void RegionTable::add_quarantine(const Quarantine& quarantine) {
-  if (!quarantines_.insert(quarantine).second) return;
-  get_disk_space(quarantine.disk).pin(quarantine.sectors);
-  put_entry(make_quarantine_key(quarantine), {});
-}
-
-void RegionTable::remove_quarantines(const Quarantine& first, const Quarantine& last) {
-  for (auto entry = quarantines_.lower_bound(first); entry != quarantines_.end() && *entry < last;) {
-    get_disk_space(entry->disk).unpin(entry->sectors);
-    erase_entry(make_quarantine_key(*entry));
-    entry = quarantines_.erase(entry);
-  }
-}
-
-Task<Status> RegionTable::commit() {
-  if (!changed_entries_.empty()) co_await objects_.wait_for_space();
-  {
-    const Mutex::Permit permit = co_await object_.lock();
-    ChangeHistory::Changes changes = history_.take_unlogged();
-    if (failure_.ok() && (!changed_entries_.empty() || !object_.exists())) {
-      storage::Transaction transaction;
-      transaction.set_header(object_, encode_table_header(next_region_));
-      for (auto& [key, value] : std::exchange(changed_entries_, {})) {
-        if (value) {
-          transaction.put(object_, key, std::move(*value));
-        } else {
-          transaction.erase(object_, key);
-        }
-      }
-      failure_ = co_await objects_.apply(std::move(transaction));
-      if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
-    }
-    history_.record_logged(std::move(changes));
-  }
-  if (GYREFS_GUARD(region_table_durability)) co_await object_.wait_until_durable();
-  const TimePoint answer_time = environment_.runtime.get_time();
-  if (GYREFS_GUARD(region_table_lease)) co_await membership_.wait_for_lease();
-  GYREFS_CHECK_INVARIANT(I7, answer_time < membership_.get_lease_end());
-  co_return failure_;
-}
-
-bool RegionTable::is_pinned(const Shard& shard, Range rows) const {
-  return disks_.at(shard.disk).is_pinned(shard.get_sectors(rows));
-}
-
-bool RegionTable::is_safe_copy_target(const Shard& shard, Range rows) const {
-  return is_pinned(shard, rows) && history_.is_copy_target_durable(shard.disk, shard.get_sectors(rows));
-}
-
-Status RegionTable::occupy_live_rows(const Region& region) {
-  for (const Range& rows : region.get_live_rows().get_ranges()) {
-    for (const Shard& shard : region.layout.shards) {
-      if (!get_disk_space(shard.disk).occupy(shard.get_sectors(rows))) {
-        return make_error(EIO, absl::StrCat("region ", region.layout.id,
-                                            " claims occupied or nonexistent sectors of disk ", shard.disk));
-      }
-    }
-  }
-  return {};
-}
-
-void RegionTable::vacate_rows(const RegionLayout& layout, const std::vector<Range>& row_ranges) {
-  for (const Range& rows : row_ranges) {
-    for (const Shard& shard : layout.shards) get_disk_space(shard.disk).vacate(shard.get_sectors(rows));
-  }
-}
-
-Status RegionTable::insert_region(Region region) {
-  const RegionId id = region.layout.id;
-  RETURN_IF_ERROR(occupy_live_rows(region));
-  if (region.is_open()) {
-    for (const Shard& shard : region.layout.shards) ++open_shard_counts_[shard.disk];
-    open_regions_.emplace(region.owner, id);
-  }
-  regions_.emplace(id, std::move(region));
-  return {};
-}
-
-void RegionTable::store_region(const Region& region) {
-  put_entry(make_region_key(region.layout.id), encode_region_record(region));
-}
-
-void RegionTable::delete_region_if_dead(const Region& region) {
-  if (region.is_open() || !region.live_bytes.is_empty()) return;
-  const RegionId id = region.layout.id;
-  erase_entry(make_region_key(id));
-  regions_.erase(id);
-}
-
-void RegionTable::put_entry(std::string key, std::string value) {
-  changed_entries_[std::move(key)] = std::move(value);
-}
-
-void RegionTable::erase_entry(std::string key) { changed_entries_[std::move(key)] = std::nullopt; }
 
 }  // namespace gyrefs::space

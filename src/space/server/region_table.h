@@ -1,98 +1,153 @@
 #pragma once
 
-#include <deque>
-#include <set>
+#include <absl/functional/function_ref.h>
 
-#include "cluster/membership.h"
-#include "space/region_table_format.h"
-#include "space/server/change_history.h"
-#include "space/server/disk_space.h"
+#include "space/region_counters.h"
+#include "space/server/region_cache.h"
+#include "space/server/space_hold.h"
+#include "space/server/trim_queue.h"
 
 namespace gyrefs::space {
 
-// The region table in memory, with the space of each disk derived from it.
+class RegionTable;
+
+enum class RegionIndex : uint8_t { kAll, kOpen, kNarrowed, kSparse, kLost };
+
+// An attempt to give a region another layout. Its destruction aborts it, unless RegionTable::finish_move took
+// it, and so does a change of the leader. While it exists, no row of either layout is trimmed.
+class RegionMove {
+ public:
+  RegionMove(const RegionMove&) = delete;
+  RegionMove& operator=(const RegionMove&) = delete;
+  ~RegionMove();
+
+  const RegionHandle& get_region() const { return region_; }
+  const RegionLayout& get_target() const { return target_; }
+  // Returns the rows of the target that had live bytes when the move began.
+  const RangeSet& get_rows() const { return rows_; }
+  bool is_new_shard(const Shard& shard) const { return shard.version == version_; }
+
+ private:
+  friend class RegionTable;
+
+  RegionMove(RegionTable& table, RegionHandle region) : table_(table), region_(std::move(region)) {}
+
+  RegionTable& table_;
+  RegionHandle region_;
+  RegionLayout target_;
+  uint64_t version_ = 0;
+  RangeSet rows_;
+  std::vector<PendingTrim> suspended_trims_;
+  SpaceHold target_hold_;
+  // For the rows of the current layout that were freed during the move.
+  SpaceHold source_hold_;
+};
+
+// The leader's access to the region table. Only the open regions and the counters are always in memory.
 //
-// A change takes effect in memory at once, and joins the next transaction. Transactions become durable in
-// order, so sectors that one change vacates and a later one occupies are written only after both are durable.
+// A change takes effect in memory at once, and is durable after the next commit. A change of a deleted region
+// has no effect. Reads fail with EIO if the entries that they need are unreadable or malformed.
 class RegionTable {
  public:
-  // Fails with EIO if the table is malformed or two rows claim one sector.
+  using OpenRegions = std::map<std::pair<Incarnation, RegionId>, RegionHandle>;
+
+  // Creates the table if it does not exist, and builds its indexes if it has none.
   static Task<Result<std::unique_ptr<RegionTable>>> open(Environment environment,
                                                          cluster::Membership& membership,
                                                          storage::ObjectStore& objects);
   RegionTable(const Environment& environment, cluster::Membership& membership, storage::ObjectStore& objects,
-              storage::Object& object);
+              storage::Object& object, proto::SpaceTableHeader header);
 
-  const std::map<RegionId, Region>& get_regions() const { return regions_; }
-  // The result is valid until the next change.
-  const Region* find_region(RegionId id) const;
-  // Returns true if the region of `layout` exists and has not been widened since. Its shards may have moved.
-  bool has_rows_of(const RegionLayout& layout) const;
-  // Returns the ids of the open regions, in ascending order of owner and id.
-  const std::set<std::pair<Incarnation, RegionId>>& get_open_regions() const { return open_regions_; }
+  // Returns nullptr if the region does not exist. Waits while many changes are buffered.
+  Task<Result<RegionHandle>> load_region(RegionId id);
+  // Both return up to `max_count` ids above `after`, in ascending order. Fewer means that there are no
+  // others.
+  Task<Result<std::vector<RegionId>>> list_regions(RegionIndex index, RegionId after, size_t max_count);
+  Task<Result<std::vector<RegionId>>> list_regions_on(DiskId disk, RegionId after, size_t max_count);
+  // By owner and id.
+  const OpenRegions& get_open_regions() const { return open_regions_; }
   // Returns the open regions of `owner` whose id is above `last_region`.
-  std::vector<RegionId> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
-  const std::set<Quarantine>& get_quarantines() const { return quarantines_; }
-  // `disk` is in the view. The result stays valid.
-  DiskSpace& get_disk_space(DiskId disk);
+  std::vector<RegionHandle> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
+  RegionId get_next_region() const { return header_.next_region(); }
+  // Notified after closes and frees.
+  Condition& get_change_condition() { return changed_; }
+
+  const TableTotals& get_totals() const { return counters_.get_totals(); }
+  ShardTotals get_disk_totals(DiskId disk) const { return counters_.get_disk_totals(disk); }
+  ShardTotals get_unverified_totals(DiskId disk, uint64_t boot_id) const {
+    return counters_.get_unverified_totals(disk, boot_id);
+  }
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
+  // These count sectors of `disk`, which is in the view: all, those without a live row, and those of them
+  // that are not held. A sector with a pending trim is unoccupied.
+  uint64_t get_capacity_sectors(DiskId disk) const;
+  uint64_t get_unoccupied_sectors(DiskId disk) const;
+  uint64_t get_available_sectors(DiskId disk) const;
+  SpaceHold hold_space(std::vector<DiskId> disks, uint64_t sector_count) {
+    return {held_sector_counts_, std::move(disks), sector_count};
+  }
 
-  // Assigns the id and the checksum seed. The sectors of `layout` are available.
-  const Region& create_region(RegionLayout layout, Incarnation owner, bool is_narrowed);
-  // Ignores dead bytes and unknown regions. Deletes a closed region without live bytes.
-  void free_bytes(RegionId id, Range bytes);
-  // Frees all bytes of the open region `id` except `kept_bytes`.
-  void keep_bytes(RegionId id, const RangeSet& kept_bytes);
-  void close_region(RegionId id);
-  // Replaces a shard of a closed region. If the position differs, its live rows are unoccupied.
-  void replace_shard(RegionId id, size_t shard_index, const Shard& shard);
-  // Replaces the layout of a closed region. The sectors of its live rows in `layout` are unoccupied, and
-  // valid, so none of its bytes is lost afterwards.
-  void replace_layout(const RegionLayout& layout, bool is_narrowed);
-  // Pins the available `rows` of `shard`. They may be written after the next commit.
-  void pin_copy_target(const Shard& shard, Range rows);
+  // Assigns the id, the checksum seed and the versions of the shards.
+  RegionHandle create_region(RegionLayout layout, Incarnation owner, bool is_narrowed);
+  // Ignores dead bytes. Deletes a closed region without live bytes.
+  void free_bytes(const RegionHandle& region, std::span<const Range> ranges);
+  // Frees all bytes except `kept_bytes`.
+  void keep_bytes(const RegionHandle& region, const RangeSet& kept_bytes);
+  void close_region(const RegionHandle& region);
+  void set_narrowed(const RegionHandle& region, bool is_narrowed);
+  void set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id);
   // Adds the live ones of `bytes` to Region::lost_bytes, or removes them. Returns true if that is a change.
-  bool set_bytes_lost(RegionId id, Range bytes, bool is_lost);
-  uint64_t count_lost_bytes() const;
-  void add_quarantine(const Quarantine& quarantine);
-  // Removes the quarantines q with first <= q < last.
-  void remove_quarantines(const Quarantine& first, const Quarantine& last);
+  bool set_bytes_lost(const RegionHandle& region, Range bytes, bool is_lost);
 
-  // Returns once all earlier changes are durable, with a valid lease. A failure is permanent.
-  Task<Status> commit();
+  // `region` is closed and not moving. The shards of `target` with kNewShardVersion get a version and a hold
+  // on their space, and may be allocated after the next commit. The others are shards of the current layout.
+  std::unique_ptr<RegionMove> begin_move(const RegionHandle& region, RegionLayout target);
+  // Replaces the layout, and trims the shards and rows that are no longer in use. Lost bytes stay lost.
+  void finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed);
+  // Trims those of the `allocated_rows` of a shard on `disk` to which neither the table nor a move refers.
+  // `region` is the result of load_region.
+  void trim_unreferenced_rows(DiskId disk, block::ShardId shard, const RegionHandle& region,
+                              const RangeSet& allocated_rows);
+  TrimQueue& get_trims() { return trims_; }
 
-  bool is_region_durable(RegionId id) const { return history_.is_region_durable(id); }
-  // Returns true if `rows` of `shard` are pinned, so that they cannot be reused while the leader writes them.
-  bool is_pinned(const Shard& shard, Range rows) const;
-  // Returns true if `rows` of `shard` are pinned, and belong to no other region after a crash of the leader.
-  bool is_safe_copy_target(const Shard& shard, Range rows) const;
+  // See TableObject.
+  Task<Status> commit() { return object_.commit(); }
+  Task<> wait_for_buffer_space() { return object_.wait_for_buffer_space(); }
+  uint64_t get_change_count() const { return object_.get_change_count(); }
+  bool is_durable(uint64_t change_count) const { return object_.is_durable(change_count); }
 
  private:
-  Status occupy_live_rows(const Region& region);
-  void vacate_rows(const RegionLayout& layout, const std::vector<Range>& row_ranges);
-  Status insert_region(Region region);
-  void store_region(const Region& region);
-  void delete_region_if_dead(const Region& region);
-  void put_entry(std::string key, std::string value);
-  void erase_entry(std::string key);
+  friend class RegionMove;
+
+  Task<Status> build_indexes();
+  Task<Status> visit_regions(RegionIndex index, RegionId after,
+                             std::function<void(const RegionHandle&)> visit);
+  Task<Result<std::vector<RegionId>>> list_ids(std::string prefix, RegionId after, size_t max_count);
+  std::string prepare_transaction();
+  // Runs `change`, and updates the record, the indexes and the counters.
+  void update_region(const RegionHandle& handle, absl::FunctionRef<void(Region&)> change);
+  void index_region(const Region& region);
+  void add_open_region(const RegionHandle& region);
+  void store_record(const Region& region);
+  // Stores the insertion or removal of `part` in `ranges`, which are the live or lost bytes of region `id`.
+  void update_ranges(TablePrefix prefix, RegionId id, RangeSet& ranges, Range part, bool is_inserted);
+  void trim_rows(const Region& region, Range rows);
+  void end_move(RegionMove& move);
 
   Environment environment_;
-  cluster::Membership& membership_;
-  storage::ObjectStore& objects_;
-  storage::Object& object_;
-
-  RegionId next_region_ = 1;
-  std::map<RegionId, Region> regions_;
-  std::set<std::pair<Incarnation, RegionId>> open_regions_;
-  std::set<Quarantine> quarantines_;
-  std::deque<DiskSpace> disks_;
+  const cluster::ClusterView& view_;
+  proto::SpaceTableHeader header_;
+  RegionCounters counters_;
+  TableObject object_;
+  RegionCache cache_;
+  TrimQueue trims_;
+  OpenRegions open_regions_;
+  std::map<RegionId, RegionMove*> moves_;
+  // Indexed by DiskId.
   std::vector<uint64_t> open_shard_counts_ = std::vector<uint64_t>(kMaxDiskCount);
-
-  // The changes that are not applied to the object yet. nullopt erases the key.
-  std::map<std::string, std::optional<std::string>> changed_entries_;
-  ChangeHistory history_{object_};
-  Status failure_;
+  std::vector<uint64_t> held_sector_counts_ = std::vector<uint64_t>(kMaxDiskCount);
+  Condition changed_;
 };
 
 }  // namespace gyrefs::space

@@ -1,6 +1,7 @@
 #include "space/server/space_manager.h"
 
-#include "space/repair/repair_service.h"
+#include "space/server/lookup_service.h"
+#include "space/server/reclamation_service.h"
 #include "space/server/reservation_service.h"
 
 namespace gyrefs::space {
@@ -14,33 +15,17 @@ struct SpaceManager::Components {
         table(std::move(region_table)),
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
-        widener(environment, membership, *table, placement),
-        reservations(environment, membership, server, *table, placement, disk_watcher, widener),
-        repairs(environment, membership, server, *table, placement, disk_watcher),
+        allocator(environment, membership, *table),
+        mover(environment, membership, server, *table, placement, allocator, disk_watcher),
+        usage(environment, membership, server, *table, placement, disk_watcher),
+        reservations(environment, membership, server, *table, placement, allocator, mover),
+        releases(environment, membership, server, *table, usage),
+        reclamation(environment, membership, server, *table, placement, usage, releases),
+        lookups(environment, membership, server, *table),
         service(environment, server) {
-    service.add_method(this, &Components::handle_lookup);
     service.add_method(this, &Components::handle_status);
   }
   ~Components() { tasks.cancel(); }
-
-  Task<Result<proto::SpaceLookupReply>> handle_lookup(const proto::SpaceLookupRequest& request,
-                                                      rpc::CallContext& /*context*/) {
-    proto::SpaceLookupReply reply;
-    bool has_dead_extent = false;
-    for (const proto::SpaceExtent& extent : request.extents()) {
-      proto::SpaceLookupResult& result = *reply.add_results();
-      const Region* region = table->find_region(extent.region());
-      if (region != nullptr && region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
-        *result.mutable_layout() = encode_layout(region->layout);
-      } else {
-        has_dead_extent = true;
-      }
-    }
-    // A layout need not be durable, because the reader verifies each sector.
-    if (has_dead_extent) CO_RETURN_IF_ERROR(co_await table->commit());
-    co_await membership.wait_for_lease();
-    co_return reply;
-  }
 
   Task<Result<proto::SpaceStatusReply>> handle_status(const proto::SpaceStatusRequest& /*request*/,
                                                       rpc::CallContext& /*context*/) {
@@ -52,21 +37,17 @@ struct SpaceManager::Components {
   proto::SpaceStatusReply make_status() {
     proto::SpaceStatusReply status;
     for (DiskId disk = 0; disk < membership.get_view().disks.size(); ++disk) {
-      const DiskSpace& space = table->get_disk_space(disk);
       proto::SpaceDiskStatus& disk_status = *status.add_disks();
       disk_status.set_is_up(membership.get_view().disks[disk].is_up);
-      disk_status.set_capacity_bytes(space.get_sector_count() * kSectorSize);
-      disk_status.set_used_bytes((space.get_sector_count() - space.get_unoccupied_count()) * kSectorSize);
+      disk_status.set_capacity_bytes(table->get_capacity_sectors(disk) * kSectorSize);
+      disk_status.set_used_bytes(table->get_disk_totals(disk).sector_count * kSectorSize);
+      disk_status.set_has_pending_trims(allocator.get_trimmer().may_have_trims(disk));
     }
-    *status.mutable_usage() = reservations.compute_usage();
-    status.set_region_count(table->get_regions().size());
+    *status.mutable_usage() = usage.compute_usage();
+    status.set_region_count(table->get_totals().region_count);
     status.set_open_region_count(table->get_open_regions().size());
-    for (const Quarantine& quarantine : table->get_quarantines()) {
-      status.set_quarantined_bytes(status.quarantined_bytes() +
-                                   quarantine.sectors.get_length() * kSectorSize);
-    }
-    status.set_widened_region_count(widener.get_widened_count());
-    repairs.fill_status(status);
+    status.set_lost_bytes(table->get_totals().lost_bytes);
+    mover.fill_status(status);
     return status;
   }
 
@@ -94,9 +75,13 @@ struct SpaceManager::Components {
   std::unique_ptr<RegionTable> table;
   RegionPlacement placement;
   DiskWatcher disk_watcher;
-  RegionWidener widener;
+  ShardAllocator allocator;
+  DataMover mover;
+  UsageService usage;
   ReservationService reservations;
-  RepairService repairs;
+  ReleaseService releases;
+  ReclamationService reclamation;
+  LookupService lookups;
   GaugeRegistration gauge_registration =
       environment.metrics.register_gauges(std::bind_front(&Components::collect_gauges, this));
   rpc::RpcService service;

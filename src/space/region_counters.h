@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "space/region_table_format.h"
+
+namespace gyrefs::space {
+
+struct ShardTotals {
+  uint64_t shard_count = 0;
+  // Of the live rows.
+  uint64_t sector_count = 0;
+};
+
+struct TableTotals {
+  uint64_t region_count = 0;
+  uint64_t live_bytes = 0;
+  uint64_t lost_bytes = 0;
+  uint64_t narrowed_region_count = 0;
+  uint64_t sparse_region_count = 0;
+
+  bool operator==(const TableTotals&) const = default;
+};
+
+// The sums over all regions of the table. They are stored with each change, so that no leader computes them.
+class RegionCounters {
+ public:
+  const TableTotals& get_totals() const { return totals_; }
+  ShardTotals get_disk_totals(DiskId disk) const { return disk_totals_[disk]; }
+  // Returns the totals of the shards of `disk` whose verified_boot_id is not `boot_id`.
+  ShardTotals get_unverified_totals(DiskId disk, uint64_t boot_id) const;
+
+  // Both ignore a deleted region.
+  void add_region(const Region& region) { add_multiple(region, 1); }
+  void subtract_region(const Region& region) { add_multiple(region, -1); }
+
+  void load_totals(const proto::SpaceTableHeader& header);
+  void store_totals(proto::SpaceTableHeader& header) const;
+  // `entry` has the prefix kDiskCounter.
+  Status load_disk_counter(const storage::ObjectEntry& entry);
+  // Returns the disk counters that have changed since the last call. nullopt erases the key.
+  std::map<std::string, std::optional<std::string>> take_changed_entries();
+
+ private:
+  using DiskBoot = std::pair<DiskId, uint64_t>;
+
+  void add_multiple(const Region& region, int64_t factor);
+  void add_shards(DiskBoot boot, ShardTotals difference);
+
+  TableTotals totals_;
+  std::vector<ShardTotals> disk_totals_ = std::vector<ShardTotals>(kMaxDiskCount);
+  // By disk and verified_boot_id.
+  std::map<DiskBoot, ShardTotals> boot_totals_;
+  std::set<DiskBoot> changed_boots_;
+};
+
+}  // namespace gyrefs::space

@@ -1,0 +1,30 @@
+#include "space/server/lookup_service.h"
+
+namespace gyrefs::space {
+
+LookupService::LookupService(const Environment& environment, cluster::Membership& membership,
+                             rpc::RpcServer& server, RegionTable& table)
+    : membership_(membership), table_(table), service_(environment, server) {
+  service_.add_method(this, &LookupService::handle_lookup);
+}
+
+Task<Result<proto::SpaceLookupReply>> LookupService::handle_lookup(const proto::SpaceLookupRequest& request,
+                                                                   rpc::CallContext& /*context*/) {
+  proto::SpaceLookupReply reply;
+  bool has_dead_extent = false;
+  for (const proto::SpaceExtent& extent : request.extents()) {
+    proto::SpaceLookupResult& result = *reply.add_results();
+    CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(extent.region()));
+    if (region != nullptr && region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
+      *result.mutable_layout() = encode_layout(region->layout);
+    } else {
+      has_dead_extent = true;
+    }
+  }
+  // A layout need not be durable, because the reader verifies each sector.
+  if (has_dead_extent) CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_await membership_.wait_for_lease();
+  co_return reply;
+}
+
+}  // namespace gyrefs::space

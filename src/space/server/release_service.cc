@@ -1,0 +1,76 @@
+#include "space/server/release_service.h"
+
+namespace gyrefs::space {
+namespace {
+
+std::map<RegionId, RangeSet> group_by_region(
+    const google::protobuf::RepeatedPtrField<proto::SpaceExtent>& extents) {
+  std::map<RegionId, RangeSet> bytes;
+  for (const proto::SpaceExtent& extent : extents) {
+    bytes[extent.region()].insert(get_byte_range(decode_extent(extent)));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+ReleaseService::ReleaseService(const Environment& environment, cluster::Membership& membership,
+                               rpc::RpcServer& server, RegionTable& table, UsageService& usage)
+    : environment_(environment),
+      view_(membership.get_view()),
+      table_(table),
+      usage_(usage),
+      service_(environment, server) {
+  service_.add_method(this, &ReleaseService::handle_release);
+  service_.add_method(this, &ReleaseService::handle_release_owner);
+  service_.add_method(this, &ReleaseService::handle_free);
+}
+
+auto ReleaseService::handle_release(const proto::SpaceReleaseRequest& request, rpc::CallContext& context)
+    -> Task<EmptyResult> {
+  co_await table_.wait_for_buffer_space();
+  const auto open = table_.get_open_regions().find({context.caller, request.region()});
+  if (open != table_.get_open_regions().end()) {
+    const RegionHandle region = open->second;
+    release_region(region, group_by_region(request.kept_extents())[request.region()], request.is_final());
+  }
+  co_return co_await commit_table();
+}
+
+auto ReleaseService::handle_release_owner(const proto::SpaceReleaseOwnerRequest& request,
+                                          rpc::CallContext& /*context*/) -> Task<EmptyResult> {
+  const Incarnation owner = request.owner();
+  if (view_.get_state(owner) < cluster::MemberState::kFenced) {
+    co_return make_error(ClusterError::kUnavailable, fmt::format("owner {} is not fenced", owner));
+  }
+  std::map<RegionId, RangeSet> kept_bytes = group_by_region(request.kept_extents());
+  for (const RegionHandle& region : table_.get_regions_of(owner)) {
+    co_await table_.wait_for_buffer_space();
+    environment_.count_event("probe_space_dead_owner_region_released");
+    if (region->is_open()) release_region(region, kept_bytes[region->layout.id], true);
+  }
+  co_return co_await commit_table();
+}
+
+auto ReleaseService::handle_free(const proto::SpaceFreeRequest& request, rpc::CallContext& /*context*/)
+    -> Task<EmptyResult> {
+  for (const auto& [id, bytes] : group_by_region(request.extents())) {
+    CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(id));
+    if (region != nullptr) table_.free_bytes(region, bytes.get_ranges());
+  }
+  ++free_count_;
+  co_return co_await commit_table();
+}
+
+void ReleaseService::release_region(const RegionHandle& region, const RangeSet& kept_bytes, bool is_final) {
+  table_.keep_bytes(region, kept_bytes);
+  if (is_final) table_.close_region(region);
+  usage_.record_release(*region);
+}
+
+auto ReleaseService::commit_table() -> Task<EmptyResult> {
+  CO_RETURN_IF_ERROR(co_await table_.commit());
+  co_return proto::SpaceEmptyReply();
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,95 @@
+#include "space/server/shard_allocator.h"
+
+#include "base/invariant.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr Duration kAllocationRetryDelay = 100ms;
+
+// Adds the live rows of the shard that `region` has on `disk`, if there are any.
+void add_live_shard(const Region& region, DiskId disk, std::vector<block::ShardRows>& shards) {
+  const auto shard = std::ranges::find(region.layout.shards, disk, &Shard::disk);
+  if (shard == region.layout.shards.end() || region.live_row_count == 0) return;
+  shards.push_back({{region.layout.id, shard->version}, region.get_live_rows()});
+}
+
+}  // namespace
+
+ShardAllocator::ShardAllocator(const Environment& environment, cluster::Membership& membership,
+                               RegionTable& table)
+    : environment_(environment),
+      view_(membership.get_view()),
+      table_(table),
+      blocks_(environment, membership.get_rpc_client()),
+      trimmer_(environment, view_, table, blocks_, call_count_),
+      tasks_(environment.tasks) {
+  if (!GYREFS_GUARD(open_region_allocation)) return;
+  for (const auto& [key, region] : table.get_open_regions()) start_allocation(region);
+}
+
+void ShardAllocator::start_allocation(const RegionHandle& region) {
+  for (const Shard& shard : region->layout.shards) {
+    const auto [queue, is_new] = queues_.try_emplace(shard.disk);
+    queue->second.push_back(region);
+    if (is_new) tasks_.spawn(allocate_queued_regions(shard.disk));
+  }
+}
+
+Task<Status> ShardAllocator::allocate_target(const RegionMove& move) {
+  const RegionLayout& target = move.get_target();
+  std::vector<Task<Status>> calls;
+  for (const Shard& shard : target.shards) {
+    if (!move.is_new_shard(shard)) continue;
+    calls.push_back(allocate_on_disk(shard.disk, [&] {
+      return std::vector<block::ShardRows>{{{target.id, shard.version}, move.get_rows()}};
+    }));
+  }
+  for (const Status& status : co_await collect_all(environment_.runtime, std::move(calls)))
+    CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Task<Status> ShardAllocator::allocate_shard(RegionHandle region, size_t shard_index) {
+  const DiskId disk = region->layout.shards.at(shard_index).disk;
+  return allocate_on_disk(disk, [region = std::move(region), disk] {
+    std::vector<block::ShardRows> shards;
+    add_live_shard(*region, disk, shards);
+    return shards;
+  });
+}
+
+Task<> ShardAllocator::allocate_queued_regions(DiskId disk) {
+  std::deque<RegionHandle>& queue = queues_.at(disk);
+  for (;;) {
+    std::erase_if(queue, [](const RegionHandle& region) { return !region->is_open(); });
+    if (queue.empty()) break;
+    const size_t count = std::min<size_t>(queue.size(), block::kMaxShardsPerCall);
+    ListShards list_shards = [&] {
+      std::vector<block::ShardRows> shards;
+      for (size_t index = 0; index < count; ++index) add_live_shard(*queue[index], disk, shards);
+      return shards;
+    };
+    if (view_.disks[disk].is_up && (co_await allocate_on_disk(disk, std::move(list_shards))).ok()) {
+      queue.erase(queue.begin(), queue.begin() + count);
+    } else {
+      co_await environment_.runtime.sleep_for(kAllocationRetryDelay);
+    }
+  }
+  queues_.erase(disk);
+}
+
+Task<Status> ShardAllocator::allocate_on_disk(DiskId disk, ListShards list_shards) {
+  const uint64_t change_count = table_.get_change_count();
+  if (GYREFS_GUARD(allocation_commit)) CO_RETURN_IF_ERROR(co_await table_.commit());
+  GYREFS_CHECK_INVARIANT(I10, table_.is_durable(change_count));
+  Status status = co_await blocks_.allocate_shards(disk, ++call_count_, list_shards());
+  if (get_error_number(status) != ENOSPC) co_return status;
+  // The table counts sectors as free before their trim.
+  environment_.count_event("probe_space_allocation_awaited_trims");
+  CO_RETURN_IF_ERROR(co_await trimmer_.flush_trims(disk));
+  co_return co_await blocks_.allocate_shards(disk, ++call_count_, list_shards());
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,77 @@
+#include "space/server/shard_trimmer.h"
+
+#include "base/invariant.h"
+
+namespace gyrefs::space {
+namespace {
+
+// Lets the trims of many frees share a commit of the block server.
+constexpr Duration kTrimDelay = 1s;
+
+}  // namespace
+
+ShardTrimmer::ShardTrimmer(const Environment& environment, const cluster::ClusterView& view,
+                           RegionTable& table, block::BlockClient& blocks, uint64_t& call_count)
+    : environment_(environment),
+      view_(view),
+      table_(table),
+      blocks_(blocks),
+      call_count_(call_count),
+      tasks_(environment.tasks) {
+  tasks_.spawn(run_background_flushes());
+}
+
+Task<Status> ShardTrimmer::flush_trims(DiskId disk) {
+  TrimQueue& queue = table_.get_trims();
+  DiskProgress& progress = disks_[disk];
+  const Mutex::Permit permit = co_await progress.mutex.acquire();
+  const uint64_t addition_count = queue.get_addition_count(disk);
+  while (progress.flushed_addition_count < addition_count) {
+    CO_ASSIGN_OR_RETURN(const auto trims, co_await queue.list_trims(disk, block::kMaxShardsPerCall));
+    if (!trims.empty() && !is_removed(disk)) CO_RETURN_IF_ERROR(co_await send_trims(disk, trims));
+    co_await table_.wait_for_buffer_space();
+    for (const PendingTrim& trim : trims) queue.remove_trim(trim);
+    if (trims.size() < block::kMaxShardsPerCall) progress.flushed_addition_count = addition_count;
+  }
+  co_return Status();
+}
+
+bool ShardTrimmer::may_have_trims(DiskId disk) const {
+  const auto progress = disks_.find(disk);
+  return progress == disks_.end() ||
+         progress->second.flushed_addition_count < table_.get_trims().get_addition_count(disk);
+}
+
+Task<> ShardTrimmer::run_background_flushes() {
+  for (;;) {
+    bool has_trims = false;
+    for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
+      if (!may_have_trims(disk)) continue;
+      has_trims = true;
+      if (disks_[disk].mutex.is_idle() && (view_.disks[disk].is_up || is_removed(disk))) {
+        tasks_.spawn(flush_in_background(disk));
+      }
+    }
+    if (!has_trims) co_await table_.get_trims().get_addition_condition().wait();
+    co_await environment_.runtime.sleep_for(kTrimDelay);
+  }
+}
+
+Task<> ShardTrimmer::flush_in_background(DiskId disk) {
+  if (!(co_await flush_trims(disk)).ok()) environment_.count_event("probe_space_trim_failed");
+}
+
+Task<Status> ShardTrimmer::send_trims(DiskId disk, const std::vector<PendingTrim>& trims) {
+  // Until the change that dropped the rows is durable, the next leader could still refer to them.
+  const uint64_t change_count = table_.get_change_count();
+  if (GYREFS_GUARD(trim_commit)) CO_RETURN_IF_ERROR(co_await table_.commit());
+  GYREFS_CHECK_INVARIANT(I3, table_.is_durable(change_count));
+  std::vector<block::ShardRows> shards;
+  for (const PendingTrim& trim : trims) {
+    if (shards.empty() || shards.back().id != trim.shard) shards.push_back({trim.shard, {}});
+    shards.back().rows.insert(trim.rows);
+  }
+  co_return co_await blocks_.trim_shards(disk, ++call_count_, std::move(shards));
+}
+
+}  // namespace gyrefs::space
