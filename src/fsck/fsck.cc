@@ -47,7 +47,7 @@ class Checker {
   using WideningProgress = std::pair<Incarnation, uint64_t>;
 
   WideningProgress get_widening_progress(const proto::SpaceStatusReply& status) const {
-    return {view_.leader, status.widened_region_count()};
+    return {view_.leader, status.move_count()};
   }
 
   // A node that has died is a member until its lease ends, and its recovery follows.

@@ -6,6 +6,19 @@
 
 namespace gyrefs::space {
 
+Range RegionLayout::get_rows(Range bytes) const {
+  if (packing) {
+    bytes = packing->pack(bytes);
+    if (bytes.is_empty()) return {};
+  }
+  return {bytes.begin / get_row_size(), divide_rounding_up(bytes.end, get_row_size())};
+}
+
+Range RegionLayout::get_bytes(Range rows) const {
+  const Range bytes{rows.begin * get_row_size(), rows.end * get_row_size()};
+  return packing ? packing->unpack(bytes) : bytes;
+}
+
 std::vector<DiskId> RegionLayout::get_disks() const {
   std::vector<DiskId> disks(shards.size());
   std::ranges::transform(shards, disks.begin(), &Shard::disk);
@@ -46,6 +59,7 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout) {
     encoded.set_base_sector(shard.base_sector);
     encoded.set_verified_boot_id(shard.verified_boot_id);
   }
+  if (layout.packing) *message.mutable_packing() = layout.packing->encode();
   return message;
 }
 
@@ -63,6 +77,13 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
     return make_error(EIO, absl::StrCat("region ", layout.id, " has an invalid layout: row_count ",
                                         layout.row_count, ", data_shard_count ", layout.data_shard_count,
                                         ", shard count ", layout.shards.size()));
+  }
+  if (message.has_packing()) {
+    std::optional<PackedRanges> packing = PackedRanges::decode(message.packing());
+    if (!packing || divide_rounding_up(packing->get_packed_size(), layout.get_row_size()) != layout.row_count) {
+      return make_error(EIO, absl::StrCat("region ", layout.id, " has invalid packed ranges"));
+    }
+    layout.packing = std::make_shared<const PackedRanges>(*std::move(packing));
   }
   return layout;
 }

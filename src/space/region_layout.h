@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
 #include <vector>
 
 #include "base/disk_table.h"
@@ -9,6 +10,7 @@
 #include "block/shard_id.h"
 #include "proto/space.pb.h"
 #include "space/extent.h"
+#include "space/packed_ranges.h"
 
 namespace gyrefs::space {
 
@@ -45,20 +47,28 @@ struct RegionLayout {
   // Random, so that sectors from before a reformat fail verification although region ids restart.
   uint32_t checksum_seed = 0;
   std::vector<Shard> shards;
+  // Set in a compacted layout, whose rows hold only these ranges of the region.
+  std::shared_ptr<const PackedRanges> packing{};
 
   uint64_t get_row_size() const { return data_shard_count * kSectorPayloadSize; }
-  uint64_t get_size() const { return row_count * get_row_size(); }
+  // Returns the end of the stored bytes.
+  uint64_t get_size() const { return packing ? packing->get_logical_end() : row_count * get_row_size(); }
   // Returns the rows that hold any of `bytes`.
-  Range get_rows(Range bytes) const {
-    return {bytes.begin / get_row_size(), divide_rounding_up(bytes.end, get_row_size())};
-  }
-  Range get_bytes(Range rows) const { return {rows.begin * get_row_size(), rows.end * get_row_size()}; }
+  Range get_rows(Range bytes) const;
+  // Returns the range from the first byte of `rows` to the last.
+  Range get_bytes(Range rows) const;
   ShardSet get_all_shards() const { return ~ShardSet() >> (kMaxShardCount - shards.size()); }
   block::ShardId get_shard_id(size_t index) const { return {id, shards[index].version}; }
   std::vector<DiskId> get_disks() const;
   bool uses_disk(DiskId disk) const;
   bool has_shard(DiskId disk, uint64_t version) const;
-  bool operator==(const RegionLayout&) const = default;
+  // Returns the layout whose bytes are the packed ones of this one. The row codec works on that.
+  RegionLayout remove_packing() const { return {id, row_count, data_shard_count, checksum_seed, shards}; }
+  // The seed identifies the packing.
+  bool operator==(const RegionLayout& other) const {
+    return std::tie(id, row_count, data_shard_count, checksum_seed, shards) ==
+           std::tie(other.id, other.row_count, other.data_shard_count, other.checksum_seed, other.shards);
+  }
 };
 
 // Extends `bytes` of a region to whole sector payloads.

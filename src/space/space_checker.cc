@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "space/repair/row_repairer.h"
+#include "space/client/shard_io.h"
 
 namespace gyrefs::space {
 namespace {

@@ -6,6 +6,7 @@
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
 #include "block/server/peer_service.h"
+#include "block/server/shard_service.h"
 #include "block/server/superblock.h"
 #include "block/server/synchronizer.h"
 #include "block/server/versioned_service.h"
@@ -20,6 +21,8 @@ struct BlockServer::Components {
         disk(environment, raw_disk),
         store(environment, disk, layout, std::bind_front(&Components::handle_lost_entry, this)),
         access(environment, store),
+        allocator(layout.data_sector_count),
+        shards(environment, store, allocator),
         rpc(environment, kNoIncarnation),
         boot_id(environment.runtime.get_random_number()) {}
   ~Components() { tasks.cancel(); }
@@ -38,6 +41,8 @@ struct BlockServer::Components {
   MonitoredDisk disk;
   MetadataStore store;
   AccessControl access;
+  SectorAllocator allocator;
+  ShardTable shards;
   rpc::RpcClient rpc;
   uint64_t boot_id;
   bool is_first_boot = false;
@@ -45,13 +50,14 @@ struct BlockServer::Components {
   ReplicaTable replicas;
   std::list<Synchronizer> synchronizers;
   std::optional<DataService> data_service;
+  std::optional<ShardService> shard_service;
   std::optional<PeerService> peer_service;
   std::optional<VersionedService> versioned_service;
   std::optional<AdminService> admin_service;
 };
 
 Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
-  CO_RETURN_IF_ERROR(co_await store.recover());
+  CO_RETURN_IF_ERROR(co_await store.recover(std::bind_front(&ShardTable::restore_record, &shards)));
   const MetadataLog& log = store.get_log();
   is_first_boot = log.get_end() == 0 && log.get_initial_integrity() == proto::ReplicaState::COMPLETE;
   co_await access.load_fence_table();
@@ -75,7 +81,12 @@ Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_i
 }
 
 Task<Status> BlockServer::Components::store_boot_records() {
+  const MetadataLog& log = store.get_log();
+  // No block server has ever served a disk with an empty log, so it holds no file data.
+  const bool is_unused = log.get_end() == 0 && log.get_initial_integrity() != proto::ReplicaState::DAMAGED;
+  co_await shards.finish_recovery();
   co_await store.wait_for_space();
+  if (is_unused) shards.store_header(0);
   if (is_first_boot) access.store_fence_table();
   for (auto& [replica_set, replica] : replicas) replica.start_boot();
   co_await store.flush();
@@ -85,7 +96,8 @@ Task<Status> BlockServer::Components::store_boot_records() {
 void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
   for (auto& [replica_set, replica] : replicas)
     synchronizers.emplace_back(environment, rpc, disk, store, replica);
-  data_service.emplace(environment, server, disk, layout, store, access);
+  data_service.emplace(environment, server, disk, layout, store, access, shards);
+  shard_service.emplace(environment, server, store, access, shards);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
   admin_service.emplace(environment, server, disk, store, replicas, boot_id,
@@ -93,6 +105,7 @@ void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskL
 }
 
 void BlockServer::Components::handle_lost_entry(const StoreKey& key) {
+  if (ShardTable::owns_key(key)) return shards.store_entry(key);
   if (!is_state_loaded) return;
   if (key == AccessControl::kFenceTableKey) {
     access.store_fence_table();

@@ -12,7 +12,7 @@ namespace gyrefs::block {
 Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk_id, uint64_t cluster_id,
                          bool overwrite);
 
-// Serves one disk: a data area of raw sectors, and a metadata area that holds versioned blocks.
+// Serves one disk: a data area of shards, and a metadata area that holds versioned blocks.
 // It refuses all requests, except for the cluster record and catch-up, without a current lease.
 class BlockServer {
  public:

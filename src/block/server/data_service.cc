@@ -1,87 +1,149 @@
 #include "block/server/data_service.h"
 
 #include "block/client/block_client.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::block {
+namespace {
+
+// The leader grants a region while it allocates the shards, so a node's first write may arrive before that.
+constexpr Duration kAllocationTimeout = 2s;
+
+}  // namespace
 
 DataService::DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
-                         const DiskLayout& layout, MetadataStore& store, AccessControl& access)
+                         const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards)
     : environment_(environment),
       disk_(disk),
       layout_(layout),
       store_(store),
       access_(access),
+      shards_(shards),
       cache_(environment, store.get_sector_log()),
       tasks_(environment.tasks),
       service_(environment, server) {
-  service_.add_method(this, &DataService::write_sectors);
-  service_.add_method(this, &DataService::read_sectors);
+  service_.add_method(this, &DataService::write_rows);
+  service_.add_method(this, &DataService::read_rows);
   service_.add_method(this, &DataService::probe_disk);
   tasks_.spawn(run_syncs());
 }
 
-Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
-  if (sector_count > BlockClient::kMaxRequestSectors ||
-      !layout_.contains_data_sectors(first_sector, sector_count)) {
-    return make_error(EINVAL, fmt::format("invalid request for {} sectors at {} in a data area of {} sectors",
-                                          sector_count, first_sector, layout_.data_sector_count));
-  }
-  const uint64_t offset = layout_.data_offset + first_sector * kSectorSize;
-  return Range{offset, offset + sector_count * kSectorSize};
+Range DataService::get_byte_range(const ShardRun& run) const {
+  const Range sectors = run.get_sectors();
+  return {layout_.data_offset + sectors.begin * kSectorSize, layout_.data_offset + sectors.end * kSectorSize};
 }
 
-Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteSectorsRequest& request,
-                                                             rpc::CallContext& context) {
+Task<Result<Range>> DataService::admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
+                                               Incarnation caller) {
+  const Range rows{first_row, first_row + row_count};
+  if (rows.is_empty() || row_count > BlockClient::kMaxRequestSectors) {
+    co_return make_error(EINVAL, fmt::format("invalid request for {} rows from row {}", row_count, first_row));
+  }
+  if (is_background) {
+    co_await throttle_.admit_background_request(row_count * kSectorSize);
+  } else {
+    throttle_.count_foreground_request(row_count * kSectorSize);
+  }
+  co_await access_.wait_for_lease(caller);
+  CO_RETURN_IF_ERROR(access_.check_access(caller));
+  co_return rows;
+}
+
+Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRowsRequest& request,
+                                                          rpc::CallContext& context) {
   const TimePoint start_time = environment_.runtime.get_time();
   const uint64_t size = context.payload.size();
   if (size % kSectorSize != 0) {
     co_return make_error(EINVAL, fmt::format("payload size {} is not a multiple of the sector size", size));
   }
-  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), size / kSectorSize));
-  co_await access_.wait_for_lease(context.caller);
-  SectorLog& sector_log = store_.get_sector_log();
-  const bool is_logged = store_.can_log_sectors(size);
-  Semaphore::Permit permit;
-  if (!is_logged) {
-    permit = co_await write_budget_.acquire(size);
-    co_await sector_log.write_back_range(range);
+  CO_ASSIGN_OR_RETURN(const Range rows, co_await admit_request(request.first_row(), size / kSectorSize,
+                                                               request.is_background(), context.caller));
+  const ShardId shard = decode_shard_id(request.shard());
+  while (!shards_.is_allocated(shard, rows)) {
+    if (request.is_background() || !co_await shards_.get_allocation_condition().wait_until(start_time + kAllocationTimeout)) {
+      environment_.count_event("probe_unallocated_write_refused");
+      co_return make_error(ENXIO, fmt::format("rows [{}, {}) of region {}, version {} are not allocated", rows.begin,
+                                              rows.end, shard.region, shard.version));
+    }
   }
-  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
-  // If the process pauses here, the write lands after the lease. No other client can reuse these sectors
-  // before the next lease, and the fence table that precedes that lease waits for this write.
-  const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
-  if (is_logged) {
-    co_await sector_log.write(range.begin, std::move(context.payload));
-    cache_.invalidate(range);
-  } else {
-    const Status status = co_await disk_.write(range.begin, std::move(context.payload));
-    permit.reset();
-    cache_.invalidate(range);
-    if (!status.ok()) co_return status;
-    CO_RETURN_IF_ERROR(co_await wait_for_sync());
-  }
+  const uint64_t allocation_position = shards_.get_allocation_position(shard);
+  const ShardTable::WritePin pin(shards_, shards_.get_runs(shard, rows));
+  CO_RETURN_IF_ERROR(co_await write_runs(pin.get_runs(), std::move(context.payload), context.caller));
+  if (GYREFS_GUARD(allocation_durability)) co_await store_.flush_until(allocation_position);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   served_write_bytes_ += size;
-  write_latency_.record(environment_.runtime.get_time() - start_time);
+  if (!request.is_background()) write_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
 }
 
-Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSectorsRequest& request,
-                                                            rpc::CallContext& context) {
-  const TimePoint start_time = environment_.runtime.get_time();
-  CO_ASSIGN_OR_RETURN(const Range range, get_byte_range(request.first_sector(), request.sector_count()));
-  co_await access_.wait_for_lease(context.caller);
-  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
-  if (request.use_cache()) {
-    CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(range));
-    context.reply_payload_check = {PayloadCheck::Kind::kNone};
-  } else {
-    CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
-    context.reply_payload = {std::move(sectors)};
+Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller) {
+  SectorLog& sector_log = store_.get_sector_log();
+  const bool is_logged = store_.can_log_sectors(data.size());
+  Semaphore::Permit permit;
+  if (!is_logged) {
+    permit = co_await write_budget_.acquire(data.size());
+    for (const ShardRun& run : runs) co_await sector_log.write_back_range(get_byte_range(run));
   }
-  served_read_bytes_ += range.get_length();
-  read_latency_.record(environment_.runtime.get_time() - start_time);
+  CO_RETURN_IF_ERROR(access_.check_access(caller));
+  // If the process pauses here, the write lands after the lease. The fence table that precedes the next lease
+  // waits for it.
+  const AccessControl::AcceptedWrite accepted_write(access_, caller);
+  std::vector<Task<Status>> writes;
+  for (const ShardRun& run : runs) {
+    const Range bytes = get_byte_range(run);
+    const Buffer part = data.get_slice((run.rows.begin - runs.front().rows.begin) * kSectorSize, bytes.get_length());
+    if (is_logged) {
+      sector_log.append(bytes.begin, part);
+    } else {
+      writes.push_back(disk_.write(bytes.begin, part));
+    }
+  }
+  data = {};
+  if (is_logged) co_await store_.flush();
+  const std::vector<Status> statuses = co_await collect_all(environment_.runtime, std::move(writes));
+  permit.reset();
+  for (const ShardRun& run : runs) cache_.invalidate(get_byte_range(run));
+  for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+  if (is_logged) co_return Status();
+  co_return co_await wait_for_sync();
+}
+
+Task<Result<proto::SectorsReply>> DataService::read_rows(const proto::ReadRowsRequest& request,
+                                                         rpc::CallContext& context) {
+  const TimePoint start_time = environment_.runtime.get_time();
+  CO_ASSIGN_OR_RETURN(const Range rows, co_await admit_request(request.first_row(), request.row_count(),
+                                                               request.is_background(), context.caller));
+  // Zeros would make the data of format 1 look lost.
+  if (!shards_.is_complete() && GYREFS_GUARD(read_before_adoption)) co_return make_incomplete_table_error();
+  const std::vector<ShardRun> runs = shards_.get_runs(decode_shard_id(request.shard()), rows);
+  std::vector<Task<Result<BufferList>>> reads;
+  reads.reserve(runs.size());
+  for (const ShardRun& run : runs) reads.push_back(read_run(run, request.use_cache()));
+  std::vector<Result<BufferList>> results = co_await collect_all(environment_.runtime, std::move(reads));
+
+  BufferList sectors;
+  uint64_t next_row = rows.begin;
+  const auto fill_with_zeros = [&](uint64_t end_row) {
+    if (next_row < end_row) sectors.push_back(Buffer::allocate_zeroed((end_row - next_row) * kSectorSize));
+  };
+  for (size_t index = 0; index < runs.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(BufferList buffers, std::move(results[index]));
+    fill_with_zeros(runs[index].rows.begin);
+    std::ranges::move(buffers, std::back_inserter(sectors));
+    next_row = runs[index].rows.end;
+  }
+  fill_with_zeros(rows.end);
+  context.reply_payload = std::move(sectors);
+  if (request.use_cache()) context.reply_payload_check = {PayloadCheck::Kind::kNone};
+  served_read_bytes_ += rows.get_length() * kSectorSize;
+  if (!request.is_background()) read_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
+}
+
+Task<Result<BufferList>> DataService::read_run(ShardRun run, bool use_cache) {
+  if (use_cache) co_return co_await cache_.read(get_byte_range(run));
+  CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(get_byte_range(run)));
+  co_return BufferList{std::move(sectors)};
 }
 
 Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,

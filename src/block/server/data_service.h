@@ -1,29 +1,35 @@
 #pragma once
 
 #include "block/server/access_control.h"
+#include "block/server/background_throttle.h"
 #include "block/server/monitored_disk.h"
 #include "block/server/sector_cache.h"
+#include "block/server/shard_table.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs::block {
 
-// Serves the data area to BlockClient.
+// Serves the rows of the shards to BlockClient.
 class DataService {
  public:
   DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
-              const DiskLayout& layout, MetadataStore& store, AccessControl& access);
+              const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards);
 
  private:
   // Bounds the device queue in front of a commit of the metadata log.
   static constexpr uint64_t kMaxWriteBytesInFlight = 16 * kMiB;
 
-  Task<Result<proto::SectorsReply>> write_sectors(const proto::WriteSectorsRequest& request,
-                                                  rpc::CallContext& context);
-  Task<Result<proto::SectorsReply>> read_sectors(const proto::ReadSectorsRequest& request,
-                                                 rpc::CallContext& context);
+  Task<Result<proto::SectorsReply>> write_rows(const proto::WriteRowsRequest& request, rpc::CallContext& context);
+  Task<Result<proto::SectorsReply>> read_rows(const proto::ReadRowsRequest& request, rpc::CallContext& context);
   Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
                                                  rpc::CallContext& context);
-  Result<Range> get_byte_range(uint64_t first_sector, uint64_t sector_count) const;
+  // Validates the rows of a request, and waits for its turn and for the lease.
+  Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background, Incarnation caller);
+  // Writes `data`, whose first sector is that of the first run. Returns once it is durable.
+  Task<Status> write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller);
+  Task<Result<BufferList>> read_run(ShardRun run, bool use_cache);
+  // Returns the offsets of `run` on the disk.
+  Range get_byte_range(const ShardRun& run) const;
   // Waits for a sync that starts after the call. Concurrent callers share it.
   Task<Status> wait_for_sync();
   Task<> run_syncs();
@@ -33,7 +39,9 @@ class DataService {
   DiskLayout layout_;
   MetadataStore& store_;
   AccessControl& access_;
+  ShardTable& shards_;
   SectorCache cache_;
+  BackgroundThrottle throttle_{environment_};
   Semaphore write_budget_{kMaxWriteBytesInFlight};
   // Set when the next sync has finished. Null while no write waits for one.
   std::shared_ptr<Event> next_sync_;

@@ -26,6 +26,9 @@ void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) 
       return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
     case MetadataRecord::Type::kSectors:
       return;
+    case MetadataRecord::Type::kErase:
+      if (find(key) != nullptr) remove(key);
+      return;
     case MetadataRecord::Type::kPut:
       break;
   }

@@ -40,7 +40,7 @@ Status visit_records(std::string_view contents, uint64_t position, const Metadat
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
     const auto type = static_cast<MetadataRecord::Type>(header.type);
     const uint32_t value_offset = offset + sizeof header;
-    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kSectors) break;
+    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kErase) break;
     if (header.value_size > contents.size() - value_offset) break;
     visit({type,
            StoreKey::make(header.replica_set, header.space, header.owner, header.index),

@@ -21,6 +21,8 @@ struct MetadataRecord {
     kDiscard = 3,
     // Sectors of the data area, for the disk offset key.index.
     kSectors = 4,
+    // Removes the local entry `key`.
+    kErase = 5,
   };
   static constexpr uint64_t kHeaderSize = 42;
 

@@ -19,9 +19,10 @@ MetadataStore::MetadataStore(const Environment& environment, Disk& disk, const D
       sector_log_(environment, disk, layout, log_),
       tasks_(environment.tasks) {}
 
-Task<Status> MetadataStore::recover() {
-  CO_RETURN_IF_ERROR(co_await log_.recover([this](const MetadataRecord& record, ValueLocation location) {
+Task<Status> MetadataStore::recover(std::function<void(const MetadataRecord&)> visit_local) {
+  CO_RETURN_IF_ERROR(co_await log_.recover([&](const MetadataRecord& record, ValueLocation location) {
     if (record.type == MetadataRecord::Type::kSectors) sector_log_.restore_record(record, location);
+    if (visit_local && record.key.replica_set == kLocalSet) visit_local(record);
     index_.apply(record, location);
   }));
   sector_log_.start_write_back();
@@ -94,6 +95,14 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
 
 void MetadataStore::write_local(const StoreKey& key, std::string_view value) {
   append({.key = key, .value = value});
+}
+
+void MetadataStore::erase_local(const StoreKey& key) { append({MetadataRecord::Type::kErase, key, {}, {}}); }
+
+bool MetadataStore::has_space_for_local(const StoreKey& key, uint64_t size) const {
+  const MetadataIndex::Entry* previous = index_.find(key);
+  if (previous != nullptr && size <= previous->location.size) return true;
+  return size <= log_.get_max_value_size() && index_.get_live_bytes() + size <= get_used_limit() / 25 * 24;
 }
 
 void MetadataStore::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {

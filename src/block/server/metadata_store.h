@@ -16,13 +16,14 @@ class MetadataStore {
   MetadataStore(const Environment& environment, Disk& disk, const DiskLayout& layout,
                 std::function<void(const StoreKey&)> on_entry_lost);
 
-  Task<Status> recover();
+  // Passes each record of a local entry to `visit_local`, in order.
+  Task<Status> recover(std::function<void(const MetadataRecord&)> visit_local = {});
   // Called once the damage that recover found is recorded, because the cleaner removes the evidence.
   void start_cleaner() { tasks_.spawn(run_cleaner()); }
   const MetadataLog& get_log() const { return log_; }
   MetadataIndex& get_index() { return index_; }
   SectorLog& get_sector_log() { return sector_log_; }
-  // True if the caller may pass `size` bytes to SectorLog::write before its next suspension.
+  // True if the caller may pass `size` bytes to SectorLog::append before its next suspension.
   bool can_log_sectors(uint64_t size) const;
 
   // Afterwards, until its next suspension, the caller may make one change of any size.
@@ -32,10 +33,15 @@ class MetadataStore {
   // True if merge would change the store.
   bool is_newer(const StoreKey& key, Version version) const;
   void write_local(const StoreKey& key, std::string_view value);
+  void erase_local(const StoreKey& key);
+  // True if a value of `size` bytes fits for the local `key`. It may use space that all other entries leave.
+  bool has_space_for_local(const StoreKey& key, uint64_t size) const;
   void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
   void discard_set(ReplicaSetId replica_set);
   // Waits until the changes made before the call are durable.
   Task<> flush() { return log_.wait_until_durable(log_.get_end()); }
+  // The same for the changes up to the log position `end`.
+  Task<> flush_until(uint64_t end) { return log_.wait_until_durable(end); }
 
   // Returns a durable and verified entry, or nullopt if the key is absent or was lost.
   Task<std::optional<proto::StoreEntry>> read(StoreKey key);

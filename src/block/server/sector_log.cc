@@ -31,11 +31,10 @@ bool SectorLog::can_buffer(uint64_t size) const {
          open_.size + closed_.size + size <= kMaxBufferedSize;
 }
 
-Task<> SectorLog::write(uint64_t offset, Buffer data) {
+void SectorLog::append(uint64_t offset, const Buffer& data) {
   const MetadataRecord record{MetadataRecord::Type::kSectors, {.index = offset}, {}, data.get_view()};
   buffer_sectors(offset, data, log_.append(record));
   environment_.metrics.get_counter("logged_sector_bytes") += data.size();
-  co_await log_.wait_until_durable(log_.get_end());
 }
 
 void SectorLog::buffer_sectors(uint64_t offset, const Buffer& data, ValueLocation location) {

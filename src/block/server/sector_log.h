@@ -21,8 +21,8 @@ class SectorLog {
   void start_write_back() { tasks_.spawn(run_write_backs()); }
 
   bool can_buffer(uint64_t size) const;
-  // Returns once `data` is durable. The caller has checked can_buffer and the space of the log.
-  Task<> write(uint64_t offset, Buffer data);
+  // `data` is durable once the log is. The caller has checked can_buffer and the space of the log.
+  void append(uint64_t offset, const Buffer& data);
   // Reads the data area as if every buffered sector had been written back.
   Task<Result<Buffer>> read(uint64_t offset, size_t size);
   // Afterwards, until its next suspension, the caller may start a write of `range` that bypasses the log:

@@ -32,15 +32,16 @@ Task<Result<BufferList>> DataCache::read(Extent extent) {
   for (const std::shared_ptr<Entry>& entry : entries) {
     co_await entry->loaded.wait();
     const Range part = bytes.intersect(entry->bytes);
-    Result<Buffer> data = entry->data;
+    Result<PayloadBytes> data = entry->data;
     uint64_t data_offset = entry->bytes.begin;
-    if (!data.ok() && !bytes.contains(get_byte_range(entry->extent))) {
-      // The failure may concern only bytes that another caller requested.
+    const bool has_hole = data.ok() && GYREFS_GUARD(cached_hole) && std::ranges::any_of(data->holes, [&](Range hole) { return hole.overlaps(part); });
+    // A failure may concern only bytes that another caller requested.
+    if (has_hole || (!data.ok() && !bytes.contains(get_byte_range(entry->extent)))) {
       data = co_await reader_.read_sectors(make_extent(extent.region, part));
       data_offset = round_to_sectors(part).begin;
     }
     if (!data.ok()) co_return data.status();
-    buffers.push_back(data->get_slice(part.begin - data_offset, part.get_length()));
+    buffers.push_back(data->data.get_slice(part.begin - data_offset, part.get_length()));
   }
   co_return buffers;
 }

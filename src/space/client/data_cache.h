@@ -23,7 +23,7 @@ class DataCache {
     // The request that created the entry. `bytes` is its range, rounded to sectors.
     Extent extent;
     Range bytes;
-    Result<Buffer> data;
+    Result<PayloadBytes> data;
     Event loaded;
     TimePoint last_use_time;
   };

@@ -4,8 +4,8 @@
 #include <absl/strings/str_cat.h>
 
 #include "space/client/hedged_read.h"
+#include "space/client/shard_io.h"
 #include "space/filler_payload.h"
-#include "space/repair/row_repairer.h"
 
 namespace gyrefs::space {
 namespace {
@@ -16,6 +16,18 @@ constexpr Duration kRefetchTimeout = 1s;
 // One attempt can see a shard before its repair and another one after a later failure.
 constexpr int kLossConfirmationCount = 3;
 constexpr size_t kMaxPendingReportCount = 4096;
+
+std::vector<Range> list_holes(const RegionLayout& layout, Range bytes) {
+  if (!layout.packing) return {};
+  RangeSet stored_bytes;
+  for (const Range& range : layout.packing->get_ranges(bytes)) stored_bytes.insert(range);
+  return stored_bytes.get_gaps(bytes);
+}
+
+bool stores_extent(const RegionLayout& layout, const Extent& extent) {
+  const Range bytes = get_byte_range(extent);
+  return layout.packing ? layout.packing->pack(bytes).get_length() == extent.length : bytes.end <= layout.get_size();
+}
 
 }  // namespace
 
@@ -28,30 +40,51 @@ ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager,
       layouts_(layouts),
       tasks_(environment.tasks) {}
 
-Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
+Task<DecodedBytes> ExtentReader::read_layout(const RegionLayout& layout, const Extent& extent, Range bytes,
+                                             bool use_server_cache) {
+  if (!stores_extent(layout, extent) && GYREFS_GUARD(packed_extent)) co_return DecodedBytes();
+  const Range stored_bytes = layout.packing ? round_to_sectors(layout.packing->pack(bytes)) : bytes;
+  const Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
+  DecodedBytes result =
+      co_await HedgedRead(environment_, blocks_, health_, layout.remove_packing(), stored_bytes, use_server_cache).run();
+  if (!layout.packing || result.data.is_empty()) co_return result;
+
+  const Range packed_bytes = layout.packing->pack(bytes);
+  result.data = result.data.get_slice(packed_bytes.begin - stored_bytes.begin, packed_bytes.get_length());
+  if (result.data.size() == bytes.get_length()) co_return result;
+  const Buffer unpacked = Buffer::allocate_zeroed(bytes.get_length());
+  for (const uint8_t* input = result.data.data(); const Range& range : layout.packing->get_ranges(bytes)) {
+    std::copy_n(input, range.get_length(), unpacked.data() + (range.begin - bytes.begin));
+    input += range.get_length();
+  }
+  result.data = unpacked;
+  co_return result;
+}
+
+Task<Result<PayloadBytes>> ExtentReader::read_sectors(Extent extent) {
   const Range bytes = round_to_sectors(get_byte_range(extent));
   CO_ASSIGN_OR_RETURN(RegionLayout layout, co_await layouts_.get(extent));
-  if (bytes.end > layout.get_size()) {
+  if (!layout.packing && !stores_extent(layout, extent)) {
     co_return make_error(EIO, absl::StrCat("offset ", bytes.end, " is outside of region ", extent.region));
   }
   int loss_count = 0;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
-    const DecodedBytes result =
-        co_await HedgedRead(environment_, blocks_, health_, layout, bytes, is_first_attempt).run();
-    permit.reset();
+    const DecodedBytes result = co_await read_layout(layout, extent, bytes, is_first_attempt);
     if (!result.data.is_empty() && (!GYREFS_GUARD(filler) || !contains_filler(result.data))) {
       if (result.invalid_shards.any()) {
         report_corruption(extent, layout, is_first_attempt ? result.invalid_shards : ShardSet());
       }
-      co_return result.data;
+      co_return PayloadBytes{result.data, list_holes(layout, bytes)};
     }
     environment_.count_event("probe_space_read_retried");
     auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
     if (!fetched) continue;
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
     // The extent is live in this layout, so the bytes that look like filler are file data.
-    if (!result.data.is_empty() && current_layout == layout) co_return result.data;
+    if (!result.data.is_empty() && current_layout == layout) co_return PayloadBytes{result.data, list_holes(layout, bytes)};
+    if (!stores_extent(current_layout, extent)) {
+      co_return make_error(EIO, absl::StrCat("region ", extent.region, " does not store offset ", extent.offset));
+    }
     loss_count = !is_first_attempt && result.is_lost && current_layout == layout ? loss_count + 1 : 0;
     if (loss_count == kLossConfirmationCount) {
       report_corruption(extent, layout, {});

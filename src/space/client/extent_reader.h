@@ -6,6 +6,13 @@
 
 namespace gyrefs::space {
 
+// The bytes of whole sector payloads of a region.
+struct PayloadBytes {
+  Buffer data;
+  // The freed parts that a compacted layout does not store. `data` has zeros there.
+  std::vector<Range> holes{};
+};
+
 // Reads from the disks until the result is certain, and reports invalid sectors for repair.
 class ExtentReader {
  public:
@@ -15,9 +22,11 @@ class ExtentReader {
                DiskHealth& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
-  Task<Result<Buffer>> read_sectors(Extent extent);
+  Task<Result<PayloadBytes>> read_sectors(Extent extent);
 
  private:
+  // One attempt to read the payloads `bytes`. The data is empty unless `layout` stores all of `extent`.
+  Task<DecodedBytes> read_layout(const RegionLayout& layout, const Extent& extent, Range bytes, bool use_server_cache);
   // `unconfirmed_shards` were invalid in a reply without a payload checksum. They are read again first, and
   // nothing is reported if they are valid on their disks.
   void report_corruption(const Extent& extent, const RegionLayout& layout, ShardSet unconfirmed_shards);

@@ -1,7 +1,5 @@
 #include "space/client/extent_writer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/invariant.h"
 
 namespace gyrefs::space {
@@ -106,15 +104,13 @@ Task<> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range r
                                  PieceProgress& progress) {
   const Shard& shard = region.layout.shards[shard_index];
   const TimePoint start_time = environment_.runtime.get_time();
-  absl::Cleanup record_doubt = [&] { region.rows_in_doubt[shard_index].insert(rows); };
-  const Status status = co_await blocks_.write_sectors(shard.disk, shard.get_sectors(rows).begin,
-                                                       std::move(sectors), region.layout.checksum_seed);
+  const Status status = co_await blocks_.write_rows(shard.disk, region.layout.get_shard_id(shard_index), rows.begin,
+                                                    std::move(sectors), region.layout.checksum_seed);
   if (!status.ok()) {
     health_.record_write_failure(shard.disk);
     pool_.retire_regions_on(shard.disk);
     co_return;
   }
-  std::move(record_doubt).Cancel();
   region.durable_rows[shard_index].insert(rows);
   progress.latencies[shard_index] = environment_.runtime.get_time() - start_time;
   if (progress.latencies.size() + 1 == region.layout.shards.size()) progress.one_shard_remains.set();

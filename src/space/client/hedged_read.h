@@ -9,7 +9,7 @@ namespace gyrefs::space {
 // a disk is avoided, fails or is slow, or a sector is invalid. Each shard is requested at most once.
 class HedgedRead {
  public:
-  // The bounds of `bytes` are multiples of kSectorPayloadSize.
+  // `layout` has no packing, and the bounds of `bytes` are multiples of kSectorPayloadSize.
   HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
              RegionLayout layout, Range bytes, bool use_server_cache);
 

@@ -8,6 +8,12 @@ namespace {
 constexpr size_t kMaxLayoutCount = 8192;
 constexpr size_t kMaxBatchSize = 1024;
 
+// A layout counts once more for each of this many packed ranges, which bounds the cache at about 50 MiB.
+size_t get_weight(const RegionLayout& layout) {
+  constexpr size_t kRangesPerWeight = 256;
+  return 1 + (layout.packing ? layout.packing->get_range_count() / kRangesPerWeight : 0);
+}
+
 }  // namespace
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
@@ -16,11 +22,15 @@ LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
   positions_[layout.id] = layouts_.insert(layouts_.end(), layout);
-  if (layouts_.size() > kMaxLayoutCount) erase(layouts_.front().id);
+  total_weight_ += get_weight(layout);
+  while (total_weight_ > kMaxLayoutCount && layouts_.size() > 1) erase(layouts_.front().id);
 }
 
 void LayoutCache::erase(RegionId id) {
-  if (const auto position = positions_.extract(id)) layouts_.erase(position.mapped());
+  const auto position = positions_.extract(id);
+  if (!position) return;
+  total_weight_ -= get_weight(*position.mapped());
+  layouts_.erase(position.mapped());
 }
 
 Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
@@ -50,18 +60,18 @@ Task<> LayoutCache::send_lookups() {
       *request.add_extents() = encode_extent(batch.back()->extent);
     }
     const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
-    for (int index = 0; const std::shared_ptr<Lookup>& lookup : batch) {
-      if (index >= reply.results_size()) {
-        lookup->layout = make_error(EIO, "the lookup reply has too few results");
-      } else if (!reply.results(index).has_layout()) {
-        lookup->layout = make_error(ClusterError::kExtentFreed,
-                                    absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
-      } else {
-        lookup->layout = decode_layout(reply.results(index).layout());
-      }
-      if (lookup->layout.ok()) insert(*lookup->layout);
-      lookup->finished.set();
-      ++index;
+    const size_t result_count = std::min<size_t>(reply.results_size(), batch.size());
+    queued_lookups_.insert(queued_lookups_.begin(), batch.begin() + result_count, batch.end());
+    std::map<RegionId, Result<RegionLayout>> layouts;
+    for (size_t index = 0; index < result_count; ++index) {
+      const proto::SpaceLookupResult& result = reply.results(index);
+      Lookup& lookup = *batch[index];
+      if (result.has_layout()) layouts[lookup.extent.region] = decode_layout(result.layout());
+      lookup.layout = result.is_live() ? layouts[lookup.extent.region]
+                                       : make_error(ClusterError::kExtentFreed,
+                                                    absl::StrCat("extent of region ", lookup.extent.region, " is freed"));
+      if (lookup.layout.ok()) insert(*lookup.layout);
+      lookup.finished.set();
     }
   }
   is_sending_ = false;

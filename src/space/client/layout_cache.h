@@ -35,6 +35,7 @@ class LayoutCache {
   // Least recently used first.
   std::list<RegionLayout> layouts_;
   std::map<RegionId, std::list<RegionLayout>::iterator> positions_;
+  size_t total_weight_ = 0;
   std::deque<std::shared_ptr<Lookup>> queued_lookups_;
   bool is_sending_ = false;
   TaskGroup tasks_;

@@ -12,11 +12,21 @@ Task<Result<proto::SpaceLookupReply>> LookupService::handle_lookup(const proto::
                                                                    rpc::CallContext& /*context*/) {
   proto::SpaceLookupReply reply;
   bool has_dead_extent = false;
+  // Packed layouts are large.
+  constexpr size_t kMaxLayoutBytes = 512 * kKiB;
+  size_t layout_bytes = 0;
+  std::map<RegionId, uint32_t> sent_seeds;
   for (const proto::SpaceExtent& extent : request.extents()) {
+    if (layout_bytes > kMaxLayoutBytes) break;
     proto::SpaceLookupResult& result = *reply.add_results();
     CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(extent.region()));
     if (region != nullptr && region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
+      result.set_is_live(true);
+      const auto sent = sent_seeds.find(extent.region());
+      if (sent != sent_seeds.end() && sent->second == region->layout.checksum_seed) continue;
+      sent_seeds[extent.region()] = region->layout.checksum_seed;
       *result.mutable_layout() = encode_layout(region->layout);
+      layout_bytes += result.ByteSizeLong();
     } else {
       has_dead_extent = true;
     }

@@ -66,6 +66,10 @@ struct SpaceManager::Components {
     gauges.add("free_bytes", status.usage().free_bytes());
     gauges.add("degraded_regions", status.degraded_region_count());
     gauges.add("repair_backlog_bytes", status.repair_backlog_bytes());
+    gauges.add("repair_remaining_seconds", status.repair_remaining_seconds());
+    gauges.add("rebalance_backlog_bytes", status.rebalance_backlog_bytes());
+    gauges.add("rebalance_remaining_seconds", status.rebalance_remaining_seconds());
+    gauges.add("compaction_regions", status.compaction_region_count());
     gauges.add("lost_bytes", status.lost_bytes());
   }
 

@@ -1,0 +1,116 @@
+#include "space/mover/data_mover.h"
+
+#include "space/space_client.h"
+
+namespace gyrefs::space {
+
+DataMover::DataMover(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
+                     RegionTable& table, const RegionPlacement& placement, ShardAllocator& allocator,
+                     DiskWatcher& disk_watcher)
+    : mover_(environment, membership, table, allocator),
+      context_{environment, membership, table, placement, allocator, disk_watcher, mover_},
+      reconciler_(context_),
+      rebuilds_(context_),
+      scrubber_(context_, server),
+      compactor_(context_),
+      rebalancer_(context_, rebuilds_),
+      service_(environment, server) {
+  service_.add_method(this, &DataMover::handle_inspect_disk);
+}
+
+bool DataMover::is_recovering_space() const {
+  // Rebalancing frees no space, but makes room for widening on the disks that narrowed regions have filled.
+  return compactor_.is_recovering_space() ||
+         (rebalancer_.has_moves() && context_.table.get_totals().narrowed_region_count > 0);
+}
+
+void DataMover::fill_status(proto::SpaceStatusReply& status) const {
+  uint64_t shard_count = 0;
+  uint64_t degraded_bytes = 0;
+  uint64_t draining_bytes = 0;
+  for (DiskId disk = 0; disk < context_.get_view().disks.size(); ++disk) {
+    const ShardTotals degraded = rebuilds_.get_degraded_totals(disk);
+    shard_count += degraded.shard_count;
+    degraded_bytes += degraded.sector_count * kSectorSize;
+    if (context_.is_draining(disk)) {
+      draining_bytes += (context_.table.get_disk_totals(disk).sector_count - degraded.sector_count) * kSectorSize;
+    }
+  }
+  const TableTotals& totals = context_.table.get_totals();
+  status.set_degraded_region_count(std::min(shard_count, totals.region_count));
+  status.set_repair_backlog_bytes(degraded_bytes + scrubber_.count_reported_bytes());
+  status.set_repair_remaining_seconds(rebuilds_.estimate_remaining_seconds(degraded_bytes));
+  const uint64_t imbalance_bytes = rebalancer_.count_backlog_bytes();
+  status.set_rebalance_backlog_bytes(draining_bytes + imbalance_bytes);
+  status.set_rebalance_remaining_seconds(rebuilds_.estimate_remaining_seconds(draining_bytes) +
+                                         rebalancer_.estimate_remaining_seconds(imbalance_bytes));
+  status.set_compaction_region_count(totals.narrowed_region_count + totals.sparse_region_count);
+  status.set_repaired_bytes(context_.environment.metrics.get_counter("repaired_bytes"));
+  status.set_moved_bytes(context_.environment.metrics.get_counter("moved_bytes"));
+  status.set_move_count(mover_.get_move_count());
+}
+
+Task<Result<proto::SpaceInspectDiskReply>> DataMover::handle_inspect_disk(
+    const proto::SpaceInspectDiskRequest& request, rpc::CallContext& /*context*/) {
+  const cluster::ClusterView& view = context_.get_view();
+  RegionTable& table = context_.table;
+  const DiskId disk = request.disk();
+  if (disk >= view.disks.size()) {
+    co_return make_error(ClusterError::kUnavailable, fmt::format("disk {} is not in the view", disk));
+  }
+  std::set<Incarnation> owners;
+  for (const auto& [key, region] : table.get_open_regions()) {
+    if (request.closes_regions() && region->layout.uses_disk(disk)) owners.insert(region->owner);
+  }
+  co_await request_region_closure(context_.environment.runtime, context_.membership, std::move(owners));
+
+  CO_ASSIGN_OR_RETURN(const uint64_t unrecoverable_count, co_await count_unrecoverable_sectors(disk));
+  CO_ASSIGN_OR_RETURN(const uint64_t unmovable_count, co_await estimate_unmovable_sectors(disk));
+  const ShardTotals totals = table.get_disk_totals(disk);
+  proto::SpaceInspectDiskReply reply;
+  reply.set_view_epoch(view.epoch);
+  reply.set_is_drained(context_.is_draining(disk) && totals.shard_count == 0);
+  reply.set_used_bytes(totals.sector_count * kSectorSize);
+  reply.set_unverified_bytes(table.get_unverified_totals(disk, view.disks[disk].boot_id).sector_count * kSectorSize);
+  reply.set_unrecoverable_bytes(unrecoverable_count * kSectorSize);
+  reply.set_unmovable_bytes(unmovable_count * kSectorSize);
+  CO_RETURN_IF_ERROR(co_await table.commit());
+  co_return reply;
+}
+
+Task<Result<uint64_t>> DataMover::count_unrecoverable_sectors(DiskId disk) {
+  uint64_t sector_count = 0;
+  for (RegionId cursor = 0;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
+                        co_await context_.table.list_regions(RegionIndex::kLost, cursor, kRegionPageSize));
+    for (const RegionId id : ids) {
+      const RegionHandle region = co_await context_.find_region(id);
+      if (region != nullptr && region->layout.uses_disk(disk)) sector_count += region->live_row_count;
+    }
+    if (ids.size() < kRegionPageSize) co_return sector_count;
+    cursor = ids.back();
+  }
+}
+
+Task<Result<uint64_t>> DataMover::estimate_unmovable_sectors(DiskId disk) {
+  constexpr size_t kSampleSize = 4 * kRegionPageSize;
+  CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids, co_await context_.table.list_regions_on(disk, 0, kSampleSize));
+  uint64_t sampled_count = 0;
+  uint64_t unmovable_count = 0;
+  for (const RegionId id : ids) {
+    co_await context_.environment.runtime.yield();
+    const RegionHandle region = co_await context_.find_region(id);
+    const std::optional<size_t> index = region ? find_shard_index(region->layout, disk) : std::nullopt;
+    if (!index) continue;
+    sampled_count += region->live_row_count;
+    if (!region->is_open() && !region->is_moving &&
+        !context_.placement.place_shard(region->layout, *index, region->live_row_count, context_.get_target_disks())) {
+      unmovable_count += region->live_row_count;
+    }
+  }
+  if (ids.size() < kSampleSize || unmovable_count == 0) co_return unmovable_count;
+  const double fraction = static_cast<double>(unmovable_count) / static_cast<double>(sampled_count);
+  co_return static_cast<uint64_t>(fraction * static_cast<double>(context_.table.get_disk_totals(disk).sector_count));
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "space/mover/disk_reconciler.h"
+#include "space/mover/rebalancer.h"
+#include "space/mover/region_compactor.h"
+#include "space/mover/scrubber.h"
+
+namespace gyrefs::space {
+
+// Schedules all background work on file data, on the leader. Its parts differ in how they choose a region and
+// its target. The RegionMover executes their jobs on the block servers.
+class DataMover {
+ public:
+  DataMover(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
+            RegionTable& table, const RegionPlacement& placement, ShardAllocator& allocator,
+            DiskWatcher& disk_watcher);
+
+  // Schedules the widening of `region`. Returns true if the space for it is held.
+  bool add_narrowed_region(const RegionHandle& region) { return compactor_.add_narrowed_region(region); }
+  // While this holds, no region should be narrowed by choice.
+  bool is_short_of_space() const { return context_.is_short_of_space(); }
+  // Recovers space without a delay, because a write of `owner` waits for it.
+  void serve_waiting_writer(Incarnation owner) { compactor_.serve_waiting_writer(owner); }
+  // Returns true if space will become available within a bounded time.
+  bool is_recovering_space() const;
+  // Sets the fields about redundancy and background work.
+  void fill_status(proto::SpaceStatusReply& status) const;
+
+ private:
+  Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(const proto::SpaceInspectDiskRequest& request,
+                                                                 rpc::CallContext& context);
+  // Return the sectors of `disk` in regions with lost bytes, and in shards that no other disk can take. The
+  // second is extrapolated if the disk has many shards.
+  Task<Result<uint64_t>> count_unrecoverable_sectors(DiskId disk);
+  Task<Result<uint64_t>> estimate_unmovable_sectors(DiskId disk);
+
+  RegionMover mover_;
+  MoverContext context_;
+  DiskReconciler reconciler_;
+  RebuildScheduler rebuilds_;
+  Scrubber scrubber_;
+  RegionCompactor compactor_;
+  Rebalancer rebalancer_;
+  rpc::RpcService service_;
+};
+
+}  // namespace gyrefs::space

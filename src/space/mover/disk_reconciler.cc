@@ -1,0 +1,83 @@
+#include "space/mover/disk_reconciler.h"
+
+#include "block/backoff.h"
+
+namespace gyrefs::space {
+
+DiskReconciler::DiskReconciler(const MoverContext& context)
+    : context_(context),
+      blocks_(context.environment, context.membership.get_rpc_client()),
+      tasks_(context.environment.tasks) {
+  tasks_.spawn(watch_disks());
+}
+
+Task<> DiskReconciler::watch_disks() {
+  for (;; co_await context_.disk_watcher.get_change_condition().wait()) {
+    for (DiskId disk = 0; disk < context_.get_view().disks.size(); ++disk) {
+      if (needs_reconciliation(disk) && busy_disks_.insert(disk).second) tasks_.spawn(reconcile_until_done(disk));
+    }
+  }
+}
+
+Task<> DiskReconciler::reconcile_until_done(DiskId disk) {
+  for (block::BlockRetryBackoff backoff; needs_reconciliation(disk);) {
+    const uint64_t boot_id = context_.get_view().disks[disk].boot_id;
+    if ((co_await reconcile_disk(disk, boot_id)).ok()) {
+      reconciled_boot_ids_[disk] = boot_id;
+    } else {
+      co_await context_.environment.runtime.sleep_for(backoff.take_delay());
+    }
+  }
+  busy_disks_.erase(disk);
+}
+
+Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
+  CO_ASSIGN_OR_RETURN(block::ShardList list, co_await blocks_.list_shards(disk, {}));
+  const uint64_t table_instance = list.table_instance;
+  if (!list.is_complete) {
+    CO_RETURN_IF_ERROR(co_await adopt_format_1_shards(disk));
+    CO_RETURN_IF_ERROR(co_await blocks_.complete_shard_table(disk, table_instance, 0));
+    CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {}));
+  }
+  if (list.reconciled_boot_id == boot_id) co_return Status();
+  while (!list.shards.empty() && GYREFS_GUARD(reconciliation)) {
+    for (const block::ShardRows& shard : list.shards) {
+      // A record that cannot be read may still refer to the shard.
+      const Result<RegionHandle> region = co_await context_.table.load_region(shard.id.region);
+      if (region.ok()) context_.table.trim_unreferenced_rows(disk, shard.id, *region, shard.rows);
+    }
+    const block::ShardId last = list.shards.back().id;
+    CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {last.region, last.version + 1}));
+  }
+  CO_RETURN_IF_ERROR(co_await context_.table.commit());
+  context_.environment.count_event("probe_space_disk_reconciled");
+  co_return co_await blocks_.complete_shard_table(disk, table_instance, boot_id);
+}
+
+Task<Status> DiskReconciler::adopt_format_1_shards(DiskId disk) {
+  for (RegionId cursor = 0;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
+                        co_await context_.table.list_regions_on(disk, cursor, kRegionPageSize));
+    if (ids.empty()) co_return Status();
+    cursor = ids.back();
+    std::vector<block::AdoptedShard> shards;
+    for (const RegionId id : ids) {
+      CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await context_.table.load_region(id));
+      const std::optional<size_t> index = region ? find_shard_index(region->layout, disk) : std::nullopt;
+      if (!index || region->layout.shards[*index].version != kFormat1ShardVersion) continue;
+      shards.push_back({{region->layout.get_shard_id(*index), region->get_live_rows()},
+                        region->layout.shards[*index].base_sector});
+    }
+    // The rows that are left out must stay free under the next leader.
+    CO_RETURN_IF_ERROR(co_await context_.table.commit());
+    CO_RETURN_IF_ERROR(co_await blocks_.adopt_shards(disk, std::move(shards)));
+  }
+}
+
+bool DiskReconciler::needs_reconciliation(DiskId disk) const {
+  const cluster::DiskState& state = context_.get_view().disks[disk];
+  const auto reconciled = reconciled_boot_ids_.find(disk);
+  return state.is_up() && (reconciled == reconciled_boot_ids_.end() || reconciled->second != state.boot_id);
+}
+
+}  // namespace gyrefs::space

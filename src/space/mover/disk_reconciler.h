@@ -1,0 +1,29 @@
+#pragma once
+
+#include "block/client/block_client.h"
+#include "space/mover/mover_context.h"
+
+namespace gyrefs::space {
+
+// Compares the shard table of each disk with the region table, once for each boot of its block server. It
+// gives a disk of format 1 its shards, and trims those that a rollback has restored. The RebuildScheduler
+// allocates the missing ones.
+class DiskReconciler {
+ public:
+  explicit DiskReconciler(const MoverContext& context);
+
+ private:
+  Task<> watch_disks();
+  Task<> reconcile_until_done(DiskId disk);
+  Task<Status> reconcile_disk(DiskId disk, uint64_t boot_id);
+  Task<Status> adopt_format_1_shards(DiskId disk);
+  bool needs_reconciliation(DiskId disk) const;
+
+  MoverContext context_;
+  block::BlockClient blocks_;
+  std::map<DiskId, uint64_t> reconciled_boot_ids_;
+  std::set<DiskId> busy_disks_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space

@@ -1,0 +1,125 @@
+#include "space/mover/rebalancer.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr Duration kBalanceCheckInterval = 5s;
+// New writes prefer the emptier disks, and often end an imbalance without any move.
+constexpr Duration kRebalanceDelay = 30s;
+constexpr Duration kMaxRebalanceDelay = 10min;
+// A shard moves only to a disk whose used fraction is lower by at least this much.
+constexpr double kMinImbalance = 0.05;
+
+}  // namespace
+
+Rebalancer::Rebalancer(const MoverContext& context, const RebuildScheduler& rebuilds)
+    : context_(context), rebuilds_(rebuilds), rate_(context.environment.runtime), tasks_(context.environment.tasks) {
+  tasks_.spawn(run_passes());
+}
+
+uint64_t Rebalancer::count_backlog_bytes() const {
+  if (sources_.empty()) return 0;
+  const ClusterUsage usage = measure_usage();
+  double sector_count = 0;
+  for (const DiskId source : sources_) {
+    const DiskUsage& disk = usage.disks[source];
+    if (disk.capacity > 0) sector_count += std::max(0.0, disk.get_used_fraction() - usage.mean_used_fraction) * disk.capacity;
+  }
+  return static_cast<uint64_t>(sector_count) * kSectorSize;
+}
+
+Task<> Rebalancer::run_passes() {
+  Runtime& runtime = context_.environment.runtime;
+  TimePoint imbalance_time = runtime.get_time();
+  // Grows while no shard can move, for example because each stripe uses every failure group.
+  Duration retry_delay = 0s;
+  for (uint64_t change_count = 0;; co_await runtime.sleep_for(kBalanceCheckInterval)) {
+    if (std::exchange(change_count, context_.disk_watcher.get_change_count()) != change_count) retry_delay = 0s;
+    const std::vector<DiskId> sources = co_await list_sources();
+    if (sources.empty()) imbalance_time = runtime.get_time();
+    const Duration delay = std::max(retry_delay, context_.is_short_of_space() ? 0s : kRebalanceDelay);
+    if (sources.empty() || runtime.get_time() < imbalance_time + delay) continue;
+
+    has_progressed_ = false;
+    std::vector<Task<>> jobs;
+    jobs.reserve(sources.size());
+    for (const DiskId disk : sources) jobs.push_back(unload_disk(disk));
+    co_await run_all(runtime, std::move(jobs));
+    retry_delay = has_progressed_ ? 0s : std::clamp(2 * retry_delay, kBalanceCheckInterval, kMaxRebalanceDelay);
+    if (!has_progressed_) imbalance_time = runtime.get_time();
+  }
+}
+
+Task<> Rebalancer::unload_disk(DiskId disk) {
+  sources_.insert(disk);
+  for (RegionId cursor = 0;; co_await context_.environment.runtime.yield()) {
+    while (rebuilds_.has_jobs()) co_await context_.environment.runtime.sleep_for(kBalanceCheckInterval);
+    const auto next = co_await context_.table.list_regions_on(disk, cursor, 1);
+    if (!next.ok() || next->empty()) break;
+    cursor = next->front();
+    const RegionHandle region = co_await context_.find_region(cursor);
+    const ClusterUsage usage = measure_usage();
+    if (!has_target(usage, disk)) break;
+    const std::optional<size_t> index = region ? find_shard_index(region->layout, disk) : std::nullopt;
+    if (!index || !moving_regions_.insert(cursor).second) continue;
+    const TimePoint start_time = context_.get_time();
+    const bool is_moved = co_await context_.move_shard(region, *index, select_targets(usage, disk, region->live_row_count));
+    if (is_moved) {
+      has_progressed_ = true;
+      rate_.record_work(region->live_row_count * kSectorSize, start_time);
+      context_.environment.count_event("probe_space_shard_rebalanced");
+      co_await context_.commit_table();
+    }
+    moving_regions_.erase(cursor);
+  }
+  sources_.erase(disk);
+}
+
+auto Rebalancer::measure_usage() const -> ClusterUsage {
+  const DiskMask disks = context_.get_target_disks();
+  ClusterUsage usage{std::vector<DiskUsage>(disks.size())};
+  DiskUsage total;
+  for (DiskId disk = 0; disk < disks.size(); ++disk) {
+    if (!disks[disk]) continue;
+    usage.disks[disk] = {static_cast<double>(context_.table.get_capacity_sectors(disk)),
+                         static_cast<double>(context_.table.get_available_sectors(disk))};
+    total.capacity += usage.disks[disk].capacity;
+    total.available += usage.disks[disk].available;
+  }
+  if (total.capacity > 0) usage.mean_used_fraction = total.get_used_fraction();
+  return usage;
+}
+
+// Placement prefers the disks with the most free sectors, so a target must have more of them too. Otherwise the
+// two would work against each other on disks of different sizes.
+DiskMask Rebalancer::select_targets(const ClusterUsage& usage, DiskId source, uint64_t sector_count) {
+  DiskMask targets(usage.disks.size());
+  const DiskUsage& before = usage.disks[source];
+  if (before.capacity == 0 || before.get_used_fraction() <= usage.mean_used_fraction) return targets;
+  const auto size = static_cast<double>(sector_count);
+  for (DiskId disk = 0; disk < targets.size(); ++disk) {
+    const DiskUsage& target = usage.disks[disk];
+    const DiskUsage after{target.capacity, target.available - size};
+    targets[disk] = target.capacity > 0 && target.get_used_fraction() + kMinImbalance <= before.get_used_fraction() &&
+                    after.get_used_fraction() < before.get_used_fraction() && after.available > before.available;
+  }
+  return targets;
+}
+
+bool Rebalancer::has_target(const ClusterUsage& usage, DiskId source) {
+  const DiskMask targets = select_targets(usage, source, 0);
+  return std::ranges::find(targets, true) != targets.end();
+}
+
+Task<std::vector<DiskId>> Rebalancer::list_sources() const {
+  constexpr DiskId kDisksPerYield = 64;
+  const ClusterUsage usage = measure_usage();
+  std::vector<DiskId> sources;
+  for (DiskId disk = 0; disk < usage.disks.size(); ++disk) {
+    if (has_target(usage, disk)) sources.push_back(disk);
+    if ((disk + 1) % kDisksPerYield == 0) co_await context_.environment.runtime.yield();
+  }
+  co_return sources;
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "space/mover/rebuild_scheduler.h"
+
+namespace gyrefs::space {
+
+// Moves shards from the fuller disks to those that are much emptier, such as added ones. It pauses while the
+// RebuildScheduler has jobs.
+class Rebalancer {
+ public:
+  Rebalancer(const MoverContext& context, const RebuildScheduler& rebuilds);
+
+  bool has_moves() const { return !moving_regions_.empty(); }
+  // Returns the raw bytes that the running pass has yet to move if all its disks can reach the mean.
+  uint64_t count_backlog_bytes() const;
+  uint64_t estimate_remaining_seconds(uint64_t backlog_bytes) const {
+    return rate_.estimate_remaining_seconds(backlog_bytes);
+  }
+
+ private:
+  // The sectors of a disk that may take part, or zeros.
+  struct DiskUsage {
+    double capacity = 0;
+    double available = 0;
+
+    double get_used_fraction() const { return 1 - available / capacity; }
+  };
+  struct ClusterUsage {
+    std::vector<DiskUsage> disks;
+    double mean_used_fraction = 0;
+  };
+
+  Task<> run_passes();
+  Task<> unload_disk(DiskId disk);
+  ClusterUsage measure_usage() const;
+  // Returns the disks to which a move of `sector_count` sectors from `source` improves the balance.
+  static DiskMask select_targets(const ClusterUsage& usage, DiskId source, uint64_t sector_count);
+  static bool has_target(const ClusterUsage& usage, DiskId source);
+  Task<std::vector<DiskId>> list_sources() const;
+
+  MoverContext context_;
+  const RebuildScheduler& rebuilds_;
+  RateMeter rate_;
+  std::set<DiskId> sources_;
+  std::set<RegionId> moving_regions_;
+  bool has_progressed_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space

@@ -1,0 +1,151 @@
+#include "space/mover/region_mover.h"
+
+#include "space/client/shard_io.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr size_t kMaxStepsPerJob = 4;
+// Each attempt has another executor, because a link between two block servers may be broken.
+constexpr size_t kStepAttemptCount = 3;
+
+bool is_same_shard(const Shard& left, const Shard& right) {
+  return left.disk == right.disk && left.version == right.version;
+}
+
+}  // namespace
+
+RegionMover::RegionMover(const Environment& environment, cluster::Membership& membership, RegionTable& table,
+                         ShardAllocator& allocator)
+    : environment_(environment),
+      membership_(membership),
+      table_(table),
+      allocator_(allocator),
+      dispatcher_(environment, membership) {}
+
+Task<RepairResult> RegionMover::repair_bytes(RegionHandle region, Range bytes, ShardSet shards) {
+  const RegionLayout& layout = region->layout;
+  bytes = bytes.intersect({0, layout.get_size()});
+  if (bytes.is_empty()) co_return RepairResult();
+  co_return co_await run_job({region, {layout, layout, shards, {}, {}}, region->get_live_rows(layout.get_rows(bytes))});
+}
+
+Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_narrowed) {
+  const RegionHandle region = move->get_region();
+  CopyStep step{region->layout, move->get_target(), {}, {}, {}};
+  for (size_t index = 0; index < step.target.shards.size(); ++index) {
+    step.shards[index] = move->is_new_shard(step.target.shards[index]);
+  }
+  bool is_copied = (co_await allocator_.allocate_target(*move)).ok();
+  if (is_copied) {
+    const RepairResult result = co_await run_job({region, step, move->get_rows(), 0, true});
+    is_copied = result.unfinished_shards.none();
+  }
+  if (region->is_deleted) co_return true;
+  if (!is_copied || (GYREFS_GUARD(move_target_restart) && !is_target_intact(step.target, step.shards))) {
+    environment_.count_event("probe_space_move_failed");
+    co_return false;
+  }
+  moved_bytes_ += move->get_rows().get_total_length() * step.shards.count() * kSectorSize;
+  ++move_count_;
+  table_.finish_move(std::move(move), is_narrowed);
+  // Every live byte has been decoded.
+  if (step.changes_encoding()) table_.set_bytes_lost(region, kWholeRange, false);
+  co_return true;
+}
+
+Task<RepairResult> RegionMover::run_job(Job job) {
+  std::vector<Task<>> workers;
+  workers.reserve(kMaxStepsPerJob);
+  for (size_t count = 0; count < kMaxStepsPerJob; ++count) workers.push_back(run_steps(job));
+  co_await run_all(environment_.runtime, std::move(workers));
+  co_return job.result;
+}
+
+Task<> RegionMover::run_steps(Job& job) {
+  const DiskId destination = job.step.target.shards[get_first_shard(job.step.shards)].disk;
+  while (!job.is_move || job.result.unfinished_shards.none()) {
+    const Range rows = find_next_span(job.rows, job.next_row, CopyStep::kMaxRowSpan);
+    if (rows.is_empty()) break;
+    job.next_row = rows.end;
+    const Semaphore::Permit permit = co_await dispatcher_.acquire_destination(destination);
+    co_await run_step(job, rows);
+  }
+}
+
+Task<> RegionMover::run_step(Job& job, Range rows) {
+  RepairResult& result = job.result;
+  CopyStep step = job.step;
+  std::optional<CopyOutcome> outcome;
+  ShardSet unfinished_shards;
+  StepDispatcher::Executors executors;
+  for (size_t attempt = 0; attempt < kStepAttemptCount && is_source_current(job); ++attempt) {
+    if (attempt > 0) environment_.count_event("probe_space_copy_step_repeated");
+    step.rows = get_pending_rows(job, job.rows, rows);
+    if (step.rows.is_empty()) co_return;
+    outcome = co_await dispatcher_.execute_step(step, executors);
+    unfinished_shards = outcome ? outcome->failed_shards & step.shards : step.shards;
+    // The shards of an earlier layout may have been trimmed, and then look lost.
+    if (!outcome || (GYREFS_GUARD(loss_source) && !is_source_current(job))) continue;
+    result.repaired_sector_count += outcome->rebuilt_sector_count;
+    repaired_bytes_ += outcome->rebuilt_sector_count * kSectorSize;
+    if (outcome->rebuilt_sector_count > 0) environment_.count_event("probe_space_sectors_rebuilt");
+    record_lost_rows(job, *outcome);
+    if (!get_pending_rows(job, outcome->unrecovered_rows, rows).is_empty()) unfinished_shards = step.shards;
+    // Another executor cannot read a disk that is down either, or recover a lost row.
+    ShardSet failed_shards = outcome->failed_shards & step.shards;
+    for (size_t index = 0; const Shard& shard : step.target.shards) {
+      if (!membership_.get_view().disks[shard.disk].is_up()) failed_shards.reset(index);
+      ++index;
+    }
+    if (failed_shards.none() && outcome->unrecovered_rows == outcome->lost_rows) break;
+  }
+  if (job.region->is_deleted) co_return;
+  result.unfinished_shards |= is_source_current(job) ? unfinished_shards : step.shards;
+  result.has_unexecuted_step |= !outcome;
+  if (outcome) result.verified_sector_count += outcome->verified_sector_count;
+}
+
+bool RegionMover::is_source_current(const Job& job) {
+  return !job.region->is_deleted &&
+         std::ranges::equal(job.region->layout.shards, job.step.source.shards, is_same_shard);
+}
+
+RangeSet RegionMover::get_pending_rows(const Job& job, const RangeSet& rows, Range window) {
+  RangeSet pending_rows;
+  for (const Range& range : rows.get_ranges(window)) pending_rows.insert(range);
+  // A packed layout promises the contents of all its ranges, also of those that die during the copy.
+  if (job.step.changes_encoding()) return pending_rows;
+  for (const Range& dead_rows : job.region->get_live_rows(window).get_gaps(window)) pending_rows.erase(dead_rows);
+  return pending_rows;
+}
+
+// A row that is live now was live throughout the step, so no trim explains its invalid sectors.
+void RegionMover::record_lost_rows(const Job& job, const CopyOutcome& outcome) {
+  const RegionLayout& layout = job.step.source;
+  bool has_new_loss = false;
+  for (const Range& rows : outcome.lost_rows.get_ranges()) {
+    has_new_loss |= table_.set_bytes_lost(job.region, layout.get_bytes(rows), true);
+  }
+  if (has_new_loss) loss_log_.add_error(fmt::format("region {} has rows that cannot be recovered", layout.id));
+  if (job.region->lost_bytes.is_empty()) return;
+  for (const Range& rows : outcome.recoverable_rows.get_ranges()) {
+    table_.set_bytes_lost(job.region, layout.get_bytes(rows), false);
+  }
+}
+
+// A disk that has restarted may have lost the copy. One that is draining may have been reported as unused.
+bool RegionMover::is_target_intact(const RegionLayout& target, ShardSet shards) const {
+  const cluster::ClusterView& view = membership_.get_view();
+  for (size_t index = 0; const Shard& shard : target.shards) {
+    if (!shards[index++]) continue;
+    const cluster::DiskState& state = view.disks[shard.disk];
+    if (!state.is_up() || state.boot_id != shard.verified_boot_id ||
+        view.disk_table.entries[shard.disk].phase != DiskPhase::kActive) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "runtime/rate_limited_log.h"
+#include "space/mover/step_dispatcher.h"
+#include "space/server/region_table.h"
+#include "space/server/shard_allocator.h"
+
+namespace gyrefs::space {
+
+struct RepairResult {
+  uint64_t verified_sector_count = 0;
+  uint64_t repaired_sector_count = 0;
+  // The requested shards that were unreachable, or that still have an invalid sector.
+  ShardSet unfinished_shards;
+  // No block server executed one of the steps.
+  bool has_unexecuted_step = false;
+};
+
+// The leader's half of the data mover's one job: it divides a region into CopySteps, and records their
+// outcomes in the region table. The caller commits the table.
+class RegionMover {
+ public:
+  RegionMover(const Environment& environment, cluster::Membership& membership, RegionTable& table,
+              ShardAllocator& allocator);
+
+  // Verifies `shards` in the live rows of the written `bytes`, and rewrites their invalid sectors.
+  Task<RepairResult> repair_bytes(RegionHandle region, Range bytes, ShardSet shards);
+  // Fills the new shards of `move`, and finishes it. Returns false, after aborting it, if that fails.
+  Task<bool> execute_move(std::unique_ptr<RegionMove> move, bool is_narrowed);
+
+  // The number of moves that this leader has finished.
+  uint64_t get_move_count() const { return move_count_; }
+  // The number of concurrent jobs that keeps every block server busy.
+  size_t get_job_limit() const { return std::max<size_t>(8, membership_.get_view().disks.size()); }
+
+ private:
+  struct Job {
+    RegionHandle region;
+    // Without rows.
+    CopyStep step;
+    // The rows of the target, and the first one that no step has taken.
+    RangeSet rows;
+    uint64_t next_row = 0;
+    bool is_move = false;
+    RepairResult result{};
+  };
+
+  Task<RepairResult> run_job(Job job);
+  Task<> run_steps(Job& job);
+  Task<> run_step(Job& job, Range rows);
+  // Returns false if the region is deleted, or has other shards than the job's source.
+  static bool is_source_current(const Job& job);
+  // Returns those of the job's `rows` that still need a copy.
+  static RangeSet get_pending_rows(const Job& job, const RangeSet& rows, Range window);
+  void record_lost_rows(const Job& job, const CopyOutcome& outcome);
+  bool is_target_intact(const RegionLayout& target, ShardSet shards) const;
+
+  Environment environment_;
+  cluster::Membership& membership_;
+  RegionTable& table_;
+  ShardAllocator& allocator_;
+  StepDispatcher dispatcher_;
+  uint64_t move_count_ = 0;
+  uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
+  uint64_t& moved_bytes_ = environment_.metrics.get_counter("moved_bytes");
+  RateLimitedLog loss_log_{environment_, "loss_detection_count", "losses"};
+};
+
+}  // namespace gyrefs::space
