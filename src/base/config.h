@@ -38,6 +38,10 @@ enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
 
 using ClusterKey = std::array<uint8_t, 32>;
 
+// timeouts.h shows how these two add up to the limit of a system call.
+constexpr Duration kDefaultLeaseDuration = 10s;
+constexpr Duration kDefaultOperationTimeout = 55s;
+
 // The configuration of one process. config_keys.cc lists the settings that all processes must share.
 struct Config {
   std::string cluster_name;
@@ -56,11 +60,11 @@ struct Config {
   // Upper bound of the data shards in a stripe. 1 selects replication.
   uint32_t max_data_shards = 4;
 
-  Duration lease_duration = 10s;
+  Duration lease_duration = kDefaultLeaseDuration;
   // Lets the block servers change their stored lease_duration from this value to the one above. 0 if unset.
   Duration previous_lease_duration{};
   // A file system call fails with EIO after this time.
-  Duration operation_timeout = 55s;
+  Duration operation_timeout = kDefaultOperationTimeout;
   // Maximum age of a dirty write before its flush starts.
   Duration flush_interval = 100ms;
   // The background scrub verifies all stored data once in this time. 0 disables it.

@@ -4,12 +4,12 @@
 #include "cli/report_format.h"
 #include "proto/block.pb.h"
 #include "proto/space.pb.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kStepDuration = 1s;
-constexpr Duration kRetryDelay = 500ms;
 // Allows for a change of the leader, in addition to two lease periods.
 constexpr Duration kRetryTimeout = 30s;
 
@@ -81,11 +81,12 @@ class ScrubDriver {
 
   Task<Result<proto::SpaceScrubReply>> run_data_step(const proto::SpaceScrubRequest& request) {
     const Duration timeout = kRetryTimeout + 2 * client_.config.lease_duration;
+    Backoff backoff(client_.runtime, kSlowRetry);
     for (std::optional<TimePoint> deadline;;) {
       auto reply = co_await client_.call_leader<proto::SpaceScrubReply>(view_, request, Duration::max());
       if (!deadline) deadline = client_.runtime.get_time() + timeout;
       if (reply.ok() || client_.runtime.get_time() > *deadline) co_return reply;
-      co_await client_.runtime.sleep_for(kRetryDelay);
+      co_await backoff.wait_for_retry();
       CO_ASSIGN_OR_RETURN(
           view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc, timeout));
     }

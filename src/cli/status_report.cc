@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "base/timeouts.h"
 #include "cli/metadata_loss.h"
-#include "cluster/lease_timing.h"
 #include "proto/block.pb.h"
 #include "proto/cluster.pb.h"
 #include "proto/space.pb.h"
@@ -107,7 +107,7 @@ class StatusCollector {
     if (!lease.expulsion_reason.empty()) {
       entry["state"] = "expelling";
       add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));
-    } else if (lease.silence >= cluster::LeaseTiming(config_).get_silence_threshold()) {
+    } else if (lease.silence >= LeaseTiming(config_).get_silence_threshold()) {
       entry["state"] = "silent";
       add_problem(fmt::format("{} has not renewed its lease for {}", description,
                               format_seconds(entry["silence_seconds"])));

@@ -2,8 +2,9 @@
 
 #include <optional>
 
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 #include "rpc/rpc_client.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::cluster {
 
@@ -24,19 +25,20 @@ class LeaderClient {
   template <typename Reply, typename MakeRequest>
   Task<LeaderReply<Reply>> call(MakeRequest make_request, Duration expected_wait_time = {}) {
     Runtime& runtime = environment_.runtime;
-    Search<Reply> search{.start_time = runtime.get_time()};
+    const TimePoint start_time = runtime.get_time();
+    Search<Reply> search;
     TaskGroup group(runtime);
     const std::optional<size_t> previous_index = leader_index_;
     if (previous_index) {
       group.spawn(call_manager(*previous_index, make_request, search));
-      co_await search.attempt_finished.wait_until(search.start_time + expected_wait_time +
+      co_await search.attempt_finished.wait_until(start_time + expected_wait_time +
                                                   environment_.config.lease_duration / 10);
     }
     for (size_t index = 0; !search.reply && index < environment_.config.managers.size(); ++index) {
       if (index != previous_index) group.spawn(call_manager(index, make_request, search));
     }
     const Duration warning_delay = 2 * environment_.config.lease_duration;
-    TimePoint warning_time = search.start_time + warning_delay;
+    TimePoint warning_time = start_time + warning_delay;
     while (!search.reply) {
       if (co_await search.attempt_finished.wait_until(warning_time)) continue;
       environment_.logger.warn("no answer from a cluster manager for {} ms: {}", warning_delay / 1ms,
@@ -49,7 +51,6 @@ class LeaderClient {
  private:
   template <typename Reply>
   struct Search {
-    TimePoint start_time;
     std::optional<LeaderReply<Reply>> reply;
     Condition attempt_finished;
     std::string last_failure = "every request is still pending";
@@ -58,6 +59,8 @@ class LeaderClient {
   template <typename Reply, typename MakeRequest>
   Task<> call_manager(size_t index, MakeRequest& make_request, Search<Reply>& search) {
     Runtime& runtime = environment_.runtime;
+    const Duration interval = LeaseTiming(environment_.config).retry_interval;
+    Backoff backoff(runtime, {interval, 10 * interval});
     while (true) {
       const TimePoint send_time = runtime.get_time();
       const auto request = make_request();
@@ -70,12 +73,14 @@ class LeaderClient {
         co_return;
       }
       search.last_failure = std::string(reply.status().message());
-      co_await runtime.sleep_until(send_time + get_retry_interval(reply.status(), search.start_time));
+      if (has_error(reply, ClusterError::kNotLeader) || has_error(reply, ClusterError::kUnreachable)) {
+        co_await runtime.sleep_until(send_time + backoff.take_delay());
+      } else {
+        environment_.logger.error("the cluster manager refused a request: {}", search.last_failure);
+        co_await runtime.sleep_until(send_time + environment_.config.lease_duration);
+      }
     }
   }
-
-  // Returns the interval between attempts, which grows with the duration of the search.
-  Duration get_retry_interval(const Status& failure, TimePoint start_time) const;
 
   Environment environment_;
   rpc::RpcClient& rpc_;

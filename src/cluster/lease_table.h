@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "base/timeouts.h"
 #include "cluster/cluster_view.h"
-#include "cluster/lease_timing.h"
 #include "runtime/environment.h"
 
 namespace gyrefs::cluster {

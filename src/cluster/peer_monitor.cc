@@ -74,14 +74,13 @@ Task<bool> PeerMonitor::is_reachable(Incarnation peer) {
 
 Task<> PeerMonitor::monitor_peer(Incarnation peer) {
   // Failures are counted, and not timed, so that a pause of this process confirms nothing.
-  constexpr int kRequiredFailureCount = 4;
-  const Duration report_timeout = timing_.node.duration + rpc::RpcClient::kPeerTimeout;
+  const Duration report_timeout = timing_.node.duration + kPeerTimeout;
   Suspect& suspect = suspects_.at(peer);
   for (int failure_count = 1;; ++failure_count) {
     const TimePoint start_time = runtime_.get_time();
     const bool is_resolved = start_time > suspect.last_report_time + report_timeout ||
                              view_.find_active_member(peer) == nullptr || co_await is_reachable(peer);
-    suspect.is_confirmed = !is_resolved && failure_count >= kRequiredFailureCount;
+    suspect.is_confirmed = !is_resolved && failure_count >= kMaxProbeFailureCount;
     co_await runtime_.sleep_until(start_time + timing_.probe_timeout);
     if (is_resolved) break;
   }

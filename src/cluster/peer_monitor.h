@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/timeouts.h"
 #include "cluster/cluster_view.h"
-#include "cluster/lease_timing.h"
 #include "proto/cluster.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"

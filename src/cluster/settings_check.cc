@@ -7,14 +7,13 @@
 
 #include "base/config_keys.h"
 #include "rpc/handshake.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::cluster {
 namespace {
 
 constexpr Duration kSettingsRoundTimeout = 2s;
-constexpr Duration kMinSettingsPollInterval = 10ms;
-constexpr Duration kMaxSettingsPollInterval = 1s;
 constexpr Duration kSettingsWarningInterval = 10s;
 
 std::string describe_manager(const ManagerConfig& manager) {
@@ -137,9 +136,8 @@ Task<Result<bool>> SettingsCheck::poll_servers() {
 
 Task<Status> SettingsCheck::wait_for_acceptance() {
   Runtime& runtime = environment_.runtime;
-  const TimePoint start_time = runtime.get_time();
-  TimePoint warning_time = start_time + kSettingsWarningInterval;
-  while (true) {
+  TimePoint warning_time = runtime.get_time() + kSettingsWarningInterval;
+  for (Backoff backoff(runtime, kPeerRetry);; co_await backoff.wait_for_retry()) {
     CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await poll_servers());
     if (is_accepted) co_return Status();
     const TimePoint now = runtime.get_time();
@@ -149,8 +147,6 @@ Task<Status> SettingsCheck::wait_for_acceptance() {
           "cluster settings of the configuration file");
       warning_time = now + kSettingsWarningInterval;
     }
-    co_await runtime.sleep_for(
-        std::clamp((now - start_time) / 4, kMinSettingsPollInterval, kMaxSettingsPollInterval));
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/timeouts.h"
 #include "cluster/cluster_record.h"
-#include "cluster/lease_timing.h"
 #include "proto/cluster.pb.h"
 
 namespace gyrefs::cluster {

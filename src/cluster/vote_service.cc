@@ -1,6 +1,6 @@
 #include "cluster/vote_service.h"
 
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 
 namespace gyrefs::cluster {
 

@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "fs/node_instance.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -57,7 +58,8 @@ Incarnation Node::get_incarnation() const {
 
 Task<> Node::wait_until_ready() {
   const auto get_root = [](FileSystem& file_system) { return file_system.get_attributes(kRootInode); };
-  while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await environment_.runtime.sleep_for(100ms);
+  Backoff backoff(environment_.runtime, kPeerRetry);
+  while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await backoff.wait_for_retry();
 }
 
 Task<> Node::shut_down() {

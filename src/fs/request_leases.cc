@@ -14,13 +14,12 @@ proto::RequestLease RequestLeases::Request::grant_lease(Incarnation metanode) {
   const auto sample = leases_.clock_samples_.find(metanode);
   if (sample == leases_.clock_samples_.end()) return lease;
   const Environment& environment = leases_.environment_;
-  lease_end_ =
-      std::min(deadline_, environment.runtime.get_time() + cluster::LeaseTiming(environment.config).request);
+  lease_end_ = std::min(deadline_, environment.runtime.get_time() + LeaseTiming(environment.config).request);
   leases_.last_lease_end_ = std::max(leases_.last_lease_end_, lease_end_);
   const auto [remote_time, local_time] = sample->second;
   // A sample from after the deadline gives no lower bound of the metanode's clock at the deadline.
   if (lease_end_ <= local_time) return lease;
-  const TimePoint remote_end = remote_time + cluster::subtract_drift_margin(lease_end_ - local_time);
+  const TimePoint remote_end = remote_time + subtract_drift_margin(lease_end_ - local_time);
   lease.set_metanode(metanode);
   lease.set_end_time(remote_end.time_since_epoch().count());
   return lease;
@@ -42,7 +41,7 @@ Task<> RequestLeases::sample_clock(Incarnation metanode) {
   if (metanode == membership_.get_incarnation()) co_return;
   // Up to this age, the drift margin takes at most a quarter of a lease.
   const TimePoint oldest_time =
-      environment_.runtime.get_time() - 3 * cluster::LeaseTiming(environment_.config).request;
+      environment_.runtime.get_time() - 3 * LeaseTiming(environment_.config).request;
   const auto is_outdated = [&](const auto& entry) { return entry.second.local_time < oldest_time; };
   const auto sample = clock_samples_.find(metanode);
   if (sample != clock_samples_.end() && !is_outdated(*sample)) co_return;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 #include "cluster/membership.h"
 #include "proto/fs.pb.h"
 

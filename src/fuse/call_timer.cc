@@ -2,13 +2,12 @@
 
 #include <sys/stat.h>
 
+#include "base/timeouts.h"
 #include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
 namespace {
 
-// A call has at most two grace periods, so it ends after 59 s with the default timeout of 55 s (P5).
-constexpr Duration kMaxGracePeriod = 2s;
 // Stands for the mutex that the kernel holds during a rename between two directories.
 constexpr InodeId kRenameLock = 0;
 

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 #include "cluster/membership.h"
 #include "fuse/conversions.h"
 #include "runtime/combinators.h"
@@ -124,7 +124,7 @@ Task<> Session::shut_down(cluster::LeaseListener& supervisor) {
   if (!co_await run_with_timeout(environment_.runtime, kShutdownStepTimeout, wait_for_requests())) {
     // The operation of a cancelled request would run on, and could take effect after its reply (I14).
     co_await context_.node.shut_down();
-    co_await run_with_timeout(environment_.runtime, cluster::LeaseTiming(environment_.config).request,
+    co_await run_with_timeout(environment_.runtime, LeaseTiming(environment_.config).request,
                               wait_for_requests());
   }
   request_tasks_.cancel();

@@ -1,9 +1,9 @@
 #include "manager/disk_operations.h"
 
+#include "base/timeouts.h"
 #include "block/disk_peer.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/disk_changes.h"
-#include "cluster/lease_timing.h"
 #include "cluster/view_codec.h"
 #include "proto/block.pb.h"
 
@@ -47,7 +47,7 @@ Task<Status> DiskOperations::add_disk(DiskEntry server, bool waits) {
 Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
   // A block server that has just stopped still counts as up.
   const TimePoint deadline =
-      environment_.runtime.get_time() + 2 * cluster::LeaseTiming(environment_.config).disk_down_timeout;
+      environment_.runtime.get_time() + 2 * LeaseTiming(environment_.config).disk_down_timeout;
   while (true) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
     const std::optional<DiskId> disk = view_.disk_table.find_disk(server.name);

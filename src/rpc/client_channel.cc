@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kIdleTimeout = 60s;
-// The limit for a bulk connection that delivers nothing while the peer answers on the control lane.
-constexpr Duration kBulkStallTimeout = 30s;
 
 }  // namespace
 
@@ -109,7 +107,7 @@ bool ClientChannel::check_liveness() {
   send_ping();
   // That ping may wait behind payloads, so the control lane shows whether the peer is alive.
   if (key_.second == Lane::kBulk) client_.get_channel({key_.first, Lane::kControl}).send_ping();
-  return peer_silent_tick_count_ < RpcClient::kPeerTimeout / kTickInterval &&
+  return peer_silent_tick_count_ < kPeerTimeout / kTickInterval &&
          silent_tick_count_ < kBulkStallTimeout / kTickInterval;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/timeouts.h"
 #include "rpc/connection_log.h"
 #include "rpc/wire_format.h"
 #include "runtime/environment.h"
@@ -36,8 +37,6 @@ struct CallOptions {
 // errno value. Connections open on demand and close when idle. A call to the process's own server is allowed.
 class RpcClient {
  public:
-  static constexpr Duration kPeerTimeout = 4s;
-
   // Every request carries `incarnation`.
   RpcClient(const Environment& environment, Incarnation incarnation);
   ~RpcClient();

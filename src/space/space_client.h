@@ -1,10 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <set>
 
 #include "cluster/membership.h"
 #include "proto/space.pb.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::space {
 
@@ -29,10 +29,10 @@ class SpaceClient {
           runtime_, membership_.get_rpc_client().call<Reply>({member->second.address, leader}, request),
           fail_on_leader_change<Reply>(leader));
     }
-    retry_delay_ =
-        reply.ok() || view.leader != leader ? kMinRetryDelay : std::min(2 * retry_delay_, kMaxRetryDelay);
-    if (!reply.ok() && view.leader == leader) {
-      co_await membership_.get_view_condition().wait_until(runtime_.get_time() + retry_delay_);
+    if (reply.ok() || view.leader != leader) {
+      backoff_.reset();
+    } else {
+      co_await membership_.get_view_condition().wait_until(backoff_.take_retry_time());
     }
     co_return reply;
   }
@@ -47,9 +47,6 @@ class SpaceClient {
   }
 
  private:
-  static constexpr Duration kMinRetryDelay = 10ms;
-  static constexpr Duration kMaxRetryDelay = 400ms;
-
   template <typename Reply>
   Task<Result<Reply>> fail_on_leader_change(Incarnation leader) {
     while (membership_.get_view().leader == leader) co_await membership_.get_view_condition().wait();
@@ -58,7 +55,7 @@ class SpaceClient {
 
   Runtime& runtime_;
   cluster::Membership& membership_;
-  Duration retry_delay_ = kMinRetryDelay;
+  Backoff backoff_{runtime_, kPeerRetry};
 };
 
 // Asks the active member `member` to release its regions. One attempt of bounded duration.

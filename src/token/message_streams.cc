@@ -1,12 +1,12 @@
 #include "token/message_streams.h"
 
 #include "proto/token.pb.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::token {
 namespace {
 
 constexpr size_t kMaxBatchMessageCount = 1024;
-constexpr Duration kRejectedBatchDelay = 100ms;
 
 }  // namespace
 
@@ -84,6 +84,7 @@ Task<> MessageStreams::transmit_messages(Incarnation peer) {
   // A failed call is repeated even if its messages are acknowledged meanwhile: its reply may have had
   // messages.
   bool has_failed = false;
+  Backoff backoff(environment_.runtime, kSlowRetry);
   while (is_active(peer)) {
     Stream& stream = streams_.at(peer);
     if (!has_failed && stream.transmitted_count == stream.get_sent_count()) {
@@ -96,7 +97,7 @@ Task<> MessageStreams::transmit_messages(Incarnation peer) {
     environment_.count_event("probe_token_batch_retry");
     if (!has_error(status, ClusterError::kUnreachable)) {
       environment_.logger.warn("token batch for incarnation {} failed: {}", peer, status.ToString());
-      co_await environment_.runtime.sleep_for(kRejectedBatchDelay);
+      co_await backoff.wait_for_retry();
     }
   }
 }

@@ -229,11 +229,10 @@ class Scenario {
 
   // The mount's supervisor fails the calls of a dead daemon once their request leases have ended.
   void schedule_call_failures(Incarnation incarnation) {
-    simulator_.schedule_after(
-        cluster::add_drift_margin(cluster::LeaseTiming(simulator_.get_config()).request),
-        [this, incarnation] {
-          for (const auto& workload : workloads_) workload->fail_calls(incarnation);
-        });
+    simulator_.schedule_after(add_drift_margin(LeaseTiming(simulator_.get_config()).request),
+                              [this, incarnation] {
+                                for (const auto& workload : workloads_) workload->fail_calls(incarnation);
+                              });
   }
 
   Task<> observe_incarnation(fs::NodeInstance& instance, Incarnation& incarnation) {

@@ -1,9 +1,9 @@
 #include "block/client/block_client.h"
 
-#include "block/backoff.h"
 #include "block/disk_layout.h"
 #include "block/disk_peer.h"
 #include "proto/block.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -69,12 +69,12 @@ Task<Result<Buffer>> BlockClient::read_sectors(DiskId disk, uint64_t first_secto
 }
 
 Task<> BlockClient::drain_writes(DiskId disk) {
-  BlockRetryBackoff backoff;
+  Backoff backoff(environment_.runtime, kPeerRetry);
   for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
     while (!(co_await rpc_.drain(get_disk_peer(environment_, disk).address, lane)).ok()) {
       const std::vector<DiskEntry>& entries = environment_.disk_directory.get_table().entries;
       if (disk < entries.size() && entries[disk].phase == DiskPhase::kRemoved) co_return;
-      co_await environment_.runtime.sleep_for(backoff.take_delay());
+      co_await backoff.wait_for_retry();
     }
   }
 }

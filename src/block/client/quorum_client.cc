@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "block/backoff.h"
 #include "block/disk_peer.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::block {
 
@@ -56,13 +56,13 @@ Task<> QuorumClient::retry_replica(std::shared_ptr<Operation> operation, size_t 
   Operation::Slot& slot = operation->slots[slot_index];
   Semaphore& budget = budgets_.try_emplace(slot.disk, kMaxBytesInFlight).first->second;
   const uint64_t cost = kSectorSize + operation->request->ByteSizeLong();
-  BlockRetryBackoff backoff;
+  Backoff backoff(environment_.runtime, kPeerRetry);
   while (true) {
     Semaphore::Permit permit = co_await budget.acquire(cost);
     slot.is_in_flight = true;
     tasks_.spawn(send_request(operation, slot_index, std::move(permit)));
     while (slot.is_in_flight || slot.reply) co_await operation->changed.wait();
-    co_await environment_.runtime.sleep_for(backoff.take_delay());
+    co_await backoff.wait_for_retry();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/timeouts.h"
 #include "block/fence_table.h"
 #include "block/lease.h"
 #include "block/server/metadata_store.h"
@@ -11,8 +12,6 @@ namespace gyrefs::block {
 // The fence table and the lease of a block server.
 class AccessControl {
  public:
-  // How long a request waits for a lease, or for catch-up, before it is refused.
-  static constexpr Duration kAdmissionTimeout = 1s;
   static const StoreKey kFenceTableKey;
 
   // While it exists, apply_fence_table does not return for a table that fences its caller.

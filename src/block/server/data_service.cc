@@ -11,13 +11,15 @@ DataService::DataService(const Environment& environment, rpc::RpcServer& server,
       layout_(layout),
       store_(store),
       access_(access),
-      cache_(environment, store.get_sector_log()),
-      tasks_(environment.tasks),
+      cache_(environment,
+             {.capacity = environment.config.block_server_cache_size,
+              .zero_copy_read_count = kZeroCopyReadCount},
+             [this](uint64_t, Range range) { return read_from_disk(range); }),
+      syncs_(environment, std::bind_front(&DataService::sync_disk, this)),
       service_(environment, server) {
   service_.add_method(this, &DataService::write_sectors);
   service_.add_method(this, &DataService::read_sectors);
   service_.add_method(this, &DataService::probe_disk);
-  tasks_.spawn(run_syncs());
 }
 
 Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
@@ -52,13 +54,13 @@ Task<Result<proto::SectorsReply>> DataService::write_sectors(const proto::WriteS
   const AccessControl::AcceptedWrite accepted_write(access_, context.caller);
   if (is_logged) {
     co_await sector_log.write(range.begin, std::move(context.payload));
-    cache_.invalidate(range);
+    cache_.invalidate(0, range);
   } else {
     const Status status = co_await disk_.write(range.begin, std::move(context.payload));
     permit.reset();
-    cache_.invalidate(range);
+    cache_.invalidate(0, range);
     if (!status.ok()) co_return status;
-    CO_RETURN_IF_ERROR(co_await wait_for_sync());
+    CO_RETURN_IF_ERROR(co_await syncs_.submit());
   }
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   served_write_bytes_ += size;
@@ -73,10 +75,10 @@ Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSec
   co_await access_.wait_for_lease(context.caller);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   if (request.use_cache()) {
-    CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(range));
+    CO_ASSIGN_OR_RETURN(context.reply_payload, co_await cache_.read(0, range));
     context.reply_payload_check = {PayloadCheck::Kind::kNone};
   } else {
-    CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(range));
+    CO_ASSIGN_OR_RETURN(Buffer sectors, co_await read_from_disk(range));
     context.reply_payload = {std::move(sectors)};
   }
   served_read_bytes_ += range.get_length();
@@ -91,23 +93,15 @@ Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDi
   co_return reply;
 }
 
-Task<Status> DataService::wait_for_sync() {
-  if (!next_sync_) next_sync_ = std::make_shared<Event>();
-  const std::shared_ptr<Event> finished = next_sync_;
-  sync_requested_.notify_all();
-  co_await finished->wait();
-  co_return disk_.get_failure();
+Task<Result<Buffer>> DataService::read_from_disk(Range range) {
+  const Semaphore::Permit permit = co_await read_budget_.acquire(range.get_length());
+  environment_.metrics.get_counter("data_area_read_bytes") += range.get_length();
+  co_return co_await store_.get_sector_log().read(range.begin, range.get_length());
 }
 
-Task<> DataService::run_syncs() {
-  while (true) {
-    while (!next_sync_) co_await sync_requested_.wait();
-    const std::shared_ptr<Event> finished = std::exchange(next_sync_, nullptr);
-    // The waiters get a failure from the disk, which retains it.
-    (co_await disk_.sync()).IgnoreError();
-    environment_.count_event("data_area_sync_count");
-    finished->set();
-  }
+Task<Status> DataService::sync_disk(std::monostate, const Batcher<>::Batch&) {
+  environment_.count_event("data_area_sync_count");
+  co_return co_await disk_.sync();
 }
 
 }  // namespace gyrefs::block

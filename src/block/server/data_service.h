@@ -2,8 +2,9 @@
 
 #include "block/server/access_control.h"
 #include "block/server/monitored_disk.h"
-#include "block/server/sector_cache.h"
 #include "rpc/rpc_server.h"
+#include "runtime/batcher.h"
+#include "runtime/range_cache.h"
 
 namespace gyrefs::block {
 
@@ -16,6 +17,10 @@ class DataService {
  private:
   // Bounds the device queue in front of a commit of the metadata log.
   static constexpr uint64_t kMaxWriteBytesInFlight = 16 * kMiB;
+  static constexpr uint64_t kMaxReadBytesInFlight = 32 * kMiB;
+  // A cache entry is sent without a copy from this read on. With fewer, the copies cost less than new pages
+  // do.
+  static constexpr uint64_t kZeroCopyReadCount = 4;
 
   Task<Result<proto::SectorsReply>> write_sectors(const proto::WriteSectorsRequest& request,
                                                   rpc::CallContext& context);
@@ -24,25 +29,22 @@ class DataService {
   Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
                                                  rpc::CallContext& context);
   Result<Range> get_byte_range(uint64_t first_sector, uint64_t sector_count) const;
-  // Waits for a sync that starts after the call. Concurrent callers share it.
-  Task<Status> wait_for_sync();
-  Task<> run_syncs();
+  Task<Result<Buffer>> read_from_disk(Range range);
+  Task<Status> sync_disk(std::monostate, const Batcher<>::Batch& writes);
 
   Environment environment_;
   MonitoredDisk& disk_;
   DiskLayout layout_;
   MetadataStore& store_;
   AccessControl& access_;
-  SectorCache cache_;
+  Semaphore read_budget_{kMaxReadBytesInFlight};
+  RangeCache cache_;
   Semaphore write_budget_{kMaxWriteBytesInFlight};
-  // Set when the next sync has finished. Null while no write waits for one.
-  std::shared_ptr<Event> next_sync_;
-  Condition sync_requested_;
+  Batcher<> syncs_;
   uint64_t& served_write_bytes_ = environment_.metrics.get_counter("served_write_bytes");
   uint64_t& served_read_bytes_ = environment_.metrics.get_counter("served_read_bytes");
   Histogram& write_latency_ = environment_.metrics.get_histogram("served_write_latency");
   Histogram& read_latency_ = environment_.metrics.get_histogram("served_read_latency");
-  TaskGroup tasks_;
   rpc::RpcService service_;
 };
 

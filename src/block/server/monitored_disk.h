@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/timeouts.h"
 #include "runtime/disk.h"
 #include "runtime/environment.h"
 
@@ -9,8 +10,6 @@ namespace gyrefs::block {
 // sync, a later one may succeed without having made the data durable.
 class MonitoredDisk final : public Disk {
  public:
-  static constexpr Duration kHangTimeout = 20s;
-
   MonitoredDisk(const Environment& environment, Disk& disk) : environment_(environment), disk_(disk) {}
 
   uint64_t get_size() const override { return disk_.get_size(); }

@@ -1,8 +1,8 @@
 #include "block/server/synchronizer.h"
 
 #include "base/invariant.h"
-#include "block/backoff.h"
 #include "block/disk_peer.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::block {
 
@@ -73,7 +73,7 @@ Task<> Synchronizer::catch_up() {
 }
 
 Task<> Synchronizer::catch_up_from_peer(size_t slot) {
-  BlockRetryBackoff backoff;
+  Backoff backoff(environment_.runtime, kPeerRetry);
   while (true) {
     while (has_current_report(slot)) co_await replica_.get_condition().wait();
     const Result<PeerReport> report = co_await compare_with_peer(slot);
@@ -86,7 +86,7 @@ Task<> Synchronizer::catch_up_from_peer(size_t slot) {
     }
     // A peer that starts registers its boot number, which ends the delay.
     const uint64_t peer_boot_number = replica_.get_state().boot_numbers(slot);
-    const TimePoint retry_time = environment_.runtime.get_time() + backoff.take_delay();
+    const TimePoint retry_time = backoff.take_retry_time();
     while (replica_.get_state().boot_numbers(slot) == peer_boot_number &&
            co_await replica_.get_condition().wait_until(retry_time)) {
     }
@@ -177,7 +177,7 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
 template <typename Reply, typename Request>
 Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request, Lane lane) {
   const rpc::Peer peer = get_disk_peer(environment_, replica_.get_disks()[slot]);
-  return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = MonitoredDisk::kHangTimeout});
+  return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = kHangTimeout});
 }
 
 Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t slot) {

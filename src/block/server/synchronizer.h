@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/timeouts.h"
 #include "block/server/monitored_disk.h"
 #include "block/server/replica.h"
 #include "rpc/rpc_client.h"
@@ -10,7 +11,6 @@ namespace gyrefs::block {
 // which repairs missed writes and advances the generation. Idle while the replicas are equal.
 class Synchronizer {
  public:
-  static constexpr Duration kCatchUpTimeout = 3s;
   static constexpr Duration kAntiEntropyInterval = 4s;
 
   // Fails `disk` if a majority of the replica set belongs to another cluster.

@@ -36,7 +36,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
             .key = StoreKey::decode(request.replica_set(), request.entry())};
   if (!call.is_exempt()) co_await access_.wait_for_lease(call.caller);
   if (!replica->is_caught_up()) {
-    const TimePoint deadline = environment_.runtime.get_time() + AccessControl::kAdmissionTimeout;
+    const TimePoint deadline = environment_.runtime.get_time() + kAdmissionTimeout;
     while (!replica->is_caught_up() && co_await replica->get_condition().wait_until(deadline)) {
     }
   }

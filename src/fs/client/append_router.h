@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fs/client/inode_cache.h"
-#include "fs/request_batcher.h"
 #include "rpc/rpc_server.h"
+#include "runtime/batcher.h"
 
 namespace gyrefs::fs {
 
@@ -27,7 +27,7 @@ class AppendRouter {
     const proto::RelayAppendRequest* request = nullptr;
     proto::AppendOutcome outcome;
   };
-  using Batch = RequestBatcher<RelayedAppend>::Batch;
+  using Batch = Batcher<RelayedAppend, InodeId>::Batch;
 
   bool should_use_relay(const CachedInode& inode, const proto::AppendRequest& request) const;
   Incarnation find_relay();
@@ -41,7 +41,7 @@ class AppendRouter {
   Incarnation relay_ = kNoIncarnation;
   Epoch relay_epoch_ = 0;
   TimePoint relay_disabled_until_ = TimePoint::min();
-  RequestBatcher<RelayedAppend> batcher_;
+  Batcher<RelayedAppend, InodeId> batcher_;
   rpc::RpcService service_;
 };
 

@@ -19,7 +19,8 @@ Task<std::optional<Reply>> call_holder(const NodeContext& context, Incarnation h
   remote_wait->peer = holder;
   remote_wait->inode = request.inode();
   const bool is_watcher = kind == HolderCall::kToWatcher;
-  const rpc::CallOptions options{.timeout = is_watcher ? 2 * context.config.lease_duration : Duration::max()};
+  const rpc::CallOptions options{.timeout = is_watcher ? LeaseTiming(context.config).watcher_timeout
+                                                       : Duration::max()};
   while (context.is_active(holder)) {
     Result<Reply> reply = co_await context.membership.call_member<Reply>(holder, request, options);
     if (reply.ok()) co_return *std::move(reply);

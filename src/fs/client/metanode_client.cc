@@ -11,12 +11,11 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
     collect_extents(record.mappings(), extents);
     *request.add_records() = std::move(record);
   }
-  while (true) {
+  for (Backoff backoff(context.runtime, kSlowRetry);; co_await backoff.wait_for_retry()) {
     const auto reply = co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, request);
     if (reply.ok()) co_return;
     if (has_error(reply, ESTALE)) break;
     context.logger.error("inode {}: cannot apply a write batch: {}", inode.id, reply.status().ToString());
-    co_await context.runtime.sleep_for(1s);
   }
   context.count_event("probe_batch_for_deleted_inode");
   if (!extents.empty()) co_await context.extents.free(std::move(extents));

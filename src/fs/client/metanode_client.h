@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/client/inode_cache.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::fs {
 
@@ -14,7 +15,8 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
   remote_wait->inode = inode.id;
   remote_wait->is_metanode_call = true;
   bool is_in_doubt = false;
-  for (Duration backoff{};; backoff = std::min<Duration>(backoff * 2 + 50us, 20ms)) {
+  Backoff backoff(context.runtime, kRedirectRetry);
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     if (inode.metanode == kNoIncarnation) inode.metanode = co_await context.tokens.locate_metanode(inode.id);
     const Incarnation metanode = inode.metanode;
     remote_wait->peer = metanode;
@@ -28,7 +30,7 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
     context.count_event(error == ClusterError::kNotMetanode ? "metanode_redirect_count"
                                                             : "probe_metanode_call_in_doubt");
     if (inode.metanode == metanode) inode.metanode = kNoIncarnation;
-    co_await context.runtime.sleep_for(backoff);
+    if (!is_first_attempt) co_await backoff.wait_for_retry();
   }
 }
 

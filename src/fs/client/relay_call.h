@@ -1,11 +1,9 @@
 #pragma once
 
+#include "base/timeouts.h"
 #include "fs/node_context.h"
 
 namespace gyrefs::fs {
-
-// The delay that a paused or unreachable relay adds to one request.
-constexpr Duration kRelayTimeout = 1s;
 
 // Makes a call to or from a relay. Unlike Membership::call_member, it reports no unreachable peer, because
 // the request can also be sent without the relay.

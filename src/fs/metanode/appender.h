@@ -4,7 +4,7 @@
 #include "fs/metanode/compactor.h"
 #include "fs/metanode/inode_owner.h"
 #include "fs/metanode/size_announcer.h"
-#include "fs/request_batcher.h"
+#include "runtime/batcher.h"
 
 namespace gyrefs::fs {
 
@@ -29,7 +29,7 @@ class Appender {
   };
   // The appends of one message.
   using Group = std::vector<Append>;
-  using Batch = RequestBatcher<Group>::Batch;
+  using Batch = Batcher<Group, InodeId>::Batch;
 
   Task<Status> execute_group(InodeId id, std::shared_ptr<Group> group);
   Task<Status> commit_batch(InodeId id, const Batch& batch);
@@ -43,7 +43,7 @@ class Appender {
   Flusher& flusher_;
   Compactor& compactor_;
   SizeAnnouncer& announcer_;
-  RequestBatcher<Group> batcher_;
+  Batcher<Group, InodeId> batcher_;
 };
 
 }  // namespace gyrefs::fs

@@ -113,7 +113,7 @@ Task<Result<SizeResolver::Query>> SizeResolver::run_query(InodeId id, bool needs
   co_return std::move(*query);
 }
 
-Task<Status> SizeResolver::run_round(InodeId id, const RequestBatcher<Query>::Batch& queries) {
+Task<Status> SizeResolver::run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries) {
   const bool needs_times = std::ranges::any_of(queries, &Query::needs_times);
   if (needs_times) co_await owner_.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));

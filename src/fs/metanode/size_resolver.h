@@ -2,7 +2,7 @@
 
 #include "fs/metanode/inode_owner.h"
 #include "fs/metanode/size_announcer.h"
-#include "fs/request_batcher.h"
+#include "runtime/batcher.h"
 
 namespace gyrefs::fs {
 
@@ -32,7 +32,7 @@ class SizeResolver {
 
   Task<Result<LockedInode>> lock_for_report(const proto::ReportWritesRequest& request);
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
-  Task<Status> run_round(InodeId id, const RequestBatcher<Query>::Batch& queries);
+  Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
   Task<Result<uint64_t>> recall_delegations(LockedInode& inode, bool needs_times);
   std::set<Incarnation> select_writers(const LockedInode& inode, bool needs_times) const;
   Task<Status> commit_times(LockedInode& inode);
@@ -41,7 +41,7 @@ class SizeResolver {
   InodeOwner& owner_;
   SizeNotifier& notifier_;
   SizeAnnouncer& announcer_;
-  RequestBatcher<Query> batcher_;
+  Batcher<Query, InodeId> batcher_;
 };
 
 }  // namespace gyrefs::fs

@@ -2,7 +2,7 @@
 
 #include "fs/metanode/compactor.h"
 #include "fs/metanode/inode_owner.h"
-#include "fs/request_batcher.h"
+#include "runtime/batcher.h"
 
 namespace gyrefs::fs {
 
@@ -21,7 +21,7 @@ class WriteApplier {
     const proto::WriteBatchRequest* request = nullptr;
     Status status;
   };
-  using Batch = RequestBatcher<Update>::Batch;
+  using Batch = Batcher<Update, InodeId>::Batch;
 
   // The effect of the updates of one transaction.
   struct MergedUpdates {
@@ -40,7 +40,7 @@ class WriteApplier {
   NodeContext context_;
   InodeOwner& owner_;
   Compactor& compactor_;
-  RequestBatcher<Update> batcher_;
+  Batcher<Update, InodeId> batcher_;
 };
 
 }  // namespace gyrefs::fs

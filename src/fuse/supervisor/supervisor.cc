@@ -12,7 +12,7 @@
 #include <fstream>
 
 #include "base/check.h"
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 #include "fuse/child_process.h"
 #include "fuse/supervisor/supervisor_process.h"
 
@@ -171,7 +171,7 @@ Task<> Supervisor::watch_lease() {
     while (are_caches_empty_) co_await changed_.wait();
     while (has_lease()) co_await changed_.wait_until(state_->get_lease_end());
     const uint64_t renewal_count = renewal_count_;
-    invalidator_.start(runtime.get_time(), cluster::LeaseTiming(environment_.config).cache_margin);
+    invalidator_.start(runtime.get_time(), LeaseTiming(environment_.config).cache_margin);
     while (renewal_count == renewal_count_ && !are_caches_empty_) {
       are_caches_empty_ = invalidator_.advance(runtime.get_time()) == CacheInvalidator::Progress::kFinished;
       if (!are_caches_empty_) co_await runtime.sleep_for(CacheInvalidator::kPollInterval);

@@ -9,7 +9,7 @@
 
 #include <thread>
 
-#include "cluster/lease_timing.h"
+#include "base/timeouts.h"
 #include "fuse/child_process.h"
 #include "fuse/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
@@ -115,7 +115,7 @@ class SupervisorProcess {
   }
 
   const SupervisorArguments arguments_;
-  const cluster::LeaseTiming timing_;
+  const LeaseTiming timing_;
   const std::shared_ptr<SharedState> state_;
   const std::unique_ptr<char[]> memory_;
   const std::span<char> buffer_;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
+#include "runtime/backoff.h"
 #include "space/client/hedged_read.h"
 #include "space/filler_payload.h"
 #include "space/repair/row_repairer.h"
@@ -10,7 +11,6 @@
 namespace gyrefs::space {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
 // The cached layout is tried again if the space manager takes longer, since a disk may have come back.
 constexpr Duration kRefetchTimeout = 1s;
 // One attempt can see a shard before its repair and another one after a later failure.
@@ -35,6 +35,7 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
     co_return make_error(EIO, absl::StrCat("offset ", bytes.end, " is outside of region ", extent.region));
   }
   int loss_count = 0;
+  Backoff backoff(environment_.runtime, kSlowRetry);
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
     const DecodedBytes result =
@@ -59,7 +60,7 @@ Task<Result<Buffer>> ExtentReader::read_sectors(Extent extent) {
                                              extent.offset, " of region ", extent.region));
     }
     layout = std::move(current_layout);
-    if (!is_first_attempt) co_await environment_.runtime.sleep_for(kRetryDelay);
+    if (!is_first_attempt) co_await backoff.wait_for_retry();
   }
 }
 

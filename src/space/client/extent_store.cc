@@ -1,10 +1,31 @@
 #include "space/client/extent_store.h"
 
-#include "space/client/data_cache.h"
+#include "runtime/batcher.h"
+#include "runtime/range_cache.h"
+#include "space/client/extent_reader.h"
 #include "space/client/extent_writer.h"
-#include "space/coalesced_task.h"
 
 namespace gyrefs::space {
+namespace {
+
+constexpr uint64_t kMaxPrefetchBytes = 32 * kMiB;
+
+RangeCache::Options get_cache_options(const Config& config) {
+  constexpr uint64_t kPartSize = 256 * kSectorPayloadSize;
+  static_assert(kPartSize + kPartSize / 2 <= ExtentReader::kMaxReadSize);
+  return {.capacity = config.data_cache_size,
+          .block_size = kSectorPayloadSize,
+          .part_size = kPartSize,
+          .idle_timeout = 20s};
+}
+
+Status validate_extent(const Extent& extent) {
+  constexpr uint64_t kMaxRegionSize = kMaxRowCount * kMaxShardCount * kSectorPayloadSize;
+  if (extent.offset <= kMaxRegionSize && extent.length <= kMaxRegionSize) return {};
+  return make_error(EIO, fmt::format("invalid extent: offset {}, length {}", extent.offset, extent.length));
+}
+
+}  // namespace
 
 struct ExtentStore::Components {
   Components(const Environment& parent, cluster::Membership& membership, rpc::RpcServer& server,
@@ -19,8 +40,10 @@ struct ExtentStore::Components {
         reserver(environment, membership, manager, health, pool, layouts),
         writer(environment, blocks, health, pool, reserver),
         reader(environment, manager, blocks, health, layouts),
-        cache(environment, reader),
-        reclamation(std::move(reclaim_space)),
+        cache(
+            environment, get_cache_options(environment.config),
+            [this](RegionId region, Range bytes) { return reader.read_sectors(make_extent(region, bytes)); }),
+        reclamation(environment, std::move(reclaim_space)),
         service(environment, server) {
     service.add_method(this, &Components::handle_return);
   }
@@ -30,7 +53,7 @@ struct ExtentStore::Components {
                                                      rpc::CallContext& /*context*/) {
     co_await pool.return_unused_space();
     if (request.is_short_of_space()) {
-      co_await reclamation.run();
+      CO_RETURN_IF_ERROR(co_await reclamation.submit());
       co_await pool.return_unused_space();
     }
     co_return proto::SpaceEmptyReply();
@@ -46,8 +69,9 @@ struct ExtentStore::Components {
   RegionReserver reserver;
   ExtentWriter writer;
   ExtentReader reader;
-  DataCache cache;
-  CoalescedTask reclamation;
+  // The sectors of an extent are immutable, so nothing is invalidated.
+  RangeCache cache;
+  Batcher<> reclamation;
   rpc::RpcService service;
 };
 
@@ -82,9 +106,16 @@ Task<> ExtentStore::release_regions() {
   co_await components_->pool.release_regions();
 }
 
-Task<Result<BufferList>> ExtentStore::read(Extent extent) { return components_->cache.read(extent); }
+Task<Result<BufferList>> ExtentStore::read(Extent extent) {
+  CO_RETURN_IF_ERROR(validate_extent(extent));
+  co_return co_await components_->cache.read(extent.region, get_byte_range(extent));
+}
 
-void ExtentStore::prefetch(Extent extent) { components_->cache.prefetch(extent); }
+void ExtentStore::prefetch(Extent extent) {
+  if (!validate_extent(extent).ok()) return;
+  const uint64_t limit = std::min(kMaxPrefetchBytes, components_->environment.config.data_cache_size / 2);
+  components_->cache.prefetch(extent.region, get_byte_range(extent), limit);
+}
 
 Task<> ExtentStore::free(std::vector<Extent> extents) {
   constexpr int kMaxBatchSize = 4096;

@@ -11,7 +11,8 @@ constexpr size_t kMaxBatchSize = 1024;
 }  // namespace
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
-    : manager_(manager), tasks_(environment.tasks) {}
+    : manager_(manager),
+      batcher_(environment, std::bind_front(&LayoutCache::send_lookups, this), kMaxBatchSize) {}
 
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
@@ -33,38 +34,25 @@ Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
 Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
   const auto lookup = std::make_shared<Lookup>();
   lookup->extent = extent;
-  // Lookups whose caller has given up would otherwise accumulate while there is no leader.
-  while (!queued_lookups_.empty() && queued_lookups_.front().use_count() == 1) queued_lookups_.pop_front();
-  queued_lookups_.push_back(lookup);
-  if (!std::exchange(is_sending_, true)) tasks_.spawn(send_lookups());
-  co_await lookup->finished.wait();
+  CO_RETURN_IF_ERROR(co_await batcher_.submit({}, lookup));
   co_return lookup->layout;
 }
 
-Task<> LayoutCache::send_lookups() {
-  while (!queued_lookups_.empty()) {
-    std::vector<std::shared_ptr<Lookup>> batch;
-    proto::SpaceLookupRequest request;
-    for (; !queued_lookups_.empty() && batch.size() < kMaxBatchSize; queued_lookups_.pop_front()) {
-      batch.push_back(queued_lookups_.front());
-      *request.add_extents() = encode_extent(batch.back()->extent);
-    }
-    const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
-    for (int index = 0; const std::shared_ptr<Lookup>& lookup : batch) {
-      if (index >= reply.results_size()) {
-        lookup->layout = make_error(EIO, "the lookup reply has too few results");
-      } else if (!reply.results(index).has_layout()) {
-        lookup->layout = make_error(ClusterError::kExtentFreed,
-                                    absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
-      } else {
-        lookup->layout = decode_layout(reply.results(index).layout());
-      }
-      if (lookup->layout.ok()) insert(*lookup->layout);
-      lookup->finished.set();
-      ++index;
-    }
+Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch) {
+  proto::SpaceLookupRequest request;
+  for (const auto& lookup : batch) *request.add_extents() = encode_extent(lookup->extent);
+  const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
+  if (std::cmp_less(reply.results_size(), batch.size()))
+    co_return make_error(EIO, "the lookup reply has too few results");
+  for (int index = 0; const auto& lookup : batch) {
+    const auto& result = reply.results(index++);
+    lookup->layout = result.has_layout()
+                         ? decode_layout(result.layout())
+                         : make_error(ClusterError::kExtentFreed,
+                                      absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
+    if (lookup->layout.ok()) insert(*lookup->layout);
   }
-  is_sending_ = false;
+  co_return Status();
 }
 
 }  // namespace gyrefs::space

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <map>
 
+#include "runtime/batcher.h"
 #include "space/region_layout.h"
 #include "space/space_client.h"
 
@@ -25,19 +25,16 @@ class LayoutCache {
   struct Lookup {
     Extent extent;
     Result<RegionLayout> layout;
-    Event finished;
   };
 
   void erase(RegionId id);
-  Task<> send_lookups();
+  Task<Status> send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch);
 
   SpaceClient& manager_;
   // Least recently used first.
   std::list<RegionLayout> layouts_;
   std::map<RegionId, std::list<RegionLayout>::iterator> positions_;
-  std::deque<std::shared_ptr<Lookup>> queued_lookups_;
-  bool is_sending_ = false;
-  TaskGroup tasks_;
+  Batcher<Lookup> batcher_;
 };
 
 }  // namespace gyrefs::space

@@ -39,7 +39,7 @@ ReservationService::ReservationService(const Environment& environment, cluster::
       placement_(placement),
       disk_watcher_(disk_watcher),
       widener_(widener),
-      reclamation_([this] { return reclaim_from_members(); }),
+      reclamation_(environment, [this] { return reclaim_from_members(); }),
       service_(environment, server) {
   service_.add_method(this, &ReservationService::handle_reserve);
   service_.add_method(this, &ReservationService::handle_release);
@@ -215,7 +215,7 @@ Task<Result<proto::SpaceReclaimReply>> ReservationService::handle_reclaim(
   bool is_incomplete = false;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
-    co_await reclamation_.run();
+    (co_await reclamation_.submit()).IgnoreError();
     if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
     is_incomplete |= is_reclamation_incomplete_;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "space/coalesced_task.h"
+#include "runtime/batcher.h"
 #include "space/repair/region_widener.h"
 #include "space/server/disk_watcher.h"
 
@@ -59,7 +59,7 @@ class ReservationService {
   uint64_t free_count_ = 0;
   // In the last round of reclamation, a member did not finish or awaited recovery.
   bool is_reclamation_incomplete_ = false;
-  CoalescedTask reclamation_;
+  Batcher<> reclamation_;
   rpc::RpcService service_;
 };
 

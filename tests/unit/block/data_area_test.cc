@@ -86,6 +86,7 @@ TEST_P(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
 
 TEST_P(DataAreaTest, SmallCacheIsCoherentWithWrites) {
   simulator_.get_config().block_server_cache_size = 16 * kSectorSize;
+  restart_server();
   std::string expected(48 * kSectorSize, '\0');
   for (int step = 0; step < 1000; ++step) {
     const uint64_t first = simulator_.get_random_below(40);

@@ -79,7 +79,7 @@ TEST_F(LateEffectTest, AppendThatOutlastsItsLeaseSucceedsAfterOneConfirmation) {
   const uint64_t confirmation_count = simulator_.get_counter_total("request_confirmation_count");
   observer_.get_process().pause();
   const auto offset = sender_.start(make_append("second"));
-  simulator_.run_for(cluster::LeaseTiming(simulator_.get_config()).request + 100ms);
+  simulator_.run_for(LeaseTiming(simulator_.get_config()).request + 100ms);
   observer_.get_process().resume();
   wait_until([&] { return offset->has_value(); });
   EXPECT_EQ((*offset)->value(), contents_.size() + 1);

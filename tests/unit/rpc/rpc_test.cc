@@ -62,16 +62,16 @@ TEST_P(RpcLaneTest, DetectsPausedPeer) {
   ASSERT_OK(run_call("first", {}, {.lane = GetParam()}));
   server_process.pause();
   const Duration delay = measure_failure(GetParam());
-  EXPECT_GE(delay, RpcClient::kPeerTimeout);
-  EXPECT_LE(delay, RpcClient::kPeerTimeout + 1s);
+  EXPECT_GE(delay, kPeerTimeout);
+  EXPECT_LE(delay, kPeerTimeout + 1s);
   server_process.resume();
   EXPECT_OK(run_call("again", {}, {.lane = GetParam()}));
 }
 
 TEST_P(RpcLaneTest, DetectsPowerLossAndReconnects) {
   simulator.schedule_after(10s, [&] { server_process.crash(CrashKind::kPowerLoss); });
-  EXPECT_LE(measure_failure(GetParam()), 11s + RpcClient::kPeerTimeout);
-  EXPECT_LE(measure_failure(GetParam()), RpcClient::kPeerTimeout);
+  EXPECT_LE(measure_failure(GetParam()), 11s + kPeerTimeout);
+  EXPECT_LE(measure_failure(GetParam()), kPeerTimeout);
   server_process.restart();
   EXPECT_OK(run_call("again", {}, {.lane = GetParam()}));
 }

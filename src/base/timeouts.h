@@ -1,0 +1,130 @@
+#pragma once
+
+#include <algorithm>
+#include <type_traits>
+
+#include "base/config.h"
+#include "base/guard.h"
+
+// Every duration that decides how long a failure can stall a call, and the proof that the defaults keep P5's
+// limit. An interval that only tunes one component is defined beside its code.
+namespace gyrefs::inline base {
+
+// Calls.
+
+// P5: no system call takes longer.
+constexpr Duration kMaxSystemCallDuration = 60s;
+// A request that arrives after the timeout of its system call gets this long, at most twice in one call.
+constexpr Duration kMaxGracePeriod = 2s;
+// A connection breaks after this time without any frame from the peer, which answers a ping each second.
+constexpr Duration kPeerTimeout = 4s;
+// A connection of the bulk lane also breaks after this time without a frame of its own.
+constexpr Duration kBulkStallTimeout = 30s;
+// An append or announcement bypasses a relay that has not answered after this time.
+constexpr Duration kRelayTimeout = 1s;
+
+// Block servers.
+
+// A request waits this long for the server's lease.
+constexpr Duration kAdmissionTimeout = 1s;
+// A restarted replica waits this long for unreachable peers before a majority suffices.
+constexpr Duration kCatchUpTimeout = 3s;
+// A disk with an operation that is this old counts as hung.
+constexpr Duration kHangTimeout = 20s;
+
+// Retries.
+
+// The bounds of the first and of the longest delay of a Backoff.
+struct RetrySchedule {
+  Duration initial_delay;
+  Duration max_delay;
+};
+
+// After a redirection or a conflict, which a handoff of a few round trips resolves.
+constexpr RetrySchedule kRedirectRetry{50us, 20ms};
+// While a peer is unreachable, restarts or refuses the request.
+constexpr RetrySchedule kPeerRetry{5ms, 500ms};
+// After a failure that takes a recovery or an administrator to end, and that is logged each time.
+constexpr RetrySchedule kSlowRetry{200ms, 2s};
+
+// Leases.
+
+// Returns how long a grantor must wait, on its own clock, for the end of a lease of `duration` on the
+// holder's clock. Covers a difference of 6% between the clock rates.
+constexpr Duration add_drift_margin(Duration duration) {
+  return std::is_constant_evaluated() || GYREFS_GUARD(drift_margin) ? duration + duration / 16 : duration;
+}
+
+// Returns a time that has passed on every other clock once `duration` has passed on this one.
+constexpr Duration subtract_drift_margin(Duration duration) { return duration - duration / 16; }
+
+// One kind of lease.
+struct LeasePeriod {
+  Duration duration;
+  Duration renewal_interval;
+
+  // Returns how long the grantor may hold a renewal, as a long poll, if the lease has `remaining_time` left.
+  Duration get_max_wait_time(Duration remaining_time) const {
+    return std::clamp(remaining_time - duration / 2, Duration::zero(), renewal_interval);
+  }
+};
+
+// The durations of the cluster protocols, which all scale with Config::lease_duration.
+struct LeaseTiming {
+  explicit LeaseTiming(const Config& config) : LeaseTiming(config.lease_duration) {}
+  constexpr explicit LeaseTiming(Duration lease_duration)
+      : node{lease_duration, lease_duration / 5},
+        disk{lease_duration / 2, lease_duration / 14},
+        leader{lease_duration / 3, lease_duration / 18},
+        request(lease_duration / 3),
+        cache_margin(lease_duration / 10),
+        disk_down_timeout(lease_duration * 3 / 10),
+        probe_timeout(lease_duration / 5),
+        watcher_timeout(2 * lease_duration),
+        retry_interval(lease_duration / 100) {}
+
+  // Returns the time without a renewal after which a member has missed one.
+  Duration get_silence_threshold() const { return node.renewal_interval * 3 / 2; }
+
+  LeasePeriod node;
+  LeasePeriod disk;
+  // The cluster manager's votes, and the upper bound of the lease of each manager member.
+  LeasePeriod leader;
+  // A metanode may apply a change without the sender's confirmation for this long after it was sent.
+  Duration request;
+  // A node stops using its lease this long before the end, to leave time for emptying the kernel's caches.
+  Duration cache_margin;
+  // DiskState::is_up is cleared after this time without a renewal.
+  Duration disk_down_timeout;
+  // A member that cannot reach a peer reports it after kMaxProbeFailureCount probes of this duration.
+  Duration probe_timeout;
+  // A member that answers its keepalives, but not an announcement within this time, is reported as stalled.
+  Duration watcher_timeout;
+  // The unit of the delays in an election.
+  Duration retry_interval;
+};
+
+constexpr int kMaxProbeFailureCount = 4;
+
+// The sum.
+
+// Returns the longest wait of a call for timeouts, if the leader, a node and a block server all fail, each at
+// the worst moment. The replay of the node's logs follows, and takes milliseconds to seconds.
+constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
+  const Duration election = add_drift_margin(timing.leader.duration);
+  // The leader arbitrates the report of an unreachable member in two further rounds of probes.
+  const Duration report =
+      std::max(kPeerTimeout + (kMaxProbeFailureCount + 2) * timing.probe_timeout, timing.watcher_timeout);
+  const Duration expulsion = add_drift_margin(timing.node.duration);
+  const Duration fence = add_drift_margin(timing.disk.duration);
+  const Duration disk_failover = kPeerTimeout + kAdmissionTimeout + kCatchUpTimeout;
+  return election + report + expulsion + fence + disk_failover;
+}
+
+// 3.5 + 20 + 10.6 + 5.3 + 8 = 47.5 s. So a call outlasts such a recovery, and otherwise fails within 55 + 4
+// s.
+static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) < kDefaultOperationTimeout);
+static_assert(kDefaultOperationTimeout + 2 * kMaxGracePeriod < kMaxSystemCallDuration);
+static_assert(kHangTimeout < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);
+
+}  // namespace gyrefs::inline base
