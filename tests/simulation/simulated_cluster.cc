@@ -4,6 +4,7 @@
 #include "block/server/block_server.h"
 #include "cluster/block_server_role.h"
 #include "manager/manager_role.h"
+#include "space/mover/copy_service.h"
 
 namespace gyrefs {
 namespace {
@@ -19,6 +20,7 @@ Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk
   const Environment environment{base.runtime, base.tasks,  config,
                                 base.metrics, base.logger, base.disk_directory};
   const auto server = create_server(process, config.block_servers[config_index].address.port);
+  space::CopyService copy_service(environment, *server);
   const Status status = co_await cluster::run_block_server(environment, *server, disk, config_index);
   environment.logger.error("stopped: {}", status.ToString());
   environment.count_event("block_server_exit_count");

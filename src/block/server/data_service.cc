@@ -1,15 +1,10 @@
 #include "block/server/data_service.h"
 
+#include "base/timeouts.h"
 #include "block/client/block_client.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
-namespace {
-
-// The leader grants a region while it allocates the shards, so a node's first write may arrive before that.
-constexpr Duration kAllocationTimeout = 2s;
-
-}  // namespace
 
 DataService::DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
                          const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards)
@@ -19,13 +14,15 @@ DataService::DataService(const Environment& environment, rpc::RpcServer& server,
       store_(store),
       access_(access),
       shards_(shards),
-      cache_(environment, store.get_sector_log()),
-      tasks_(environment.tasks),
+      cache_(environment,
+             {.capacity = environment.config.block_server_cache_size,
+              .zero_copy_read_count = kZeroCopyReadCount},
+             [this](uint64_t, Range range) { return read_from_disk(range); }),
+      syncs_(environment, std::bind_front(&DataService::sync_disk, this)),
       service_(environment, server) {
   service_.add_method(this, &DataService::write_rows);
   service_.add_method(this, &DataService::read_rows);
   service_.add_method(this, &DataService::probe_disk);
-  tasks_.spawn(run_syncs());
 }
 
 Range DataService::get_byte_range(const ShardRun& run) const {
@@ -102,10 +99,10 @@ Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer d
   if (is_logged) co_await store_.flush();
   const std::vector<Status> statuses = co_await collect_all(environment_.runtime, std::move(writes));
   permit.reset();
-  for (const ShardRun& run : runs) cache_.invalidate(get_byte_range(run));
+  for (const ShardRun& run : runs) cache_.invalidate(0, get_byte_range(run));
   for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   if (is_logged) co_return Status();
-  co_return co_await wait_for_sync();
+  co_return co_await syncs_.submit();
 }
 
 Task<Result<proto::SectorsReply>> DataService::read_rows(const proto::ReadRowsRequest& request,
@@ -141,9 +138,9 @@ Task<Result<proto::SectorsReply>> DataService::read_rows(const proto::ReadRowsRe
 }
 
 Task<Result<BufferList>> DataService::read_run(ShardRun run, bool use_cache) {
-  if (use_cache) co_return co_await cache_.read(get_byte_range(run));
-  CO_ASSIGN_OR_RETURN(Buffer sectors, co_await cache_.read_uncached(get_byte_range(run)));
-  co_return BufferList{std::move(sectors)};
+  if (use_cache) co_return co_await cache_.read(0, get_byte_range(run));
+  CO_ASSIGN_OR_RETURN(RangeCache::Blocks sectors, co_await read_from_disk(get_byte_range(run)));
+  co_return BufferList{std::move(sectors.data)};
 }
 
 Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,
@@ -153,23 +150,16 @@ Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDi
   co_return reply;
 }
 
-Task<Status> DataService::wait_for_sync() {
-  if (!next_sync_) next_sync_ = std::make_shared<Event>();
-  const std::shared_ptr<Event> finished = next_sync_;
-  sync_requested_.notify_all();
-  co_await finished->wait();
-  co_return disk_.get_failure();
+Task<Result<RangeCache::Blocks>> DataService::read_from_disk(Range range) {
+  const Semaphore::Permit permit = co_await read_budget_.acquire(range.get_length());
+  environment_.metrics.get_counter("data_area_read_bytes") += range.get_length();
+  CO_ASSIGN_OR_RETURN(Buffer sectors, co_await store_.get_sector_log().read(range.begin, range.get_length()));
+  co_return RangeCache::Blocks{std::move(sectors)};
 }
 
-Task<> DataService::run_syncs() {
-  while (true) {
-    while (!next_sync_) co_await sync_requested_.wait();
-    const std::shared_ptr<Event> finished = std::exchange(next_sync_, nullptr);
-    // The waiters get a failure from the disk, which retains it.
-    (co_await disk_.sync()).IgnoreError();
-    environment_.count_event("data_area_sync_count");
-    finished->set();
-  }
+Task<Status> DataService::sync_disk(std::monostate, const Batcher<>::Batch&) {
+  environment_.count_event("data_area_sync_count");
+  co_return co_await disk_.sync();
 }
 
 }  // namespace gyrefs::block

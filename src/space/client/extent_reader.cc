@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
+#include "runtime/backoff.h"
 #include "space/client/hedged_read.h"
 #include "space/client/shard_io.h"
 #include "space/filler_payload.h"
@@ -10,7 +11,6 @@
 namespace gyrefs::space {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
 // The cached layout is tried again if the space manager takes longer, since a disk may have come back.
 constexpr Duration kRefetchTimeout = 1s;
 // One attempt can see a shard before its repair and another one after a later failure.
@@ -61,27 +61,28 @@ Task<DecodedBytes> ExtentReader::read_layout(const RegionLayout& layout, const E
   co_return result;
 }
 
-Task<Result<PayloadBytes>> ExtentReader::read_sectors(Extent extent) {
+Task<Result<RangeCache::Blocks>> ExtentReader::read_sectors(Extent extent) {
   const Range bytes = round_to_sectors(get_byte_range(extent));
   CO_ASSIGN_OR_RETURN(RegionLayout layout, co_await layouts_.get(extent));
   if (!layout.packing && !stores_extent(layout, extent)) {
     co_return make_error(EIO, absl::StrCat("offset ", bytes.end, " is outside of region ", extent.region));
   }
   int loss_count = 0;
+  Backoff backoff(environment_.runtime, kSlowRetry);
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const DecodedBytes result = co_await read_layout(layout, extent, bytes, is_first_attempt);
     if (!result.data.is_empty() && (!GYREFS_GUARD(filler) || !contains_filler(result.data))) {
       if (result.invalid_shards.any()) {
         report_corruption(extent, layout, is_first_attempt ? result.invalid_shards : ShardSet());
       }
-      co_return PayloadBytes{result.data, list_holes(layout, bytes)};
+      co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
     }
     environment_.count_event("probe_space_read_retried");
     auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
     if (!fetched) continue;
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
     // The extent is live in this layout, so the bytes that look like filler are file data.
-    if (!result.data.is_empty() && current_layout == layout) co_return PayloadBytes{result.data, list_holes(layout, bytes)};
+    if (!result.data.is_empty() && current_layout == layout) co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
     if (!stores_extent(current_layout, extent)) {
       co_return make_error(EIO, absl::StrCat("region ", extent.region, " does not store offset ", extent.offset));
     }
@@ -92,7 +93,7 @@ Task<Result<PayloadBytes>> ExtentReader::read_sectors(Extent extent) {
                                              extent.offset, " of region ", extent.region));
     }
     layout = std::move(current_layout);
-    if (!is_first_attempt) co_await environment_.runtime.sleep_for(kRetryDelay);
+    if (!is_first_attempt) co_await backoff.wait_for_retry();
   }
 }
 

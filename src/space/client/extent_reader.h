@@ -1,17 +1,11 @@
 #pragma once
 
+#include "runtime/range_cache.h"
 #include "runtime/rate_limited_log.h"
 #include "space/client/layout_cache.h"
 #include "space/disk_health.h"
 
 namespace gyrefs::space {
-
-// The bytes of whole sector payloads of a region.
-struct PayloadBytes {
-  Buffer data;
-  // The freed parts that a compacted layout does not store. `data` has zeros there.
-  std::vector<Range> holes{};
-};
 
 // Reads from the disks until the result is certain, and reports invalid sectors for repair.
 class ExtentReader {
@@ -22,7 +16,8 @@ class ExtentReader {
                DiskHealth& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
-  Task<Result<PayloadBytes>> read_sectors(Extent extent);
+  // The holes are freed bytes that a compacted layout does not store.
+  Task<Result<RangeCache::Blocks>> read_sectors(Extent extent);
 
  private:
   // One attempt to read the payloads `bytes`. The data is empty unless `layout` stores all of `extent`.

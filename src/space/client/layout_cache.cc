@@ -17,7 +17,8 @@ size_t get_weight(const RegionLayout& layout) {
 }  // namespace
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
-    : manager_(manager), tasks_(environment.tasks) {}
+    : manager_(manager),
+      batcher_(environment, std::bind_front(&LayoutCache::send_lookups, this), kMaxBatchSize) {}
 
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
@@ -43,38 +44,28 @@ Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
 Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
   const auto lookup = std::make_shared<Lookup>();
   lookup->extent = extent;
-  // Lookups whose caller has given up would otherwise accumulate while there is no leader.
-  while (!queued_lookups_.empty() && queued_lookups_.front().use_count() == 1) queued_lookups_.pop_front();
-  queued_lookups_.push_back(lookup);
-  if (!std::exchange(is_sending_, true)) tasks_.spawn(send_lookups());
-  co_await lookup->finished.wait();
+  CO_RETURN_IF_ERROR(co_await batcher_.submit({}, lookup));
   co_return lookup->layout;
 }
 
-Task<> LayoutCache::send_lookups() {
-  while (!queued_lookups_.empty()) {
-    std::vector<std::shared_ptr<Lookup>> batch;
+Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch) {
+  for (auto lookup = batch.begin(); lookup != batch.end();) {
     proto::SpaceLookupRequest request;
-    for (; !queued_lookups_.empty() && batch.size() < kMaxBatchSize; queued_lookups_.pop_front()) {
-      batch.push_back(queued_lookups_.front());
-      *request.add_extents() = encode_extent(batch.back()->extent);
-    }
+    for (auto next = lookup; next != batch.end(); ++next) *request.add_extents() = encode_extent((*next)->extent);
     const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
-    const size_t result_count = std::min<size_t>(reply.results_size(), batch.size());
-    queued_lookups_.insert(queued_lookups_.begin(), batch.begin() + result_count, batch.end());
+    if (reply.results().empty() || reply.results_size() > batch.end() - lookup) {
+      co_return make_error(EIO, absl::StrCat("the lookup reply has ", reply.results_size(), " results"));
+    }
     std::map<RegionId, Result<RegionLayout>> layouts;
-    for (size_t index = 0; index < result_count; ++index) {
-      const proto::SpaceLookupResult& result = reply.results(index);
-      Lookup& lookup = *batch[index];
-      if (result.has_layout()) layouts[lookup.extent.region] = decode_layout(result.layout());
-      lookup.layout = result.is_live() ? layouts[lookup.extent.region]
-                                       : make_error(ClusterError::kExtentFreed,
-                                                    absl::StrCat("extent of region ", lookup.extent.region, " is freed"));
-      if (lookup.layout.ok()) insert(*lookup.layout);
-      lookup.finished.set();
+    for (const proto::SpaceLookupResult& result : reply.results()) {
+      auto& [extent, layout] = **lookup++;
+      if (result.has_layout()) layouts[extent.region] = decode_layout(result.layout());
+      layout = result.is_live() ? layouts[extent.region]
+                                : make_error(ClusterError::kExtentFreed, absl::StrCat("extent of region ", extent.region, " is freed"));
+      if (layout.ok()) insert(*layout);
     }
   }
-  is_sending_ = false;
+  co_return Status();
 }
 
 }  // namespace gyrefs::space

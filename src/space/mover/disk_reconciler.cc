@@ -1,6 +1,6 @@
 #include "space/mover/disk_reconciler.h"
 
-#include "block/backoff.h"
+#include "runtime/backoff.h"
 
 namespace gyrefs::space {
 
@@ -20,12 +20,12 @@ Task<> DiskReconciler::watch_disks() {
 }
 
 Task<> DiskReconciler::reconcile_until_done(DiskId disk) {
-  for (block::BlockRetryBackoff backoff; needs_reconciliation(disk);) {
+  for (Backoff backoff(context_.environment.runtime, kPeerRetry); needs_reconciliation(disk);) {
     const uint64_t boot_id = context_.get_view().disks[disk].boot_id;
     if ((co_await reconcile_disk(disk, boot_id)).ok()) {
       reconciled_boot_ids_[disk] = boot_id;
     } else {
-      co_await context_.environment.runtime.sleep_for(backoff.take_delay());
+      co_await backoff.wait_for_retry();
     }
   }
   busy_disks_.erase(disk);

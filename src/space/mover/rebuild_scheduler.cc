@@ -1,12 +1,12 @@
 #include "space/mover/rebuild_scheduler.h"
 
+#include "runtime/backoff.h"
 #include "space/space_client.h"
 
 namespace gyrefs::space {
 namespace {
 
-constexpr Duration kMinRebuildPassInterval = 500ms;
-constexpr Duration kMaxRebuildPassInterval = 16s;
+constexpr RetrySchedule kRebuildPassRetry{500ms, 16s};
 // After a restart only recent regions are unverified. So a pass takes the ids in windows from the highest
 // down, each of which is this many times as long as the last.
 constexpr uint64_t kFirstWindowLength = 4096;
@@ -30,21 +30,20 @@ ShardTotals RebuildScheduler::get_degraded_totals(DiskId disk) const {
 
 Task<> RebuildScheduler::run_passes() {
   DiskWatcher& watcher = context_.disk_watcher;
-  for (Duration interval = kMinRebuildPassInterval;;) {
+  for (Backoff backoff(context_.environment.runtime, kRebuildPassRetry);;) {
     const uint64_t change_count = watcher.get_change_count();
+    const auto wait_for_change = [&](Duration timeout) {
+      return watcher.get_change_condition().wait_until(change_count == watcher.get_change_count() ? context_.get_time() + timeout : TimePoint::min());
+    };
     const TimePoint start_time = context_.get_time();
     has_progressed_ = false;
     if (has_work()) co_await run_pass();
-    while (has_jobs() && change_count == watcher.get_change_count()) {
-      co_await watcher.get_change_condition().wait_until(context_.get_time() + kMinRebuildPassInterval);
-    }
-    if (has_progressed_ || change_count != watcher.get_change_count()) interval = kMinRebuildPassInterval;
-    if (change_count != watcher.get_change_count()) continue;
+    while (has_jobs() && change_count == watcher.get_change_count()) co_await wait_for_change(kRebuildPassRetry.initial_delay);
     // Passes that achieve nothing take at most half of the time.
-    const Duration delay = std::max(interval, has_progressed_ ? 0s : context_.get_time() - start_time);
-    const bool is_changed =
-        co_await watcher.get_change_condition().wait_until(context_.get_time() + (has_work() ? delay : kMaxRebuildPassInterval));
-    interval = is_changed ? kMinRebuildPassInterval : std::min(2 * interval, kMaxRebuildPassInterval);
+    const Duration min_delay = has_progressed_ ? 0s : context_.get_time() - start_time;
+    if (has_progressed_) backoff.reset();
+    co_await wait_for_change(std::max(backoff.take_delay(), min_delay));
+    if (change_count != watcher.get_change_count()) backoff.reset();
   }
 }
 
