@@ -4,3 +4,8 @@ target_link_libraries(rpc_benchmark PRIVATE gyrefs_rpc)
 
 add_executable(metanode_benchmark metanode_benchmark.cc)
 target_link_libraries(metanode_benchmark PRIVATE gyrefs_cli)
+
+add_executable(space_benchmark space_benchmark.cc)
+target_link_libraries(space_benchmark PRIVATE gyrefs_cli)
+
+add_library(turn_timer MODULE turn_timer.cc)

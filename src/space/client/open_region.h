@@ -9,6 +9,15 @@
 
 namespace gyrefs::space {
 
+// Returns the extent of a write of `bytes`. It keeps only a short padding, because compaction copies it like data.
+inline Extent make_written_extent(const RegionLayout& layout, Range bytes) {
+  constexpr uint64_t kMinLengthPerPaddingByte = 8;
+  Extent extent = make_extent(layout.id, bytes);
+  const uint64_t padding = layout.get_bytes(layout.get_rows(bytes)).end - bytes.end;
+  if (padding * kMinLengthPerPaddingByte <= extent.length) extent.padding = padding;
+  return extent;
+}
+
 // A region that this node has reserved and not finally released.
 struct OpenRegion {
   uint64_t get_unused_bytes() const { return layout.get_bytes({next_row, layout.row_count}).get_length(); }

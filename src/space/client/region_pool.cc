@@ -8,8 +8,6 @@ namespace {
 
 // The unit in which a write is encoded and sent. A remainder of up to half of it joins the last piece.
 constexpr uint64_t kPieceSize = 1 * kMiB;
-// An extent keeps its padding only if it is this many times as long, because compaction copies the padding.
-constexpr uint64_t kMinLengthPerPaddingByte = 8;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRegionIdleTimeout = 10s;
 
@@ -56,10 +54,7 @@ Allocation RegionPool::allocate(uint64_t size) {
   unused_bytes_ -= layout.get_bytes(rows).get_length();
   record_use();
   if (region->get_unused_bytes() == 0) retire_region(*region);
-  Extent extent = make_extent(layout.id, bytes);
-  const uint64_t padding = layout.get_bytes(rows).end - bytes.end;
-  if (padding * kMinLengthPerPaddingByte <= extent.length) extent.padding = padding;
-  return {region, extent};
+  return {region, make_written_extent(layout, bytes)};
 }
 
 void RegionPool::commit(const Extent& extent) {

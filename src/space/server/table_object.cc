@@ -6,8 +6,10 @@
 namespace gyrefs::space {
 namespace {
 
-// Reading or changing this many entries takes a few milliseconds of one event loop turn.
-constexpr size_t kStepEntryCount = 4096;
+// Reading or changing this many entries takes a few milliseconds.
+constexpr size_t kStepEntryCount = 1024;
+// Unlike a yield, a sleep lets the event loop end its turn and poll.
+constexpr Duration kStepInterval = 1us;
 constexpr size_t kFirstStepEntryCount = 16;
 
 }  // namespace
@@ -97,7 +99,7 @@ Task<> TableObject::run_transactions() {
     logged_transactions_.push_back({applied_change_count_ + 1, object_.get_last_position()});
     applied_change_count_ = change_count;
     transaction_applied_.notify_all();
-    co_await environment_.runtime.yield();
+    co_await environment_.runtime.sleep_for(kStepInterval);
   }
 }
 
@@ -112,7 +114,7 @@ Task<Result<std::vector<storage::ObjectEntry>>> TableObject::read_entries(std::s
   const Mutex::Permit permit = co_await object_.lock();
   if (read_entry_count_ >= kStepEntryCount) {
     read_entry_count_ = 0;
-    co_await environment_.runtime.yield();
+    co_await environment_.runtime.sleep_for(kStepInterval);
   }
   // The object lacks the changes of the failed transaction.
   CO_RETURN_IF_ERROR(failure_);

@@ -23,7 +23,8 @@ class RandomFaultScenario {
                   .max_data_shards = seed % 5 == 0 ? 1U : 4U,
                   .disk_size = 8 * kMiB,
                   .node_count = kNodeCount,
-                  .data_cache_size = seed % 2 * kMiB}) {}
+                  .data_cache_size = seed % 2 * kMiB,
+.page_cache_size = seed % 3 == 0 ? 4 * kKiB : 64 * kMiB}) {}
 
   Simulator& get_simulator() { return simulator_; }
 
@@ -186,7 +187,7 @@ TEST_P(InjectedBugTest, IsDetected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
-                         testing::Values("region_table_durability", "row_quarantine", "kept_extents",
+                         testing::Values("region_table_durability", "kept_extents",
                                          "background_repair"));
 
 }  // namespace

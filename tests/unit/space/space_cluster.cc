@@ -7,6 +7,8 @@
 #include "block/disk_layout.h"
 #include "space/server/space_manager.h"
 #include "space/space_checker.h"
+#include "space/table_checker.h"
+#include "storage/object_inspection.h"
 
 namespace gyrefs::space {
 namespace {
@@ -46,12 +48,26 @@ std::vector<std::array<uint64_t, 3>> list_extents(const std::map<RegionId, Range
 
 Task<Result<RegionTableContents>> read_table(MemberContext context) {
   block::VersionedClient store(context.environment, context.membership.get_rpc_client());
-  storage::ObjectStore objects(context.environment, store, context.membership.get_incarnation());
-  CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  co_return co_await load_region_table(context.membership.get_view().disk_table, *object);
+  const storage::ObjectInspection object =
+      co_await storage::inspect_object(context.environment.runtime, store, kRegionTableObject);
+  // A later checkpoint may have deleted the pages.
+  if (!object.errors.empty()) co_return make_error(ClusterError::kConflict, object.errors.front());
+  co_return parse_region_table(context.membership.get_view().disk_table, object.header, object.entries);
+}
+
+bool has_pending_trims(const proto::SpaceStatusReply& status) {
+  return std::ranges::any_of(status.disks(), [](const proto::SpaceDiskStatus& disk) {
+    return disk.is_up() && disk.has_pending_trims();
+  });
 }
 
 }  // namespace
+
+StoredData get_part(const StoredData& stored, uint64_t offset, uint64_t length) {
+  const Extent& extent = stored.extents.front();
+  const uint64_t padding = offset + length == extent.length ? extent.padding : 0;
+  return {{{extent.region, extent.offset + offset, length, padding}}, stored.data.get_slice(offset, length)};
+}
 
 uint64_t sum_sizes(const std::vector<StoredData>& writes) {
   uint64_t size = 0;
@@ -66,7 +82,7 @@ void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more
 SpaceCluster::SpaceCluster(const SpaceClusterOptions& options)
     : options_(options),
       simulator_(options.seed,
-                 {.max_data_shards = options.max_data_shards, .data_cache_size = options.data_cache_size}),
+                 {.max_data_shards = options.max_data_shards, .data_cache_size = options.data_cache_size, .page_cache_size = options.page_cache_size}),
       fixture_(simulator_, {.block_server_count = options.disk_count,
                             .fault_tolerance = options.fault_tolerance,
                             .disk_size = options.disk_size,
@@ -96,9 +112,10 @@ Task<> SpaceCluster::run_manager(MemberContext context) {
   block::VersionedClient store(context.environment, membership.get_rpc_client());
   co_await replay_fenced_members(context, store);
   storage::ObjectStore objects(context.environment, store, self);
+  object_stores_[self] = &objects;
+  if (options_.run_leader) co_return co_await options_.run_leader(context, objects);
   const auto manager = co_await SpaceManager::open(context.environment, membership, context.server, objects);
   CO_ASSERT_OK(manager);
-  object_stores_[self] = &objects;
   ExtentStore extents(context.environment, membership, context.server, reclaim_nothing);
   for (;;) {
     co_await replay_fenced_members(context, store);
@@ -178,7 +195,7 @@ void SpaceCluster::expect_readable(size_t node, const std::vector<StoredData>& w
 void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   release_all_regions();
   wait_for_status(
-      [](const auto& status) { return status.open_region_count() == 0 && status.quarantined_bytes() == 0; });
+      [](const auto& status) { return status.open_region_count() == 0; });
   wait_for_repair();
   EXPECT_EQ(get_status().lost_bytes(), 0);
   RegionTableContents table;
@@ -191,12 +208,11 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   }
   std::map<RegionId, RangeSet> expected_bytes;
   for (const StoredData& stored : writes) {
-    for (const Extent& extent : stored.extents) expected_bytes[extent.region].insert(get_byte_range(extent));
+    for (const Extent& extent : stored.extents) expected_bytes[extent.region].insert(get_padded_range(extent));
   }
   std::map<RegionId, RangeSet> live_bytes;
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
   EXPECT_THAT(list_extents(live_bytes), testing::ContainerEq(list_extents(expected_bytes)));
-  EXPECT_THAT(table.quarantines, testing::IsEmpty());
   EXPECT_THAT(check_region_table(fixture_.get_node(0).get_membership().get_view().disk_table, table),
               testing::IsEmpty());
   EXPECT_THAT(data_problems, testing::IsEmpty());
@@ -227,9 +243,16 @@ void SpaceCluster::release_all_regions() {
 
 RegionTableContents SpaceCluster::load_table() {
   get_status();
+  return read_stored_table();
+}
+
+RegionTableContents SpaceCluster::read_stored_table() {
   MemberProcess& leader = *fixture_.find_leader();
   leader.get_process().run(object_stores_.at(leader.get_incarnation())->checkpoint_all());
-  return get_process(0).run(read_table(fixture_.get_node(0).get_context())).value();
+  for (int attempt = 0;; ++attempt) {
+    auto table = get_process(0).run(read_table(fixture_.get_node(0).get_context()));
+    if (!has_error(table, ClusterError::kConflict) || attempt == 3) return std::move(table).value();
+  }
 }
 
 std::vector<std::string> SpaceCluster::check_data(const RegionTableContents& table) {

@@ -19,6 +19,10 @@ struct SpaceClusterOptions {
   // Small by default, so that reads reach the disks.
   uint64_t data_cache_size = 0;
   std::function<void(DiskId, BlockServerConfig&)> configure_block_server;
+  // Also bounds the leader's cache of regions.
+  uint64_t page_cache_size = 64 * kMiB;
+  // If set, each leader runs it in place of the SpaceManager and the recovery of nodes.
+  std::function<Task<>(MemberContext, storage::ObjectStore&)> run_leader;
 };
 
 // A write whose extents are committed.
@@ -27,6 +31,8 @@ struct StoredData {
   Buffer data;
 };
 
+// Returns `length` bytes at `offset` of a write that has one extent.
+StoredData get_part(const StoredData& stored, uint64_t offset, uint64_t length);
 uint64_t sum_sizes(const std::vector<StoredData>& writes);
 void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more);
 
@@ -66,8 +72,13 @@ class SpaceCluster {
   }
   void wait_for_status(const std::function<bool(const proto::SpaceStatusReply&)>& predicate);
   void wait_for_repair();
+  // Each block server that is up must have exactly the live rows of `table` allocated.
+  void expect_exact_allocation(const RegionTableContents& table);
   void release_all_regions();
+  // Returns the table after all changes so far.
   RegionTableContents load_table();
+  // The same without a request to the SpaceManager.
+  RegionTableContents read_stored_table();
   std::vector<std::string> check_data(const RegionTableContents& table);
   // Restarts a block server with `contents` in place of those of its disk.
   void replace_disk(DiskId disk, SimulatedDisk::Snapshot contents = {});

@@ -15,12 +15,11 @@ inline Buffer make_random_data(uint64_t seed, size_t size) {
   return Buffer::copy_from({reinterpret_cast<const char*>(words.data()), size});
 }
 
-// Shard i is on disk i, and starts at `base_sector`.
-inline RegionLayout make_layout(uint32_t data_shard_count, uint32_t parity_shard_count, RegionId id = 7,
-                                int64_t base_sector = 0) {
+// Shard i is on disk i.
+inline RegionLayout make_layout(uint32_t data_shard_count, uint32_t parity_shard_count, RegionId id = 7) {
   RegionLayout layout{.id = id, .row_count = 100, .data_shard_count = data_shard_count, .checksum_seed = 99};
   for (DiskId disk = 0; disk < data_shard_count + parity_shard_count; ++disk) {
-    layout.shards.push_back({disk, base_sector, 0});
+    layout.shards.push_back({.disk = disk});
   }
   return layout;
 }
