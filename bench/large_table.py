@@ -33,10 +33,10 @@ class SparseCluster:
     def start(self) -> None:
         os.environ["TURN_TIMER_PATH"] = str(self.turn_path)
         os.environ["LD_PRELOAD"] = str(self.options.build_directory / "libturn_timer.so")
-        (self.directory / "disks").mkdir()
+        (self.directory / "disk").mkdir()
         disk_size = self.options.disk_tebibytes * TIB
         for index in range(self.options.block_servers):
-            with open(self.directory / f"disks/block-server-{index}.img", "wb") as disk:
+            with open(self.directory / f"disk/block-server-{index}.img", "wb") as disk:
                 disk.truncate(disk_size)
         run_command(self.binary, "cluster", "up", self.directory, "--nodes=1", f"--disk-size={disk_size}",
                     f"--block-servers={self.options.block_servers}", "--set=scrub_interval=0s")
