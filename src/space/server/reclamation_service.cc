@@ -22,7 +22,7 @@ ReclamationService::ReclamationService(const Environment& environment, cluster::
       placement_(placement),
       usage_(usage),
       releases_(releases),
-      reclamation_([this] { return reclaim_from_members(); }),
+      reclamation_(environment, [this] { return reclaim_from_members(); }),
       service_(environment, server) {
   service_.add_method(this, &ReclamationService::handle_reclaim);
 }
@@ -38,7 +38,7 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   bool is_incomplete = false;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
-    co_await reclamation_.run();
+    CO_RETURN_IF_ERROR(co_await reclamation_.submit());
     if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
     is_incomplete |= is_reclamation_incomplete_;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "space/coalesced_task.h"
+#include "runtime/batcher.h"
 #include "space/server/release_service.h"
 
 namespace gyrefs::space {
@@ -29,7 +29,7 @@ class ReclamationService {
   const ReleaseService& releases_;
   // In the last round of reclamation, a member did not finish or awaited recovery.
   bool is_reclamation_incomplete_ = false;
-  CoalescedTask reclamation_;
+  Batcher<> reclamation_;
   rpc::RpcService service_;
 };
 
