@@ -8,10 +8,6 @@
 namespace gyrefs::space {
 namespace {
 
-proto::SpaceExtent encode_padded_extent(const Extent& extent) {
-  return encode_extent(make_extent(extent.region, get_padded_range(extent)));
-}
-
 constexpr uint64_t kMaxPrefetchBytes = 32 * kMiB;
 
 RangeCache::Options get_cache_options(const Config& config) {
@@ -27,6 +23,10 @@ Status validate_extent(const Extent& extent) {
   constexpr uint64_t kMaxRegionSize = kMaxRowCount * kMaxShardCount * kSectorPayloadSize;
   if (extent.offset <= kMaxRegionSize && extent.length <= kMaxRegionSize) return {};
   return make_error(EIO, fmt::format("invalid extent: offset {}, length {}", extent.offset, extent.length));
+}
+
+proto::SpaceExtent encode_padded_extent(const Extent& extent) {
+  return encode_extent(make_extent(extent.region, get_padded_range(extent)));
 }
 
 }  // namespace

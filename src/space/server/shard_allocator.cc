@@ -1,12 +1,11 @@
 #include "space/server/shard_allocator.h"
 
 #include "base/invariant.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::space {
 namespace {
-
-constexpr Duration kAllocationRetryDelay = 100ms;
 
 // Adds the live rows of the shard that `region` has on `disk`, if there are any.
 void add_live_shard(const Region& region, DiskId disk, std::vector<block::ShardRows>& shards) {
@@ -62,7 +61,7 @@ Task<Status> ShardAllocator::allocate_shard(RegionHandle region, size_t shard_in
 
 Task<> ShardAllocator::allocate_queued_regions(DiskId disk) {
   std::deque<RegionHandle>& queue = queues_.at(disk);
-  for (;;) {
+  for (Backoff backoff(environment_.runtime, kPeerRetry);;) {
     std::erase_if(queue, [](const RegionHandle& region) { return !region->is_open(); });
     if (queue.empty()) break;
     const size_t count = std::min<size_t>(queue.size(), block::kMaxShardsPerCall);
@@ -73,8 +72,9 @@ Task<> ShardAllocator::allocate_queued_regions(DiskId disk) {
     };
     if (view_.disks[disk].is_up && (co_await allocate_on_disk(disk, std::move(list_shards))).ok()) {
       queue.erase(queue.begin(), queue.begin() + count);
+      backoff.reset();
     } else {
-      co_await environment_.runtime.sleep_for(kAllocationRetryDelay);
+      co_await backoff.wait_for_retry();
     }
   }
   queues_.erase(disk);
