@@ -28,6 +28,19 @@ authentication.
 Gauges are callbacks that run at a scrape. Stored values would be outdated exactly when they matter: a lease margin
 that is set at each renewal never falls when renewals stop.
 
+## The text format
+
+The format was first written by hand, in 98 lines. prometheus-cpp's core library now serializes it: the conversion fills its
+`MetricFamily` structures on the event loop, so it needs neither the library's registry nor a thread. Samples are now doubles,
+which is what Prometheus stores anyway. The library does not validate UTF-8, so label values still pass through the JSON library.
+
+Two parts stay as they were:
+
+| Part | Why the library's version was not taken (from reading it; not measured) |
+|---|---|
+| The HTTP endpoint, on Boost.Beast | `Exposer` starts civetweb's threads. Each scrape would wait for the event loop from there, which deadlocks at shutdown unless it gets a timeout of its own, and a few idle connections occupy all workers. |
+| `Histogram`, 35 lines | `gyrefs stats` prints percentiles with an error of 1/8, which takes about 250 buckets. The library has no percentile, and searches its bounds for each request. Ours indexes by the leading bits. |
+
 ## Waiters
 
 The token servers already listed their waiters, but that misses the commonest stall. A `stat` or an `open` of a file

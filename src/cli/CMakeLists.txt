@@ -1,8 +1,9 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 add_gyrefs_library(cli gyrefs_bench gyrefs_fsck gyrefs_fuse gyrefs_manager absl::cleanup CLI11::CLI11
-                   nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+                   nlohmann_json::nlohmann_json PkgConfig::prometheus tomlplusplus::tomlplusplus)
 
 add_executable(gyrefs main.cc)
 target_compile_definitions(gyrefs PRIVATE GYREFS_VERSION="${PROJECT_VERSION}")

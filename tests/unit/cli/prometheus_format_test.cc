@@ -9,10 +9,10 @@ using testing::HasSubstr;
 
 TEST(PrometheusFormatTest, EscapesNamesAndLabelValues) {
   Metrics metrics;
-  metrics.get_counter("odd name-1_count") = UINT64_MAX;
+  metrics.get_counter("odd name-1_count") = 1000 * kGiB * kKiB;
   EXPECT_EQ(format_prometheus_metrics(metrics, {{"process", "a\"b\\c\nd\xffé"}}),
             "# TYPE gyrefs_odd_name_1_total counter\n"
-            "gyrefs_odd_name_1_total{process=\"a\\\"b\\\\c\\nd\uFFFDé\"} 18446744073709551615\n");
+            "gyrefs_odd_name_1_total{process=\"a\\\"b\\\\c\\nd\uFFFDé\"} 1099511627776000\n");
 }
 
 TEST(PrometheusFormatTest, GroupsTheSamplesOfAFamily) {
@@ -24,7 +24,7 @@ TEST(PrometheusFormatTest, GroupsTheSamplesOfAFamily) {
   });
   EXPECT_EQ(format_prometheus_metrics(metrics, {}),
             "# TYPE gyrefs_up gauge\ngyrefs_up{disk=\"a\"} 1\ngyrefs_up{disk=\"b\"} 0\n"
-            "# TYPE gyrefs_wait_seconds gauge\ngyrefs_wait_seconds{} 1.5\n");
+            "# TYPE gyrefs_wait_seconds gauge\ngyrefs_wait_seconds 1.5\n");
 }
 
 TEST(PrometheusFormatTest, OmitsGaugesWhoseRegistrationHasEnded) {
@@ -42,7 +42,7 @@ TEST(PrometheusFormatTest, HasCumulativeHistogramBuckets) {
   EXPECT_THAT(text, HasSubstr("gyrefs_write_seconds_bucket{le=\"1.6384e-05\"} 1\n"
                               "gyrefs_write_seconds_bucket{le=\"6.5536e-05\"} 2\n"));
   EXPECT_THAT(text, HasSubstr("{le=\"68.719476736\"} 2\ngyrefs_write_seconds_bucket{le=\"+Inf\"} 3\n"
-                              "gyrefs_write_seconds_sum{} 100.000032768\ngyrefs_write_seconds_count{} 3\n"));
+                              "gyrefs_write_seconds_sum 100.000032768\ngyrefs_write_seconds_count 3\n"));
 }
 
 }  // namespace
