@@ -18,7 +18,9 @@ struct ShardRows {
   RangeSet rows;
 };
 
-inline ShardId decode_shard_id(const proto::ShardId& message) { return {message.region(), message.version()}; }
+inline ShardId decode_shard_id(const proto::ShardId& message) {
+  return {message.region(), message.version()};
+}
 
 inline void encode_shard_id(ShardId id, proto::ShardId& message) {
   message.set_region(id.region);

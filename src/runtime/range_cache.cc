@@ -18,7 +18,8 @@ Task<Result<BufferList>> RangeCache::read(uint64_t object, Range range) {
     const auto overlaps_part = [&](Range hole) { return hole.overlaps(part) && GYREFS_GUARD(cached_hole); };
     std::optional<Result<Blocks>> reloaded;
     // A failure may concern only bytes that another caller requested.
-    if (contents->ok() ? std::ranges::any_of((*contents)->holes, overlaps_part) : !range.contains(entry->requested_range)) {
+    if (contents->ok() ? std::ranges::any_of((*contents)->holes, overlaps_part)
+                       : !range.contains(entry->requested_range)) {
       contents = &reloaded.emplace(co_await loader_(object, part));
       data_offset = round_to_blocks(part).begin;
     }

@@ -40,7 +40,8 @@ proto::SpacePackedRanges PackedRanges::encode() const {
   std::map<uint64_t, uint32_t> counts;
   for (const uint64_t length : lengths) ++counts[length];
   std::vector<std::pair<uint64_t, uint32_t>> dictionary(counts.begin(), counts.end());
-  std::ranges::stable_sort(dictionary, std::greater(), [](const auto& entry) { return entry.second; });
+  std::ranges::sort(dictionary, std::greater(),
+                    [](const auto& entry) { return std::pair(entry.second, entry.first); });
 
   proto::SpacePackedRanges message;
   std::map<uint64_t, uint32_t> indexes;
@@ -64,14 +65,16 @@ Range PackedRanges::unpack(Range packed) const {
 
 std::vector<Range> PackedRanges::get_ranges(Range bytes) const {
   std::vector<Range> parts;
-  for (auto range = find_next_range(bytes.begin); range != ranges_.end() && range->bytes.overlaps(bytes); ++range) {
+  for (auto range = find_next_range(bytes.begin); range != ranges_.end() && range->bytes.overlaps(bytes);
+       ++range) {
     parts.push_back(range->bytes.intersect(bytes));
   }
   return parts;
 }
 
 auto PackedRanges::find_next_range(uint64_t offset) const -> std::vector<StoredRange>::const_iterator {
-  return std::ranges::upper_bound(ranges_, offset, {}, [](const StoredRange& range) { return range.bytes.end; });
+  return std::ranges::upper_bound(ranges_, offset, {},
+                                  [](const StoredRange& range) { return range.bytes.end; });
 }
 
 uint64_t PackedRanges::pack_offset(uint64_t offset) const {

@@ -80,7 +80,8 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
   }
   if (message.has_packing()) {
     std::optional<PackedRanges> packing = PackedRanges::decode(message.packing());
-    if (!packing || divide_rounding_up(packing->get_packed_size(), layout.get_row_size()) != layout.row_count) {
+    if (!packing ||
+        divide_rounding_up(packing->get_packed_size(), layout.get_row_size()) != layout.row_count) {
       return make_error(EIO, absl::StrCat("region ", layout.id, " has invalid packed ranges"));
     }
     layout.packing = std::make_shared<const PackedRanges>(*std::move(packing));

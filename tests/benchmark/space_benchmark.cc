@@ -1,5 +1,5 @@
-// Fills the region table of a running cluster through the requests of ordinary writers, with the payloads elided.
-// The sectors of its extents are never written, so use a cluster that is thrown away afterwards.
+// Fills the region table of a running cluster through the requests of ordinary writers, with the payloads
+// elided. The sectors of its extents are never written, so use a cluster that is thrown away afterwards.
 #include <random>
 
 #include "cli/command.h"
@@ -47,8 +47,8 @@ class TableFiller {
     }
     co_await releases.join();
     if (options_.inode != 0) co_await map_extents();
-    fmt::print("added {:.1f} TB: {} writes, {} regions, {} live ranges\n", static_cast<double>(written_bytes_) / 1e12,
-               write_count_, region_count_, range_count_);
+    fmt::print("added {:.1f} TB: {} writes, {} regions, {} live ranges\n",
+               static_cast<double>(written_bytes_) / 1e12, write_count_, region_count_, range_count_);
   }
 
  private:
@@ -68,7 +68,8 @@ class TableFiller {
     proto::SpaceReleaseRequest request;
     request.set_region(layout.id);
     request.set_is_final(true);
-    for (const Range& bytes : kept) *request.add_kept_extents() = encode_extent(space::make_extent(layout.id, bytes));
+    for (const Range& bytes : kept)
+      *request.add_kept_extents() = encode_extent(space::make_extent(layout.id, bytes));
     co_await manager_.call(std::move(request));
   }
 
@@ -86,7 +87,8 @@ class TableFiller {
         fs::serialize_mappings(fs::map_extents(size, {extents[step]}), *record.mutable_mappings());
         record.set_minimum_size(size += extents[step].length);
       }
-      co_await fs::send_write_batch(context_, *inode, context_.membership.get_incarnation(), std::move(records));
+      co_await fs::send_write_batch(context_, *inode, context_.membership.get_incarnation(),
+                                    std::move(records));
     }
   }
 
@@ -104,7 +106,8 @@ class TableFiller {
 };
 
 Task<> run_filler(Environment environment, const Options& options) {
-  const auto server = rpc::RpcServer::create(environment, {cli::find_local_host(environment.config).value(), 0}).value();
+  const auto server =
+      rpc::RpcServer::create(environment, {cli::find_local_host(environment.config).value(), 0}).value();
   Event finished;
   fs::Node node(environment, *server, fmt::format("filler-{}", getpid()), cluster::MemberRole::kNode,
                 [&](fs::NodeInstance& instance) -> Task<> {
@@ -123,7 +126,8 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--min-write-size", options.min_write_size)->check(CLI::PositiveNumber);
   app.add_option("--max-write-size", options.max_write_size);
   app.add_option("--inode", options.inode, "The inode number of an empty file that receives the extents");
-  app.add_option("--ranks", options.rank_count, "The writers that the file interleaves")->check(CLI::PositiveNumber);
+  app.add_option("--ranks", options.rank_count, "The writers that the file interleaves")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
   options.max_write_size = std::max(options.min_write_size, options.max_write_size);
 

@@ -1,5 +1,6 @@
-// With LD_PRELOAD, appends "PID MILLISECONDS" to the file TURN_TIMER_PATH for each turn of the main thread's event
-// loop that takes over 10 ms of CPU time. CPU time, unlike elapsed time, does not depend on other processes.
+// With LD_PRELOAD, appends "PID MILLISECONDS" to the file TURN_TIMER_PATH for each turn of the main thread's
+// event loop that takes over 10 ms of CPU time. CPU time, unlike elapsed time, does not depend on other
+// processes.
 #include <sys/epoll.h>
 #include <unistd.h>
 

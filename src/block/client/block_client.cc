@@ -68,7 +68,8 @@ Task<Result<Buffer>> BlockClient::read_rows(DiskId disk, ShardId shard, Range ro
   CO_RETURN_IF_ERROR(
       co_await call_server<proto::SectorsReply>(disk, request, {.lane = lane, .reply_payload = &sectors}));
   if (sectors.size() != row_count * kSectorSize) {
-    co_return make_error(EIO, fmt::format("disk {} returned {} bytes for {} rows", disk, sectors.size(), row_count));
+    co_return make_error(
+        EIO, fmt::format("disk {} returned {} bytes for {} rows", disk, sectors.size(), row_count));
   }
   environment_.metrics.get_counter("disk_read_bytes") += sectors.size();
   co_return sectors;
@@ -100,7 +101,8 @@ Task<Status> BlockClient::adopt_shards(DiskId disk, std::vector<AdoptedShard> sh
   co_return (co_await call_server<proto::ShardChangeReply>(disk, request)).status();
 }
 
-Task<Status> BlockClient::complete_shard_table(DiskId disk, uint64_t table_instance, uint64_t reconciled_boot_id) {
+Task<Status> BlockClient::complete_shard_table(DiskId disk, uint64_t table_instance,
+                                               uint64_t reconciled_boot_id) {
   proto::CompleteShardTableRequest request;
   request.set_table_instance(table_instance);
   request.set_reconciled_boot_id(reconciled_boot_id);
@@ -111,7 +113,8 @@ Task<Result<ShardList>> BlockClient::list_shards(DiskId disk, ShardId first) {
   proto::ListShardsRequest request;
   encode_shard_id(first, *request.mutable_first());
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_server<proto::ListShardsReply>(disk, request));
-  ShardList list{{}, reply.table_instance(), reply.is_complete(), reply.reconciled_boot_id(), reply.free_sector_count()};
+  ShardList list{
+      {}, reply.table_instance(), reply.is_complete(), reply.reconciled_boot_id(), reply.free_sector_count()};
   for (const proto::ShardRows& shard : reply.shards()) list.shards.push_back(decode_shard_rows(shard));
   co_return list;
 }

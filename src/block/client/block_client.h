@@ -31,8 +31,8 @@ struct ShardList {
   uint64_t free_sector_count = 0;
 };
 
-// Reads, writes and allocates the shards of the block servers. Each row of a shard is one sector. Each call is
-// one attempt with a bounded duration.
+// Reads, writes and allocates the shards of the block servers. Each row of a shard is one sector. Each call
+// is one attempt with a bounded duration.
 class BlockClient {
  public:
   static constexpr uint64_t kMaxRequestSectors = 1024;
@@ -51,8 +51,8 @@ class BlockClient {
   Task<Result<Buffer>> read_rows(DiskId disk, ShardId shard, Range rows, bool use_cache = true);
 
   // The following are idempotent, and succeed once their change is durable.
-  // Allocates the rows that are not allocated yet. Fails with ENOSPC if they exceed the free sectors, and with
-  // kSuperseded if this incarnation has passed a higher `sequence` to this call or to trim_shards.
+  // Allocates the rows that are not allocated yet. Fails with ENOSPC if they exceed the free sectors, and
+  // with kSuperseded if this incarnation has passed a higher `sequence` to this call or to trim_shards.
   Task<Status> allocate_shards(DiskId disk, uint64_t sequence, std::vector<ShardRows> shards);
   // Frees the rows that are allocated. A shard without rows ceases to exist.
   Task<Status> trim_shards(DiskId disk, uint64_t sequence, std::vector<ShardRows> shards);

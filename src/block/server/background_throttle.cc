@@ -35,7 +35,8 @@ void BackgroundThrottle::advance_interval() {
   const bool was_idle = now >= interval_end_ + kThrottleInterval;
   const uint64_t charged_bytes = excess_bytes_ + background_bytes_;
   excess_bytes_ = was_idle ? 0 : charged_bytes - std::min(charged_bytes, get_background_limit());
-  peak_bytes_ = std::max(peak_bytes_ - peak_bytes_ / kPeakDecayDivisor, foreground_bytes_ + background_bytes_);
+  peak_bytes_ =
+      std::max(peak_bytes_ - peak_bytes_ / kPeakDecayDivisor, foreground_bytes_ + background_bytes_);
   previous_foreground_bytes_ = was_idle ? 0 : foreground_bytes_;
   foreground_bytes_ = 0;
   background_bytes_ = 0;

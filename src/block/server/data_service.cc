@@ -7,7 +7,8 @@
 namespace gyrefs::block {
 
 DataService::DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
-                         const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards)
+                         const DiskLayout& layout, MetadataStore& store, AccessControl& access,
+                         ShardTable& shards)
     : environment_(environment),
       disk_(disk),
       layout_(layout),
@@ -34,7 +35,8 @@ Task<Result<Range>> DataService::admit_request(uint64_t first_row, uint64_t row_
                                                Incarnation caller) {
   const Range rows{first_row, first_row + row_count};
   if (rows.is_empty() || row_count > BlockClient::kMaxRequestSectors) {
-    co_return make_error(EINVAL, fmt::format("invalid request for {} rows from row {}", row_count, first_row));
+    co_return make_error(EINVAL,
+                         fmt::format("invalid request for {} rows from row {}", row_count, first_row));
   }
   if (is_background) {
     co_await throttle_.admit_background_request(row_count * kSectorSize);
@@ -57,10 +59,11 @@ Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRows
                                                                request.is_background(), context.caller));
   const ShardId shard = decode_shard_id(request.shard());
   while (!shards_.is_allocated(shard, rows)) {
-    if (request.is_background() || !co_await shards_.get_allocation_condition().wait_until(start_time + kAllocationTimeout)) {
+    if (request.is_background() ||
+        !co_await shards_.get_allocation_condition().wait_until(start_time + kAllocationTimeout)) {
       environment_.count_event("probe_unallocated_write_refused");
-      co_return make_error(ENXIO, fmt::format("rows [{}, {}) of region {}, version {} are not allocated", rows.begin,
-                                              rows.end, shard.region, shard.version));
+      co_return make_error(ENXIO, fmt::format("rows [{}, {}) of region {}, version {} are not allocated",
+                                              rows.begin, rows.end, shard.region, shard.version));
     }
   }
   const uint64_t allocation_position = shards_.get_allocation_position(shard);
@@ -88,7 +91,8 @@ Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer d
   std::vector<Task<Status>> writes;
   for (const ShardRun& run : runs) {
     const Range bytes = get_byte_range(run);
-    const Buffer part = data.get_slice((run.rows.begin - runs.front().rows.begin) * kSectorSize, bytes.get_length());
+    const Buffer part =
+        data.get_slice((run.rows.begin - runs.front().rows.begin) * kSectorSize, bytes.get_length());
     if (is_logged) {
       sector_log.append(bytes.begin, part);
     } else {

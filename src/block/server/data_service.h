@@ -24,12 +24,15 @@ class DataService {
   // do.
   static constexpr uint64_t kZeroCopyReadCount = 4;
 
-  Task<Result<proto::SectorsReply>> write_rows(const proto::WriteRowsRequest& request, rpc::CallContext& context);
-  Task<Result<proto::SectorsReply>> read_rows(const proto::ReadRowsRequest& request, rpc::CallContext& context);
+  Task<Result<proto::SectorsReply>> write_rows(const proto::WriteRowsRequest& request,
+                                               rpc::CallContext& context);
+  Task<Result<proto::SectorsReply>> read_rows(const proto::ReadRowsRequest& request,
+                                              rpc::CallContext& context);
   Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
                                                  rpc::CallContext& context);
   // Validates the rows of a request, and waits for its turn and for the lease.
-  Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background, Incarnation caller);
+  Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
+                                    Incarnation caller);
   // Writes `data`, whose first sector is that of the first run. Returns once it is durable.
   Task<Status> write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller);
   Task<Result<BufferList>> read_run(ShardRun run, bool use_cache);

@@ -48,7 +48,8 @@ RangeSet ShardMap::get_rows() const {
 
 std::vector<ShardRun> ShardMap::get_runs(Range rows) const {
   std::vector<ShardRun> parts;
-  auto run = std::ranges::upper_bound(runs_, rows.begin, {}, [](const ShardRun& run) { return run.rows.end; });
+  auto run =
+      std::ranges::upper_bound(runs_, rows.begin, {}, [](const ShardRun& run) { return run.rows.end; });
   for (; run != runs_.end() && run->rows.overlaps(rows); ++run) parts.push_back(run->intersect(rows));
   return parts;
 }
@@ -62,7 +63,8 @@ std::vector<Range> ShardMap::erase(const RangeSet& rows) {
   std::vector<Range> sectors;
   for (const ShardRun& run : std::exchange(runs_, {})) {
     for (const Range& kept : rows.get_gaps(run.rows)) runs_.push_back(run.intersect(kept));
-    for (const Range& erased : rows.get_ranges(run.rows)) sectors.push_back(run.intersect(erased).get_sectors());
+    for (const Range& erased : rows.get_ranges(run.rows))
+      sectors.push_back(run.intersect(erased).get_sectors());
   }
   return sectors;
 }

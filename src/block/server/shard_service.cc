@@ -4,7 +4,11 @@ namespace gyrefs::block {
 
 ShardService::ShardService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
                            AccessControl& access, ShardTable& table)
-    : environment_(environment), store_(store), access_(access), table_(table), service_(environment, server) {
+    : environment_(environment),
+      store_(store),
+      access_(access),
+      table_(table),
+      service_(environment, server) {
   service_.add_method(this, &ShardService::allocate_shards);
   service_.add_method(this, &ShardService::trim_shards);
   service_.add_method(this, &ShardService::adopt_shards);
@@ -16,7 +20,8 @@ auto ShardService::allocate_shards(const proto::AllocateShardsRequest& request, 
     -> Task<ChangeResult> {
   Mutex::Permit lock = co_await change_mutex_.acquire();
   if (!advance_sequence(context.caller, request.sequence()) && GYREFS_GUARD(allocation_sequence)) {
-    co_return make_error(ClusterError::kSuperseded, fmt::format("sequence {} is obsolete", request.sequence()));
+    co_return make_error(ClusterError::kSuperseded,
+                         fmt::format("sequence {} is obsolete", request.sequence()));
   }
   if (!table_.is_complete() && GYREFS_GUARD(shard_adoption)) co_return make_incomplete_table_error();
   std::vector<ShardRows> shards;
@@ -25,7 +30,8 @@ auto ShardService::allocate_shards(const proto::AllocateShardsRequest& request, 
     shards.push_back(decode_shard_rows(message));
     const uint64_t row_count = table_.get_missing_rows(shards.back()).get_total_length();
     if (row_count > free_count) {
-      co_return make_error(ENOSPC, fmt::format("{} rows do not fit into {} free sectors", row_count, free_count));
+      co_return make_error(ENOSPC,
+                           fmt::format("{} rows do not fit into {} free sectors", row_count, free_count));
     }
     free_count -= row_count;
   }
@@ -65,7 +71,8 @@ auto ShardService::adopt_shards(const proto::AdoptShardsRequest& request, rpc::C
 auto ShardService::complete_shard_table(const proto::CompleteShardTableRequest& request,
                                         rpc::CallContext& context) -> Task<ChangeResult> {
   CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
-  if (request.table_instance() != instance_) co_return make_error(ClusterError::kSuperseded, "the block server has restarted");
+  if (request.table_instance() != instance_)
+    co_return make_error(ClusterError::kSuperseded, "the block server has restarted");
   table_.store_header(request.reconciled_boot_id());
   co_return co_await commit_changes(context.caller);
 }

@@ -15,7 +15,8 @@ StoreKey make_shard_key(ShardId id) {
 }  // namespace
 
 Status make_incomplete_table_error() {
-  return make_error(ClusterError::kUnavailable, "the leader has not completed the shard table of this disk yet");
+  return make_error(ClusterError::kUnavailable,
+                    "the leader has not completed the shard table of this disk yet");
 }
 
 ShardTable::WritePin::WritePin(ShardTable& table, std::vector<ShardRun> runs)
@@ -124,7 +125,8 @@ Status ShardTable::allocate_rows(const ShardRows& shard) {
   for (Range sectors : allocator_.allocate(rows.get_total_length())) {
     for (; !sectors.is_empty(); sectors.begin += runs.back().rows.get_length()) {
       const Range next = rows.find_next_range(0).value();
-      runs.push_back({{next.begin, next.begin + std::min(next.get_length(), sectors.get_length())}, sectors.begin});
+      runs.push_back(
+          {{next.begin, next.begin + std::min(next.get_length(), sectors.get_length())}, sectors.begin});
       rows.erase(runs.back().rows);
     }
   }

@@ -37,7 +37,8 @@ class ShardTable {
   // Writes the entry `key` again, whose record was corrupt.
   void store_entry(const StoreKey& key);
 
-  // False while sectors that no shard has may hold file data: on a disk of format 1, or if the header is lost.
+  // False while sectors that no shard has may hold file data: on a disk of format 1, or if the header is
+  // lost.
   bool is_complete() const { return header_.has_value(); }
   uint64_t get_reconciled_boot_id() const { return header_ ? header_->reconciled_boot_id() : 0; }
   // Makes the table complete.

@@ -26,7 +26,8 @@ std::vector<Range> list_holes(const RegionLayout& layout, Range bytes) {
 
 bool stores_extent(const RegionLayout& layout, const Extent& extent) {
   const Range bytes = get_byte_range(extent);
-  return layout.packing ? layout.packing->pack(bytes).get_length() == extent.length : bytes.end <= layout.get_size();
+  return layout.packing ? layout.packing->pack(bytes).get_length() == extent.length
+                        : bytes.end <= layout.get_size();
 }
 
 }  // namespace
@@ -45,8 +46,9 @@ Task<DecodedBytes> ExtentReader::read_layout(const RegionLayout& layout, const E
   if (!stores_extent(layout, extent) && GYREFS_GUARD(packed_extent)) co_return DecodedBytes();
   const Range stored_bytes = layout.packing ? round_to_sectors(layout.packing->pack(bytes)) : bytes;
   const Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
-  DecodedBytes result =
-      co_await HedgedRead(environment_, blocks_, health_, layout.remove_packing(), stored_bytes, use_server_cache).run();
+  DecodedBytes result = co_await HedgedRead(environment_, blocks_, health_, layout.remove_packing(),
+                                            stored_bytes, use_server_cache)
+                            .run();
   if (!layout.packing || result.data.is_empty()) co_return result;
 
   const Range packed_bytes = layout.packing->pack(bytes);
@@ -82,9 +84,11 @@ Task<Result<RangeCache::Blocks>> ExtentReader::read_sectors(Extent extent) {
     if (!fetched) continue;
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
     // The extent is live in this layout, so the bytes that look like filler are file data.
-    if (!result.data.is_empty() && current_layout == layout) co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
+    if (!result.data.is_empty() && current_layout == layout)
+      co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
     if (!stores_extent(current_layout, extent)) {
-      co_return make_error(EIO, absl::StrCat("region ", extent.region, " does not store offset ", extent.offset));
+      co_return make_error(EIO,
+                           absl::StrCat("region ", extent.region, " does not store offset ", extent.offset));
     }
     loss_count = !is_first_attempt && result.is_lost && current_layout == layout ? loss_count + 1 : 0;
     if (loss_count == kLossConfirmationCount) {

@@ -4,6 +4,7 @@
 #include "runtime/rate_limited_log.h"
 #include "space/client/layout_cache.h"
 #include "space/disk_health.h"
+#include "space/row_codec.h"
 
 namespace gyrefs::space {
 
@@ -21,7 +22,8 @@ class ExtentReader {
 
  private:
   // One attempt to read the payloads `bytes`. The data is empty unless `layout` stores all of `extent`.
-  Task<DecodedBytes> read_layout(const RegionLayout& layout, const Extent& extent, Range bytes, bool use_server_cache);
+  Task<DecodedBytes> read_layout(const RegionLayout& layout, const Extent& extent, Range bytes,
+                                 bool use_server_cache);
   // `unconfirmed_shards` were invalid in a reply without a payload checksum. They are read again first, and
   // nothing is reported if they are valid on their disks.
   void report_corruption(const Extent& extent, const RegionLayout& layout, ShardSet unconfirmed_shards);

@@ -104,8 +104,9 @@ Task<> ExtentWriter::write_shard(OpenRegion& region, size_t shard_index, Range r
                                  PieceProgress& progress) {
   const Shard& shard = region.layout.shards[shard_index];
   const TimePoint start_time = environment_.runtime.get_time();
-  const Status status = co_await blocks_.write_rows(shard.disk, region.layout.get_shard_id(shard_index), rows.begin,
-                                                    std::move(sectors), region.layout.checksum_seed);
+  const Status status =
+      co_await blocks_.write_rows(shard.disk, region.layout.get_shard_id(shard_index), rows.begin,
+                                  std::move(sectors), region.layout.checksum_seed);
   if (!status.ok()) {
     health_.record_write_failure(shard.disk);
     pool_.retire_regions_on(shard.disk);

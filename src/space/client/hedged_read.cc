@@ -78,8 +78,8 @@ void HedgedRead::request_shards(size_t count) {
 Task<> HedgedRead::read_shard(size_t shard_index) {
   const Shard& shard = batch_.layout.shards[shard_index];
   const TimePoint start_time = environment_.runtime.get_time();
-  Result<Buffer> data =
-      co_await blocks_.read_rows(shard.disk, batch_.layout.get_shard_id(shard_index), batch_.rows, use_server_cache_);
+  Result<Buffer> data = co_await blocks_.read_rows(shard.disk, batch_.layout.get_shard_id(shard_index),
+                                                   batch_.rows, use_server_cache_);
   if (data.ok()) {
     health_.record_read_latency(environment_.runtime.get_time() - start_time);
     batch_.shards[shard_index] = *std::move(data);

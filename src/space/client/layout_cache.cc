@@ -51,7 +51,8 @@ Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
 Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch) {
   for (auto lookup = batch.begin(); lookup != batch.end();) {
     proto::SpaceLookupRequest request;
-    for (auto next = lookup; next != batch.end(); ++next) *request.add_extents() = encode_extent((*next)->extent);
+    for (auto next = lookup; next != batch.end(); ++next)
+      *request.add_extents() = encode_extent((*next)->extent);
     const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
     if (reply.results().empty() || reply.results_size() > batch.end() - lookup) {
       co_return make_error(EIO, absl::StrCat("the lookup reply has ", reply.results_size(), " results"));
@@ -61,7 +62,8 @@ Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Ba
       auto& [extent, layout] = **lookup++;
       if (result.has_layout()) layouts[extent.region] = decode_layout(result.layout());
       layout = result.is_live() ? layouts[extent.region]
-                                : make_error(ClusterError::kExtentFreed, absl::StrCat("extent of region ", extent.region, " is freed"));
+                                : make_error(ClusterError::kExtentFreed,
+                                             absl::StrCat("extent of region ", extent.region, " is freed"));
       if (layout.ok()) insert(*layout);
     }
   }

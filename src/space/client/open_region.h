@@ -9,7 +9,8 @@
 
 namespace gyrefs::space {
 
-// Returns the extent of a write of `bytes`. It keeps only a short padding, because compaction copies it like data.
+// Returns the extent of a write of `bytes`. It keeps only a short padding, because compaction copies it like
+// data.
 inline Extent make_written_extent(const RegionLayout& layout, Range bytes) {
   constexpr uint64_t kMinLengthPerPaddingByte = 8;
   Extent extent = make_extent(layout.id, bytes);

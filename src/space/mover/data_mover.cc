@@ -33,7 +33,8 @@ void DataMover::fill_status(proto::SpaceStatusReply& status) const {
     shard_count += degraded.shard_count;
     degraded_bytes += degraded.sector_count * kSectorSize;
     if (context_.is_draining(disk)) {
-      draining_bytes += (context_.table.get_disk_totals(disk).sector_count - degraded.sector_count) * kSectorSize;
+      draining_bytes +=
+          (context_.table.get_disk_totals(disk).sector_count - degraded.sector_count) * kSectorSize;
     }
   }
   const TableTotals& totals = context_.table.get_totals();
@@ -71,7 +72,8 @@ Task<Result<proto::SpaceInspectDiskReply>> DataMover::handle_inspect_disk(
   reply.set_view_epoch(view.epoch);
   reply.set_is_drained(context_.is_draining(disk) && totals.shard_count == 0);
   reply.set_used_bytes(totals.sector_count * kSectorSize);
-  reply.set_unverified_bytes(table.get_unverified_totals(disk, view.disks[disk].boot_id).sector_count * kSectorSize);
+  reply.set_unverified_bytes(table.get_unverified_totals(disk, view.disks[disk].boot_id).sector_count *
+                             kSectorSize);
   reply.set_unrecoverable_bytes(unrecoverable_count * kSectorSize);
   reply.set_unmovable_bytes(unmovable_count * kSectorSize);
   CO_RETURN_IF_ERROR(co_await table.commit());
@@ -94,7 +96,8 @@ Task<Result<uint64_t>> DataMover::count_unrecoverable_sectors(DiskId disk) {
 
 Task<Result<uint64_t>> DataMover::estimate_unmovable_sectors(DiskId disk) {
   constexpr size_t kSampleSize = 4 * kRegionPageSize;
-  CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids, co_await context_.table.list_regions_on(disk, 0, kSampleSize));
+  CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
+                      co_await context_.table.list_regions_on(disk, 0, kSampleSize));
   uint64_t sampled_count = 0;
   uint64_t unmovable_count = 0;
   for (const RegionId id : ids) {
@@ -104,13 +107,15 @@ Task<Result<uint64_t>> DataMover::estimate_unmovable_sectors(DiskId disk) {
     if (!index) continue;
     sampled_count += region->live_row_count;
     if (!region->is_open() && !region->is_moving &&
-        !context_.placement.place_shard(region->layout, *index, region->live_row_count, context_.get_target_disks())) {
+        !context_.placement.place_shard(region->layout, *index, region->live_row_count,
+                                        context_.get_target_disks())) {
       unmovable_count += region->live_row_count;
     }
   }
   if (ids.size() < kSampleSize || unmovable_count == 0) co_return unmovable_count;
   const double fraction = static_cast<double>(unmovable_count) / static_cast<double>(sampled_count);
-  co_return static_cast<uint64_t>(fraction * static_cast<double>(context_.table.get_disk_totals(disk).sector_count));
+  co_return static_cast<uint64_t>(fraction *
+                                  static_cast<double>(context_.table.get_disk_totals(disk).sector_count));
 }
 
 }  // namespace gyrefs::space

@@ -27,8 +27,8 @@ class DataMover {
   void fill_status(proto::SpaceStatusReply& status) const;
 
  private:
-  Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(const proto::SpaceInspectDiskRequest& request,
-                                                                 rpc::CallContext& context);
+  Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(
+      const proto::SpaceInspectDiskRequest& request, rpc::CallContext& context);
   // Return the sectors of `disk` in regions with lost bytes, and in shards that no other disk can take. The
   // second is extrapolated if the disk has many shards.
   Task<Result<uint64_t>> count_unrecoverable_sectors(DiskId disk);

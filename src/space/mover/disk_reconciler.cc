@@ -14,7 +14,8 @@ DiskReconciler::DiskReconciler(const MoverContext& context)
 Task<> DiskReconciler::watch_disks() {
   for (;; co_await context_.disk_watcher.get_change_condition().wait()) {
     for (DiskId disk = 0; disk < context_.get_view().disks.size(); ++disk) {
-      if (needs_reconciliation(disk) && busy_disks_.insert(disk).second) tasks_.spawn(reconcile_until_done(disk));
+      if (needs_reconciliation(disk) && busy_disks_.insert(disk).second)
+        tasks_.spawn(reconcile_until_done(disk));
     }
   }
 }
@@ -77,7 +78,7 @@ Task<Status> DiskReconciler::adopt_format_1_shards(DiskId disk) {
 bool DiskReconciler::needs_reconciliation(DiskId disk) const {
   const cluster::DiskState& state = context_.get_view().disks[disk];
   const auto reconciled = reconciled_boot_ids_.find(disk);
-  return state.is_up() && (reconciled == reconciled_boot_ids_.end() || reconciled->second != state.boot_id);
+  return state.is_up && (reconciled == reconciled_boot_ids_.end() || reconciled->second != state.boot_id);
 }
 
 }  // namespace gyrefs::space

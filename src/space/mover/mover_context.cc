@@ -11,7 +11,7 @@ bool MoverContext::is_short_of_space() const {
 DiskMask MoverContext::get_target_disks() const {
   DiskMask disks = placement.get_usable_disks({});
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (get_view().disks[disk].needs_rebuild) disks[disk] = false;
+    if (disk_watcher.is_down_for(disk, 60s)) disks[disk] = false;
   }
   return disks;
 }
@@ -24,14 +24,15 @@ Task<bool> MoverContext::move_shard(RegionHandle region, size_t shard_index, Dis
   if (region->is_deleted || region->is_open() || region->is_moving) co_return false;
   DiskMask fast_disks = disks;
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (get_view().disks[disk].health != DiskHealth::kHealthy) fast_disks[disk] = false;
+    if (!get_view().disks[disk].is_up) fast_disks[disk] = false;
   }
   RegionLayout target = region->layout;
   std::optional<Shard> shard = placement.place_shard(target, shard_index, region->live_row_count, fast_disks);
   if (!shard) shard = placement.place_shard(target, shard_index, region->live_row_count, disks);
   if (!shard) co_return false;
   target.shards[shard_index] = *shard;
-  const bool is_moved = co_await mover.execute_move(table.begin_move(region, std::move(target)), region->is_narrowed);
+  const bool is_moved =
+      co_await mover.execute_move(table.begin_move(region, std::move(target)), region->is_narrowed);
   if (is_moved) environment.count_event("probe_space_shard_moved");
   co_return is_moved;
 }

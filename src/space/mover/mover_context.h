@@ -2,8 +2,8 @@
 
 #include "space/mover/job_group.h"
 #include "space/mover/region_mover.h"
+#include "space/region_placement.h"
 #include "space/server/disk_watcher.h"
-#include "space/server/region_placement.h"
 
 namespace gyrefs::space {
 
@@ -22,14 +22,17 @@ struct MoverContext {
 
   const cluster::ClusterView& get_view() const { return membership.get_view(); }
   TimePoint get_time() const { return environment.runtime.get_time(); }
-  bool is_draining(DiskId disk) const { return get_view().disk_table.entries[disk].phase == DiskPhase::kDraining; }
+  bool is_draining(DiskId disk) const {
+    return get_view().disk_table.entries[disk].phase == DiskPhase::kDraining;
+  }
   // While this holds, space is recovered without a delay, and no region should be narrowed by choice.
   bool is_short_of_space() const;
   // Returns the disks that may receive the shards of a move.
   DiskMask get_target_disks() const;
   // Returns nullptr if the region is deleted or its record is unreadable.
   Task<RegionHandle> find_region(RegionId id) const;
-  // Moves one shard of the closed `region` to the best of `disks`. Returns false if none fits or the copy fails.
+  // Moves one shard of the closed `region` to the best of `disks`. Returns false if none fits or the copy
+  // fails.
   Task<bool> move_shard(RegionHandle region, size_t shard_index, DiskMask disks) const;
   // A failure is permanent, and every later request reports it.
   Task<> commit_table() const { (co_await table.commit()).IgnoreError(); }

@@ -15,7 +15,8 @@ class RateMeter {
   void record_work(uint64_t size, TimePoint start_time) {
     const TimePoint now = runtime_.get_time();
     while (!samples_.empty() && samples_.front().end_time + kWindow < now) samples_.pop_front();
-    if (samples_.empty() || samples_.back().end_time + kWindow / 32 < now) samples_.push_back({start_time, now, 0});
+    if (samples_.empty() || samples_.back().end_time + kWindow / 32 < now)
+      samples_.push_back({start_time, now, 0});
     samples_.back().size += size;
   }
 

@@ -13,7 +13,10 @@ constexpr double kMinImbalance = 0.05;
 }  // namespace
 
 Rebalancer::Rebalancer(const MoverContext& context, const RebuildScheduler& rebuilds)
-    : context_(context), rebuilds_(rebuilds), rate_(context.environment.runtime), tasks_(context.environment.tasks) {
+    : context_(context),
+      rebuilds_(rebuilds),
+      rate_(context.environment.runtime),
+      tasks_(context.environment.tasks) {
   tasks_.spawn(run_passes());
 }
 
@@ -23,7 +26,8 @@ uint64_t Rebalancer::count_backlog_bytes() const {
   double sector_count = 0;
   for (const DiskId source : sources_) {
     const DiskUsage& disk = usage.disks[source];
-    if (disk.capacity > 0) sector_count += std::max(0.0, disk.get_used_fraction() - usage.mean_used_fraction) * disk.capacity;
+    if (disk.capacity > 0)
+      sector_count += std::max(0.0, disk.get_used_fraction() - usage.mean_used_fraction) * disk.capacity;
   }
   return static_cast<uint64_t>(sector_count) * kSectorSize;
 }
@@ -34,7 +38,8 @@ Task<> Rebalancer::run_passes() {
   // Grows while no shard can move, for example because each stripe uses every failure group.
   Duration retry_delay = 0s;
   for (uint64_t change_count = 0;; co_await runtime.sleep_for(kBalanceCheckInterval)) {
-    if (std::exchange(change_count, context_.disk_watcher.get_change_count()) != change_count) retry_delay = 0s;
+    if (std::exchange(change_count, context_.disk_watcher.get_change_count()) != change_count)
+      retry_delay = 0s;
     const std::vector<DiskId> sources = co_await list_sources();
     if (sources.empty()) imbalance_time = runtime.get_time();
     const Duration delay = std::max(retry_delay, context_.is_short_of_space() ? 0s : kRebalanceDelay);
@@ -45,7 +50,8 @@ Task<> Rebalancer::run_passes() {
     jobs.reserve(sources.size());
     for (const DiskId disk : sources) jobs.push_back(unload_disk(disk));
     co_await run_all(runtime, std::move(jobs));
-    retry_delay = has_progressed_ ? 0s : std::clamp(2 * retry_delay, kBalanceCheckInterval, kMaxRebalanceDelay);
+    retry_delay =
+        has_progressed_ ? 0s : std::clamp(2 * retry_delay, kBalanceCheckInterval, kMaxRebalanceDelay);
     if (!has_progressed_) imbalance_time = runtime.get_time();
   }
 }
@@ -63,7 +69,8 @@ Task<> Rebalancer::unload_disk(DiskId disk) {
     const std::optional<size_t> index = region ? find_shard_index(region->layout, disk) : std::nullopt;
     if (!index || !moving_regions_.insert(cursor).second) continue;
     const TimePoint start_time = context_.get_time();
-    const bool is_moved = co_await context_.move_shard(region, *index, select_targets(usage, disk, region->live_row_count));
+    const bool is_moved =
+        co_await context_.move_shard(region, *index, select_targets(usage, disk, region->live_row_count));
     if (is_moved) {
       has_progressed_ = true;
       rate_.record_work(region->live_row_count * kSectorSize, start_time);
@@ -90,8 +97,8 @@ auto Rebalancer::measure_usage() const -> ClusterUsage {
   return usage;
 }
 
-// Placement prefers the disks with the most free sectors, so a target must have more of them too. Otherwise the
-// two would work against each other on disks of different sizes.
+// Placement prefers the disks with the most free sectors, so a target must have more of them too. Otherwise
+// the two would work against each other on disks of different sizes.
 DiskMask Rebalancer::select_targets(const ClusterUsage& usage, DiskId source, uint64_t sector_count) {
   DiskMask targets(usage.disks.size());
   const DiskUsage& before = usage.disks[source];
@@ -100,8 +107,9 @@ DiskMask Rebalancer::select_targets(const ClusterUsage& usage, DiskId source, ui
   for (DiskId disk = 0; disk < targets.size(); ++disk) {
     const DiskUsage& target = usage.disks[disk];
     const DiskUsage after{target.capacity, target.available - size};
-    targets[disk] = target.capacity > 0 && target.get_used_fraction() + kMinImbalance <= before.get_used_fraction() &&
-                    after.get_used_fraction() < before.get_used_fraction() && after.available > before.available;
+    targets[disk] =
+        target.capacity > 0 && target.get_used_fraction() + kMinImbalance <= before.get_used_fraction() &&
+        after.get_used_fraction() < before.get_used_fraction() && after.available > before.available;
   }
   return targets;
 }

@@ -24,8 +24,8 @@ RebuildScheduler::RebuildScheduler(const MoverContext& context)
 
 ShardTotals RebuildScheduler::get_degraded_totals(DiskId disk) const {
   const cluster::DiskState& state = context_.get_view().disks[disk];
-  return state.is_up() ? context_.table.get_unverified_totals(disk, state.boot_id)
-                       : context_.table.get_disk_totals(disk);
+  return state.is_up ? context_.table.get_unverified_totals(disk, state.boot_id)
+                     : context_.table.get_disk_totals(disk);
 }
 
 Task<> RebuildScheduler::run_passes() {
@@ -33,12 +33,14 @@ Task<> RebuildScheduler::run_passes() {
   for (Backoff backoff(context_.environment.runtime, kRebuildPassRetry);;) {
     const uint64_t change_count = watcher.get_change_count();
     const auto wait_for_change = [&](Duration timeout) {
-      return watcher.get_change_condition().wait_until(change_count == watcher.get_change_count() ? context_.get_time() + timeout : TimePoint::min());
+      return watcher.get_change_condition().wait_until(
+          change_count == watcher.get_change_count() ? context_.get_time() + timeout : TimePoint::min());
     };
     const TimePoint start_time = context_.get_time();
     has_progressed_ = false;
     if (has_work()) co_await run_pass();
-    while (has_jobs() && change_count == watcher.get_change_count()) co_await wait_for_change(kRebuildPassRetry.initial_delay);
+    while (has_jobs() && change_count == watcher.get_change_count())
+      co_await wait_for_change(kRebuildPassRetry.initial_delay);
     // Passes that achieve nothing take at most half of the time.
     const Duration min_delay = has_progressed_ ? 0s : context_.get_time() - start_time;
     if (has_progressed_) backoff.reset();
@@ -68,8 +70,8 @@ Task<> RebuildScheduler::run_pass() {
 Task<> RebuildScheduler::close_affected_regions() {
   std::set<Incarnation> owners;
   for (const auto& [key, region] : context_.table.get_open_regions()) {
-    const bool must_move =
-        std::ranges::any_of(region->layout.shards, [&](const Shard& shard) { return must_evacuate(shard.disk); });
+    const bool must_move = std::ranges::any_of(region->layout.shards,
+                                               [&](const Shard& shard) { return must_evacuate(shard.disk); });
     if (must_move || get_restarted_shards(region->layout).any()) owners.insert(region->owner);
   }
   return request_region_closure(context_.environment.runtime, context_.membership, std::move(owners));
@@ -122,12 +124,15 @@ Task<> RebuildScheduler::verify_restarted_shards(RegionHandle region) {
   for (Shard& shard : layout.shards) shard.verified_boot_id = context_.get_view().disks[shard.disk].boot_id;
   const auto is_current = [&](size_t index) {
     const std::vector<Shard>& current = region->layout.shards;
-    return !region->is_deleted && index < current.size() && current[index].version == layout.shards[index].version;
+    return !region->is_deleted && index < current.size() &&
+           current[index].version == layout.shards[index].version;
   };
   for (size_t index = 0; index < layout.shards.size(); ++index) {
-    if (shards[index]) shards[index] = is_current(index) && (co_await context_.allocator.allocate_shard(region, index)).ok();
+    if (shards[index])
+      shards[index] = is_current(index) && (co_await context_.allocator.allocate_shard(region, index)).ok();
   }
-  for (size_t index = 0; index < layout.shards.size(); ++index) shards[index] = shards[index] && is_current(index);
+  for (size_t index = 0; index < layout.shards.size(); ++index)
+    shards[index] = shards[index] && is_current(index);
   if (shards.none()) co_return;
   shards &= ~(co_await context_.mover.repair_bytes(region, kWholeRange, shards)).unfinished_shards;
   for (size_t index = 0; index < layout.shards.size(); ++index) {
@@ -149,7 +154,7 @@ std::vector<DiskId> RebuildScheduler::list_affected_disks() const {
 
 bool RebuildScheduler::has_work(DiskId disk) const {
   if (must_evacuate(disk)) return context_.table.get_disk_totals(disk).shard_count > 0;
-  return context_.get_view().disks[disk].is_up() && get_degraded_totals(disk).shard_count > 0;
+  return context_.get_view().disks[disk].is_up && get_degraded_totals(disk).shard_count > 0;
 }
 
 bool RebuildScheduler::has_work() const {
@@ -160,14 +165,14 @@ bool RebuildScheduler::has_work() const {
 }
 
 bool RebuildScheduler::must_evacuate(DiskId disk) const {
-  return context_.is_draining(disk) || context_.get_view().disks[disk].needs_rebuild;
+  return context_.is_draining(disk) || context_.disk_watcher.is_down_for(disk, 60s);
 }
 
 ShardSet RebuildScheduler::get_restarted_shards(const RegionLayout& layout) const {
   ShardSet shards;
   for (size_t index = 0; const Shard& shard : layout.shards) {
     const cluster::DiskState& disk = context_.get_view().disks[shard.disk];
-    shards[index++] = disk.is_up() && disk.boot_id != shard.verified_boot_id;
+    shards[index++] = disk.is_up && disk.boot_id != shard.verified_boot_id;
   }
   return shards;
 }

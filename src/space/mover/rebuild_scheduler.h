@@ -5,9 +5,9 @@
 
 namespace gyrefs::space {
 
-// Restores redundancy. It verifies the shards on restarted disks, and moves those on disks that are draining or
-// need a rebuild. The regions with the most affected shards go first. The table is its only progress, so a new
-// leader continues where the last one stopped.
+// Restores redundancy. It verifies the shards on restarted disks, and moves those on disks that are draining
+// or need a rebuild. The regions with the most affected shards go first. The table is its only progress, so a
+// new leader continues where the last one stopped.
 class RebuildScheduler {
  public:
   explicit RebuildScheduler(const MoverContext& context);
@@ -25,7 +25,8 @@ class RebuildScheduler {
   Task<> run_pass();
   Task<> close_affected_regions();
   // Visits the regions with `ids` that have `shard_counts` shards on `disks`. Returns false to end the pass.
-  Task<bool> visit_regions(const std::vector<DiskId>& disks, Range ids, Range shard_counts, uint64_t change_count);
+  Task<bool> visit_regions(const std::vector<DiskId>& disks, Range ids, Range shard_counts,
+                           uint64_t change_count);
   Task<> restore_region(RegionId id);
   Task<> verify_restarted_shards(RegionHandle region);
 

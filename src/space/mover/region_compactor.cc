@@ -47,7 +47,8 @@ void RegionCompactor::serve_waiting_writer(Incarnation owner) {
   size_t attempt_count = 0;
   for (auto& [id, candidate] : candidates_) {
     if (candidate.region->owner == owner) {
-      candidate.closure_deadline = std::min(candidate.closure_deadline, context_.get_time() + kWaitingOwnerClosureTimeout);
+      candidate.closure_deadline =
+          std::min(candidate.closure_deadline, context_.get_time() + kWaitingOwnerClosureTimeout);
     } else if (!candidate.hold && !candidate.has_failed && !candidate.region->is_open() &&
                ++attempt_count <= kCandidatesPerTurn) {
       hold_target_space(candidate);
@@ -64,8 +65,10 @@ Task<> RegionCompactor::run_passes() {
   RegionId sparse_cursor = 0;
   for (;;) {
     is_pass_requested_ = false;
-    co_await load_candidates(RegionIndex::kNarrowed, context_.table.get_totals().narrowed_region_count, narrowed_cursor);
-    co_await load_candidates(RegionIndex::kSparse, context_.table.get_totals().sparse_region_count, sparse_cursor);
+    co_await load_candidates(RegionIndex::kNarrowed, context_.table.get_totals().narrowed_region_count,
+                             narrowed_cursor);
+    co_await load_candidates(RegionIndex::kSparse, context_.table.get_totals().sparse_region_count,
+                             sparse_cursor);
     if (!candidates_.empty() && context_.is_short_of_space()) end_delays();
     co_await close_due_regions();
     size_t visit_count = 0;
@@ -79,7 +82,8 @@ Task<> RegionCompactor::run_passes() {
       }
       if (++visit_count % kCandidatesPerTurn == 0) co_await runtime.yield();
     }
-    if (!is_pass_requested_) co_await pass_requested_.wait_until(runtime.get_time() + kCompactionPassInterval);
+    if (!is_pass_requested_)
+      co_await pass_requested_.wait_until(runtime.get_time() + kCompactionPassInterval);
   }
 }
 
@@ -136,7 +140,8 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
   if (now < candidate.due_time || region.is_moving) return true;
   if (region.is_open()) {
     const Duration closure_timeout = 2 * context_.environment.config.lease_duration;
-    if (now > std::min(candidate.closure_deadline, candidate.due_time + closure_timeout)) release_hold(candidate);
+    if (now > std::min(candidate.closure_deadline, candidate.due_time + closure_timeout))
+      release_hold(candidate);
     return true;
   }
   // A region that still loses bytes would soon need another copy.
@@ -172,15 +177,19 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
 Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> move) {
   const size_t width = move->get_target().shards.size();
   const bool is_wider = width > move->get_region()->layout.shards.size();
-  const bool is_moved = co_await context_.mover.execute_move(std::move(move), width < context_.placement.get_full_stripe_width());
-  if (is_moved) context_.environment.count_event(is_wider ? "probe_space_region_widened" : "probe_space_region_compacted");
+  const bool is_moved = co_await context_.mover.execute_move(
+      std::move(move), width < context_.placement.get_full_stripe_width());
+  if (is_moved)
+    context_.environment.count_event(is_wider ? "probe_space_region_widened"
+                                              : "probe_space_region_compacted");
   Candidate& candidate = candidates_.at(id);
   candidate.has_failed = !is_moved;
   postpone_candidate(candidate);
   // The freed space goes to the next target before a writer can take it.
   size_t attempt_count = 0;
   for (auto& [other_id, other] : candidates_) {
-    if (!is_moved || !other.region->is_narrowed || other.hold || other.has_failed || other.region->is_open()) continue;
+    if (!is_moved || !other.region->is_narrowed || other.hold || other.has_failed || other.region->is_open())
+      continue;
     if (hold_target_space(other) || ++attempt_count == kCandidatesPerTurn) break;
   }
   is_pass_requested_ = true;
@@ -195,7 +204,8 @@ std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, 
   if (size == 0 || width < region.layout.shards.size()) return std::nullopt;
   const uint64_t row_size = (width - context_.environment.config.fault_tolerance) * kSectorPayloadSize;
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (disks[disk]) disks[disk] = context_.table.get_available_sectors(disk) >= divide_rounding_up(size, row_size);
+    if (disks[disk])
+      disks[disk] = context_.table.get_available_sectors(disk) >= divide_rounding_up(size, row_size);
   }
   if (placement.get_stripe_width(disks) < width) return std::nullopt;
   std::optional<RegionLayout> target = placement.place_region(disks, size);

@@ -7,8 +7,8 @@ namespace gyrefs::space {
 // Recovers the capacity that narrowed and sparse regions cost. It packs the live bytes of each into a new
 // layout of the widest stripe, its target.
 //
-// The space of a target is held from the creation of a narrowed region if it fits, so writers cannot take what
-// the copy needs. A failed copy, or a region that stays open, releases it and tries again later.
+// The space of a target is held from the creation of a narrowed region if it fits, so writers cannot take
+// what the copy needs. A failed copy, or a region that stays open, releases it and tries again later.
 class RegionCompactor {
  public:
   explicit RegionCompactor(const MoverContext& context);

@@ -27,7 +27,8 @@ Task<RepairResult> RegionMover::repair_bytes(RegionHandle region, Range bytes, S
   const RegionLayout& layout = region->layout;
   bytes = bytes.intersect({0, layout.get_size()});
   if (bytes.is_empty()) co_return RepairResult();
-  co_return co_await run_job({region, {layout, layout, shards, {}, {}}, region->get_live_rows(layout.get_rows(bytes))});
+  co_return co_await run_job(
+      {region, {layout, layout, shards, {}, {}}, region->get_live_rows(layout.get_rows(bytes))});
 }
 
 Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_narrowed) {
@@ -95,7 +96,7 @@ Task<> RegionMover::run_step(Job& job, Range rows) {
     // Another executor cannot read a disk that is down either, or recover a lost row.
     ShardSet failed_shards = outcome->failed_shards & step.shards;
     for (size_t index = 0; const Shard& shard : step.target.shards) {
-      if (!membership_.get_view().disks[shard.disk].is_up()) failed_shards.reset(index);
+      if (!membership_.get_view().disks[shard.disk].is_up) failed_shards.reset(index);
       ++index;
     }
     if (failed_shards.none() && outcome->unrecovered_rows == outcome->lost_rows) break;
@@ -116,7 +117,8 @@ RangeSet RegionMover::get_pending_rows(const Job& job, const RangeSet& rows, Ran
   for (const Range& range : rows.get_ranges(window)) pending_rows.insert(range);
   // A packed layout promises the contents of all its ranges, also of those that die during the copy.
   if (job.step.changes_encoding()) return pending_rows;
-  for (const Range& dead_rows : job.region->get_live_rows(window).get_gaps(window)) pending_rows.erase(dead_rows);
+  for (const Range& dead_rows : job.region->get_live_rows(window).get_gaps(window))
+    pending_rows.erase(dead_rows);
   return pending_rows;
 }
 
@@ -127,7 +129,8 @@ void RegionMover::record_lost_rows(const Job& job, const CopyOutcome& outcome) {
   for (const Range& rows : outcome.lost_rows.get_ranges()) {
     has_new_loss |= table_.set_bytes_lost(job.region, layout.get_bytes(rows), true);
   }
-  if (has_new_loss) loss_log_.add_error(fmt::format("region {} has rows that cannot be recovered", layout.id));
+  if (has_new_loss)
+    loss_log_.add_error(fmt::format("region {} has rows that cannot be recovered", layout.id));
   if (job.region->lost_bytes.is_empty()) return;
   for (const Range& rows : outcome.recoverable_rows.get_ranges()) {
     table_.set_bytes_lost(job.region, layout.get_bytes(rows), false);
@@ -140,7 +143,7 @@ bool RegionMover::is_target_intact(const RegionLayout& target, ShardSet shards) 
   for (size_t index = 0; const Shard& shard : target.shards) {
     if (!shards[index++]) continue;
     const cluster::DiskState& state = view.disks[shard.disk];
-    if (!state.is_up() || state.boot_id != shard.verified_boot_id ||
+    if (!state.is_up || state.boot_id != shard.verified_boot_id ||
         view.disk_table.entries[shard.disk].phase != DiskPhase::kActive) {
       return false;
     }

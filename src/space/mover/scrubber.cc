@@ -35,7 +35,8 @@ Task<Result<proto::SpaceEmptyReply>> Scrubber::handle_corruption(const proto::Sp
   const std::shared_ptr<Report> report = entry->second;
   if (is_new) tasks_.spawn(verify_reported_extent(extent));
   co_await report->processed.wait();
-  if (!report->is_verified) co_return make_error(ClusterError::kUnavailable, "no block server verified the extent");
+  if (!report->is_verified)
+    co_return make_error(ClusterError::kUnavailable, "no block server verified the extent");
   CO_RETURN_IF_ERROR(co_await context_.table.commit());
   co_return proto::SpaceEmptyReply();
 }
@@ -44,7 +45,8 @@ Task<> Scrubber::verify_reported_extent(Extent extent) {
   const Semaphore::Permit permit = co_await report_slots_.acquire();
   RepairResult result;
   if (const RegionHandle region = co_await context_.find_region(extent.region)) {
-    result = co_await context_.mover.repair_bytes(region, get_byte_range(extent), region->layout.get_all_shards());
+    result =
+        co_await context_.mover.repair_bytes(region, get_byte_range(extent), region->layout.get_all_shards());
   }
   const std::shared_ptr<Report> report = reports_.extract(extent).mapped();
   report->is_verified = !result.has_unexecuted_step;
@@ -91,7 +93,8 @@ Task<Result<proto::SpaceScrubReply>> Scrubber::handle_scrub(const proto::SpaceSc
     ids.begin = next.empty() ? ids.end : std::min(next.front(), ids.end);
     // The concurrency grows with the finished jobs, so that slow disks exceed the time limit by little.
     co_await jobs.wait_for_count_below(std::min(context_.mover.get_job_limit(), started_count / 2 + 1));
-    const bool is_late = started_count > 0 && time_limit > 0s && context_.get_time() - start_time >= time_limit;
+    const bool is_late =
+        started_count > 0 && time_limit > 0s && context_.get_time() - start_time >= time_limit;
     if (ids.is_empty() || is_late) break;
     jobs.spawn(ids.begin, scrub_region(ids.begin, reply));
     ++ids.begin;
@@ -107,17 +110,20 @@ Task<Result<proto::SpaceScrubReply>> Scrubber::handle_scrub(const proto::SpaceSc
 }
 
 Task<Result<uint64_t>> Scrubber::estimate_live_bytes(Range ids) {
-  CO_ASSIGN_OR_RETURN(const std::vector<RegionId> page,
-                      co_await context_.table.list_regions(RegionIndex::kAll, ids.begin - 1, kRegionPageSize));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<RegionId> page,
+      co_await context_.table.list_regions(RegionIndex::kAll, ids.begin - 1, kRegionPageSize));
   uint64_t live_bytes = 0;
   for (const RegionId id : page) {
     if (id >= ids.end) co_return live_bytes;
-    if (const RegionHandle region = co_await context_.find_region(id)) live_bytes += region->live_bytes.get_total_length();
+    if (const RegionHandle region = co_await context_.find_region(id))
+      live_bytes += region->live_bytes.get_total_length();
   }
   if (page.size() < kRegionPageSize) co_return live_bytes;
   const double estimate = static_cast<double>(live_bytes) * static_cast<double>(ids.get_length()) /
                           static_cast<double>(page.back() + 1 - ids.begin);
-  co_return static_cast<uint64_t>(std::min(estimate, static_cast<double>(context_.table.get_totals().live_bytes)));
+  co_return static_cast<uint64_t>(
+      std::min(estimate, static_cast<double>(context_.table.get_totals().live_bytes)));
 }
 
 // The interval is divided into slots, and a region belongs to the slot of its id. The first slot follows from
@@ -166,12 +172,14 @@ Task<> Scrubber::scrub_region(RegionId id, proto::SpaceScrubReply& totals) {
     repaired_count += result.repaired_sector_count;
     if (result.unfinished_shards.none()) break;
   }
-  if (repaired_count > 0) context_.environment.logger.warn("scrub repaired {} sectors of region {}", repaired_count, id);
+  if (repaired_count > 0)
+    context_.environment.logger.warn("scrub repaired {} sectors of region {}", repaired_count, id);
   scrubbed_bytes_ += live_bytes;
   totals.set_scrubbed_bytes(totals.scrubbed_bytes() + live_bytes);
   totals.set_verified_sector_count(totals.verified_sector_count() + result.verified_sector_count);
   totals.set_repaired_sector_count(totals.repaired_sector_count() + repaired_count);
-  if (result.unfinished_shards.any()) totals.set_incomplete_region_count(totals.incomplete_region_count() + 1);
+  if (result.unfinished_shards.any())
+    totals.set_incomplete_region_count(totals.incomplete_region_count() + 1);
   co_await context_.commit_table();
 }
 

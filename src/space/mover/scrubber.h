@@ -4,8 +4,8 @@
 
 namespace gyrefs::space {
 
-// Verifies and repairs all shards of written rows: those that a reader reports, the lost ones after each change
-// of a disk, all on request, and all in the background once in each Config::scrub_interval.
+// Verifies and repairs all shards of written rows: those that a reader reports, the lost ones after each
+// change of a disk, all on request, and all in the background once in each Config::scrub_interval.
 class Scrubber {
  public:
   Scrubber(const MoverContext& context, rpc::RpcServer& server);

@@ -31,7 +31,7 @@ Task<std::optional<CopyOutcome>> StepDispatcher::execute_step(CopyStep step, Exe
     step_finished_.notify_all();
   };
   for (size_t index = 0; const Shard& shard : step.source.shards) {
-    step.readable_shards[index++] = membership_.get_view().disks[shard.disk].is_up();
+    step.readable_shards[index++] = membership_.get_view().disks[shard.disk].is_up;
   }
   const auto reply = co_await membership_.get_rpc_client().call<proto::SpaceCopyReply>(
       block::get_disk_peer(environment_, executor), encode_copy_step(step));
@@ -46,7 +46,7 @@ Task<std::optional<CopyOutcome>> StepDispatcher::execute_step(CopyStep step, Exe
 // A verification reads one disk, so it belongs there. A rebuild reads k shards for each that it writes, so
 // the link of a replaced disk would limit it if that disk's server executed it.
 std::vector<DiskId> StepDispatcher::list_candidates(const CopyStep& step, const Executors& tried_executors) {
-  const auto is_down = [this](DiskId disk) { return !membership_.get_view().disks[disk].is_up(); };
+  const auto is_down = [this](DiskId disk) { return !membership_.get_view().disks[disk].is_up; };
   const auto is_tried = [&](DiskId disk) { return std::ranges::count(tried_executors, disk) > 0; };
   const std::optional<DiskId> verified_disk = get_verified_disk(step);
   if (verified_disk && !loads_[*verified_disk].is_being_rebuilt && !is_down(*verified_disk) &&

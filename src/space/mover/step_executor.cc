@@ -54,7 +54,8 @@ Task<bool> StepExecutor::read_source(SourceBatch& source, ShardSet shards) {
 ShardSet StepExecutor::select_further_shards(const SourceBatch& source, size_t count) const {
   const size_t shard_count = step_.source.shards.size();
   // Consecutive batches start at different shards, which spreads the reads over all disks of the region.
-  const size_t rotation = step_.changes_encoding() ? 0 : source.batch.rows.begin / kRowsPerBatch + step_.source.id;
+  const size_t rotation =
+      step_.changes_encoding() ? 0 : source.batch.rows.begin / kRowsPerBatch + step_.source.id;
   ShardSet shards;
   for (size_t offset = 0; offset < shard_count && shards.count() < count; ++offset) {
     const size_t index = (rotation + offset) % shard_count;
@@ -93,10 +94,12 @@ Task<RebuiltRows> StepExecutor::reconstruct_rows(SourceBatch& source) {
   if (invalid_count == 0) co_return RebuiltRows{{}, std::vector<RangeSet>(batch.shards.size())};
   const size_t valid_count = batch.get_present_shards().count() - invalid_count;
   const size_t data_shard_count = batch.layout.data_shard_count;
-  co_await read_source(source, select_further_shards(source, Range{valid_count, data_shard_count}.get_length()));
+  co_await read_source(source,
+                       select_further_shards(source, Range{valid_count, data_shard_count}.get_length()));
   for (;;) {
     RebuiltRows rebuilt = co_await run_codec(runtime_, size, [batch] { return rebuild_rows(batch); });
-    if (!has_requested_row(rebuilt.unrecovered_rows) || !co_await read_source(source, ~ShardSet())) co_return rebuilt;
+    if (!has_requested_row(rebuilt.unrecovered_rows) || !co_await read_source(source, ~ShardSet()))
+      co_return rebuilt;
   }
 }
 
@@ -104,10 +107,12 @@ void StepExecutor::record_row_states(const RowBatch& batch, const RebuiltRows& r
   // Only enough valid sectors end a loss. An invalid sector that has become unreachable does not.
   const bool has_enough_shards = batch.get_present_shards().count() >= batch.layout.data_shard_count;
   for (const Range& window : step_.rows.get_ranges(batch.rows)) {
-    for (const Range& rows : rebuilt.unrecovered_rows.get_ranges(window)) outcome_.unrecovered_rows.insert(rows);
+    for (const Range& rows : rebuilt.unrecovered_rows.get_ranges(window))
+      outcome_.unrecovered_rows.insert(rows);
     for (const Range& rows : rebuilt.lost_rows.get_ranges(window)) outcome_.lost_rows.insert(rows);
     if (!has_enough_shards) continue;
-    for (const Range& rows : rebuilt.unrecovered_rows.get_gaps(window)) outcome_.recoverable_rows.insert(rows);
+    for (const Range& rows : rebuilt.unrecovered_rows.get_gaps(window))
+      outcome_.recoverable_rows.insert(rows);
   }
 }
 
@@ -128,7 +133,8 @@ Task<> StepExecutor::write_rebuilt_batch(RowBatch batch, RebuiltRows rebuilt) {
   for (size_t index = 0; index < batch.shards.size(); ++index) {
     if (outcome_.failed_shards[index]) continue;
     for (const Range& window : rebuilt.rebuilt_rows[index].get_ranges()) {
-      for (const Range& rows : step_.rows.get_ranges(window)) outcome_.rebuilt_sector_count += rows.get_length();
+      for (const Range& rows : step_.rows.get_ranges(window))
+        outcome_.rebuilt_sector_count += rows.get_length();
     }
   }
 }
@@ -145,8 +151,8 @@ Task<> StepExecutor::encode_batch(Range rows) {
     outcome_.failed_shards = step_.shards;
     co_return;
   }
-  const RowBatch batch =
-      co_await run_codec(runtime_, data.size(), [target, rows, data] { return encode_rows(target, rows.begin, data); });
+  const RowBatch batch = co_await run_codec(
+      runtime_, data.size(), [target, rows, data] { return encode_rows(target, rows.begin, data); });
   std::vector<Task<>> writes;
   writes.reserve(target.shards.size());
   for (size_t index = 0; index < target.shards.size(); ++index) {
@@ -163,7 +169,8 @@ Task<bool> StepExecutor::read_stored_bytes(RangeSet bytes, Buffer output) {
   for (Range rows; !(rows = find_next_span(source_rows, rows.end, 2 * kRowsPerBatch)).is_empty();) {
     SourceBatch source = make_source_batch(rows);
     Buffer data;
-    for (ShardSet shards = select_further_shards(source, layout.data_shard_count); data.is_empty(); shards.set()) {
+    for (ShardSet shards = select_further_shards(source, layout.data_shard_count); data.is_empty();
+         shards.set()) {
       if (!co_await read_source(source, shards)) co_return false;
       data = co_await run_codec(runtime_, get_total_size(source.batch.shards),
                                 [batch = source.batch, ranges = bytes.get_ranges(layout.get_bytes(rows))] {
@@ -175,13 +182,14 @@ Task<bool> StepExecutor::read_stored_bytes(RangeSet bytes, Buffer output) {
   co_return true;
 }
 
-Task<> StepExecutor::write_rows(const RegionLayout& layout, size_t shard_index, Range batch_rows, Buffer sectors,
-                                RangeSet rows) {
+Task<> StepExecutor::write_rows(const RegionLayout& layout, size_t shard_index, Range batch_rows,
+                                Buffer sectors, RangeSet rows) {
   std::vector<Task<Status>> writes;
   for (const Range& window : rows.get_ranges()) {
     for (const Range& part : step_.rows.get_ranges(window)) {
       writes.push_back(blocks_.write_rows(layout.shards[shard_index].disk, layout.get_shard_id(shard_index),
-                                          part.begin, slice_rows(sectors, batch_rows, part), layout.checksum_seed));
+                                          part.begin, slice_rows(sectors, batch_rows, part),
+                                          layout.checksum_seed));
     }
   }
   for (const Status& status : co_await collect_all(runtime_, std::move(writes))) {

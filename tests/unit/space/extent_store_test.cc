@@ -188,7 +188,8 @@ TEST(ExtentStoreTest, JoinsSuccessiveUnalignedWritesIntoOneRange) {
   for (int count = 0; count < 200; ++count) writes.push_back(cluster.write(0, 47008));
   cluster.expect_consistent(writes);
   // The last piece in a region may be too short to keep its padding.
-  for (const auto& [id, region] : cluster.load_table().regions) EXPECT_LE(region.live_bytes.get_range_count(), 2);
+  for (const auto& [id, region] : cluster.load_table().regions)
+    EXPECT_LE(region.live_bytes.get_range_count(), 2);
 }
 
 TEST(ExtentStoreTest, FreesThePaddingWithTheLastByte) {

@@ -24,7 +24,7 @@ class RandomFaultScenario {
                   .disk_size = 8 * kMiB,
                   .node_count = kNodeCount,
                   .data_cache_size = seed % 2 * kMiB,
-.page_cache_size = seed % 3 == 0 ? 4 * kKiB : 64 * kMiB}) {}
+                  .page_cache_size = seed % 3 == 0 ? 4 * kKiB : 64 * kMiB}) {}
 
   Simulator& get_simulator() { return simulator_; }
 
@@ -187,8 +187,7 @@ TEST_P(InjectedBugTest, IsDetected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
-                         testing::Values("region_table_durability", "kept_extents",
-                                         "background_repair"));
+                         testing::Values("region_table_durability", "kept_extents", "background_repair"));
 
 }  // namespace
 }  // namespace gyrefs::space

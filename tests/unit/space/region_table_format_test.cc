@@ -84,11 +84,11 @@ TEST_F(RegionTableFormatTest, RejectsMalformedEntries) {
     add_region(layout, live_bytes);
     EXPECT_ERROR(EIO, parse());
   }
-  for (const auto& entry :
-       std::map<std::string, std::string>{{"", ""},
-                                          {make_table_key(TablePrefix::kRegion, {1}), "\xff"},
-                                          {make_table_key(TablePrefix::kRegion, {1, 5}), encode_key_number(0)},
-                                          {make_table_key(TablePrefix::kPendingTrim, {1, 1}), ""}}) {
+  for (const auto& entry : std::map<std::string, std::string>{
+           {"", ""},
+           {make_table_key(TablePrefix::kRegion, {1}), "\xff"},
+           {make_table_key(TablePrefix::kRegion, {1, 5}), encode_key_number(0)},
+           {make_table_key(TablePrefix::kPendingTrim, {1, 1}), ""}}) {
     entries_ = {entry};
     EXPECT_ERROR(EIO, parse());
   }

@@ -47,7 +47,8 @@ class TableCluster {
   RegionId create_closed_region() {
     return run([&](RegionTable& table) -> Task<RegionId> {
       const RegionHandle region = table.create_region(make_layout(4, 2), kOwner, false);
-      for (size_t index = 0; index < 6; ++index) EXPECT_OK(co_await allocator_->allocate_shard(region, index));
+      for (size_t index = 0; index < 6; ++index)
+        EXPECT_OK(co_await allocator_->allocate_shard(region, index));
       table.close_region(region);
       EXPECT_OK(co_await table.commit());
       co_return region->layout.id;
@@ -58,7 +59,8 @@ class TableCluster {
     SimulatedProcess& leader = cluster_.get_fixture().find_leader()->get_process();
     leader.crash();
     leader.restart();
-    EXPECT_TRUE(get_simulator().run_until([&] { return cluster_.get_fixture().find_leader() != nullptr; }, 60s));
+    EXPECT_TRUE(
+        get_simulator().run_until([&] { return cluster_.get_fixture().find_leader() != nullptr; }, 60s));
   }
 
   // Waits for the trims, and checks the stored table by itself and against the block servers.
@@ -120,7 +122,8 @@ Task<std::unique_ptr<RegionMove>> begin_shard_move(TableCluster& cluster, Region
 }
 
 Task<> free_range(RegionTable& table, RegionId id, Range bytes) {
-  if (const RegionHandle region = (co_await table.load_region(id)).value()) table.free_bytes(region, {&bytes, 1});
+  if (const RegionHandle region = (co_await table.load_region(id)).value())
+    table.free_bytes(region, {&bytes, 1});
 }
 
 Task<std::vector<RegionId>> list_in_steps(RegionTable& table, RegionIndex index) {
@@ -158,7 +161,8 @@ TEST_P(RegionTableModelTest, MatchesAModelAfterRandomChanges) {
         continue;
       }
       std::unique_ptr<RegionMove> move;
-      if (count % 10 == 0) move = co_await begin_shard_move(cluster, id, region->layout.shards[0].disk == 6 ? 7 : 6);
+      if (count % 10 == 0)
+        move = co_await begin_shard_move(cluster, id, region->layout.shards[0].disk == 6 ? 7 : 6);
       table.free_bytes(region, {&freed, 1});
       expected.live_bytes.erase(freed);
       expected.lost_bytes.erase(freed);
@@ -183,7 +187,8 @@ TEST_P(RegionTableModelTest, MatchesAModelAfterRandomChanges) {
     if (!region.lost_bytes.is_empty()) expected_ids[RegionIndex::kLost].push_back(id);
   }
   for (const auto& entry : expected_ids) {
-    EXPECT_EQ(cluster.run([&](RegionTable& leader) { return list_in_steps(leader, entry.first); }), entry.second);
+    EXPECT_EQ(cluster.run([&](RegionTable& leader) { return list_in_steps(leader, entry.first); }),
+              entry.second);
   }
 }
 
@@ -216,10 +221,12 @@ TEST(RegionTableTest, TrimsNoRowOfAMovingRegion) {
   for (const DiskId disk : {0, 1, 6}) {
     EXPECT_EQ(cluster.get_cluster().list_shards(disk).at(0).rows.get_total_length(), 100);
   }
-  cluster.run([&](RegionTable& table) {
-    table.finish_move(std::move(move), false);
-    return table.commit();
-  }).IgnoreError();
+  cluster
+      .run([&](RegionTable& table) {
+        table.finish_move(std::move(move), false);
+        return table.commit();
+      })
+      .IgnoreError();
   EXPECT_TRUE(cluster.check_table().regions.at(id).layout.uses_disk(6));
 }
 
@@ -274,8 +281,10 @@ TEST(RegionTableTest, NewLeaderAllocatesTheOpenRegions) {
 std::map<std::string, std::string> make_format_1_entries(RegionId region_count) {
   std::map<std::string, std::string> entries;
   for (RegionId id = 1; id <= region_count; ++id) {
-    Region region{.layout = make_layout(4, 2, id), .owner = id % 1000 == 0 ? kOwner : 0, .is_narrowed = id % 7 == 0};
-    for (Shard& shard : region.layout.shards) shard = {shard.disk, kFormat1ShardVersion, id % 3, int64_t(2 * id)};
+    Region region{
+        .layout = make_layout(4, 2, id), .owner = id % 1000 == 0 ? kOwner : 0, .is_narrowed = id % 7 == 0};
+    for (Shard& shard : region.layout.shards)
+      shard = {shard.disk, kFormat1ShardVersion, id % 3, int64_t(2 * id)};
     entries[make_table_key(TablePrefix::kRegion, {id})] = encode_region_record(region);
     for (const uint64_t begin : {0, 16320}) {
       entries[make_table_key(TablePrefix::kRegion, {id, begin + 1000})] = encode_key_number(begin);
@@ -294,9 +303,12 @@ TEST_P(TableMigrationTest, BuildsTheIndexesOfFormat1DespiteCrashes) {
   Simulator& simulator = cluster.get_simulator();
   int crash_count = 0;
   for (;; ++crash_count) {
-    const auto count_indexed_regions = [&] { return simulator.get_counter_total("probe_space_region_indexed"); };
+    const auto count_indexed_regions = [&] {
+      return simulator.get_counter_total("probe_space_region_indexed");
+    };
     const uint64_t limit = count_indexed_regions() + 1 + simulator.get_random_below(kRegionCount / 2);
-    ASSERT_TRUE(simulator.run_until([&] { return cluster.is_open() || count_indexed_regions() >= limit; }, 120s));
+    ASSERT_TRUE(
+        simulator.run_until([&] { return cluster.is_open() || count_indexed_regions() >= limit; }, 120s));
     if (cluster.is_open()) break;
     cluster.replace_leader();
   }

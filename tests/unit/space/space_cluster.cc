@@ -81,8 +81,9 @@ void append(std::vector<StoredData>& writes, const std::vector<StoredData>& more
 
 SpaceCluster::SpaceCluster(const SpaceClusterOptions& options)
     : options_(options),
-      simulator_(options.seed,
-                 {.max_data_shards = options.max_data_shards, .data_cache_size = options.data_cache_size, .page_cache_size = options.page_cache_size}),
+      simulator_(options.seed, {.max_data_shards = options.max_data_shards,
+                                .data_cache_size = options.data_cache_size,
+                                .page_cache_size = options.page_cache_size}),
       fixture_(simulator_, {.block_server_count = options.disk_count,
                             .fault_tolerance = options.fault_tolerance,
                             .disk_size = options.disk_size,
@@ -194,8 +195,7 @@ void SpaceCluster::expect_readable(size_t node, const std::vector<StoredData>& w
 
 void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   release_all_regions();
-  wait_for_status(
-      [](const auto& status) { return status.open_region_count() == 0; });
+  wait_for_status([](const auto& status) { return status.open_region_count() == 0; });
   wait_for_repair();
   EXPECT_EQ(get_status().lost_bytes(), 0);
   RegionTableContents table;
@@ -208,7 +208,8 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   }
   std::map<RegionId, RangeSet> expected_bytes;
   for (const StoredData& stored : writes) {
-    for (const Extent& extent : stored.extents) expected_bytes[extent.region].insert(get_padded_range(extent));
+    for (const Extent& extent : stored.extents)
+      expected_bytes[extent.region].insert(get_padded_range(extent));
   }
   std::map<RegionId, RangeSet> live_bytes;
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
