@@ -57,6 +57,12 @@ Task<> BlockCluster::wait_until_caught_up() {
   while (!is_caught_up()) co_await simulator.sleep_for(5ms);
 }
 
+void BlockCluster::allocate_data_area(DiskId disk) {
+  ShardRows shard{kTestShard, {}};
+  shard.rows.insert({0, get_data_sector_count(simulator.get_config().block_servers[disk].disk_size)});
+  EXPECT_OK(simulator.run(clients.sectors.allocate_shards(disk, 1, {shard})));
+}
+
 void BlockCluster::restart_all() {
   for (Server& server : servers) {
     if (!server.process.is_crashed()) server.process.crash(CrashKind::kPowerLoss);

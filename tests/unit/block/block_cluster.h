@@ -17,6 +17,9 @@ struct BlockClusterOptions {
 
 Config make_block_config(const BlockClusterOptions& options);
 
+// The shard of BlockCluster::allocate_data_area.
+constexpr ShardId kTestShard{1, 1};
+
 // The clients of one incarnation.
 struct BlockClients {
   BlockClients(const Environment& environment, Incarnation incarnation)
@@ -43,6 +46,8 @@ struct BlockCluster {
 
   bool is_caught_up() const;
   Task<> wait_until_caught_up();
+  // Gives kTestShard every sector of the empty data area of `disk`, row r in sector r.
+  void allocate_data_area(DiskId disk);
   // Crashes every running server with a power loss, and restarts all.
   void restart_all();
   void restart_with_snapshot(DiskId disk, SimulatedDisk::Snapshot snapshot);

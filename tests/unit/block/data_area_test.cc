@@ -11,19 +11,22 @@ Buffer make_sectors(char fill, uint64_t sector_count = 1) {
 // The parameter is Config::logged_shard_limit.
 class DataAreaTest : public testing::TestWithParam<uint64_t> {
  protected:
-  DataAreaTest() { simulator_.get_config().logged_shard_limit = GetParam(); }
+  DataAreaTest() {
+ simulator_.get_config().logged_shard_limit = GetParam();
+ cluster_.allocate_data_area(0);
+}
 
   Status write(uint64_t first_sector, Buffer data) {
-    return simulator_.run(client_.write_sectors(0, first_sector, std::move(data)));
+    return simulator_.run(client_.write_rows(0, kTestShard, first_sector, std::move(data)));
   }
   Result<Buffer> read(uint64_t first_sector, uint64_t sector_count = 1, bool use_cache = true) {
-    return simulator_.run(client_.read_sectors(0, first_sector, sector_count, use_cache));
+    return simulator_.run(client_.read_rows(0, kTestShard, {first_sector, first_sector + sector_count}, use_cache));
   }
   // Returns once the server has submitted a write that takes `latency`.
   void start_slow_write(Duration latency, uint64_t sector_count = 1) {
     server_.disk.get_options() = {.minimum_latency = latency, .maximum_latency = latency};
     EXPECT_FALSE(simulator_.run(run_with_timeout(
-        simulator_.get_driver(), 100ms, client_.write_sectors(0, 0, make_sectors('s', sector_count)))));
+        simulator_.get_driver(), 100ms, client_.write_rows(0, kTestShard, 0, make_sectors('s', sector_count)))));
     server_.disk.get_options() = {};
   }
   void restart_server() {
@@ -55,7 +58,7 @@ TEST_P(DataAreaTest, AcknowledgedWritesSurvivePowerLoss) {
 TEST_P(DataAreaTest, RejectsInvalidRanges) {
   const uint64_t sector_count = get_data_sector_count(16 * kMiB);
   EXPECT_OK(write(sector_count - 1, make_sectors('a')));
-  EXPECT_ERROR(EINVAL, write(sector_count - 1, make_sectors('a', 2)));
+  EXPECT_ERROR(ENXIO, write(sector_count - 1, make_sectors('a', 2)));
   EXPECT_ERROR(EINVAL, write(0, Buffer::copy_from("short")));
   EXPECT_ERROR(EINVAL, write(0, {}));
   EXPECT_ERROR(EINVAL, read(kInfinity, 2));
@@ -66,7 +69,7 @@ TEST_P(DataAreaTest, ConcurrentWritesShareSyncs) {
   std::vector<Task<Status>> writes;
   writes.reserve(200);
   for (uint64_t sector = 0; sector < 200; ++sector) {
-    writes.push_back(client_.write_sectors(0, sector, make_sectors('a')));
+    writes.push_back(client_.write_rows(0, kTestShard, sector, make_sectors('a')));
   }
   for (const Status& status : simulator_.run(collect_all(simulator_.get_driver(), std::move(writes)))) {
     EXPECT_OK(status);
@@ -77,7 +80,7 @@ TEST_P(DataAreaTest, ConcurrentWritesShareSyncs) {
 TEST_P(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
   std::vector<Task<Result<Buffer>>> reads;
   reads.reserve(700);
-  for (uint64_t reader = 0; reader < 700; ++reader) reads.push_back(client_.read_sectors(0, reader % 9, 8));
+  for (uint64_t reader = 0; reader < 700; ++reader) reads.push_back(client_.read_rows(0, kTestShard, {reader % 9, reader % 9 + 8}));
   simulator_.run(collect_all(simulator_.get_driver(), std::move(reads)));
   EXPECT_EQ(cluster_.get_counter("data_area_read_bytes"), 16 * kSectorSize);
   EXPECT_OK(read(0, 1, false));
@@ -97,8 +100,8 @@ TEST_P(DataAreaTest, SmallCacheIsCoherentWithWrites) {
       simulator_.run([&]() -> Task<> {
         std::optional<Result<Buffer>> overlapping_read;
         TaskGroup group(simulator_.get_driver());
-        group.spawn(internal::store_result(client_.read_sectors(0, first, count), overlapping_read));
-        EXPECT_OK(co_await client_.write_sectors(0, first, data));
+        group.spawn(internal::store_result(client_.read_rows(0, kTestShard, {first, first + count}), overlapping_read));
+        EXPECT_OK(co_await client_.write_rows(0, kTestShard, first, data));
       });
       expected.replace(first * kSectorSize, data.size(), data.get_view());
     }
@@ -146,7 +149,7 @@ TEST_P(DataAreaTest, FenceWaitsForAcceptedWrite) {
   start_slow_write(2s);
   fence_client();
   BlockClients successor(simulator_.get_environment(), 2);
-  EXPECT_EQ(simulator_.run(successor.sectors.read_sectors(0, 0, 1))->data()[0], 's');
+  EXPECT_EQ(simulator_.run(successor.sectors.read_rows(0, kTestShard, {0, 1}))->data()[0], 's');
 }
 
 TEST_P(DataAreaTest, FenceIsDurableAndStopsAllIoExceptTheClusterRecord) {

@@ -64,7 +64,7 @@ class DiskTableTest : public ClusterScenario {
     const Environment base = node.get_context().environment;
     block::BlockClient client({base.runtime, base.tasks, config, base.metrics, base.logger, empty_directory},
                               node.get_membership().get_rpc_client());
-    return node.get_process().run(client.read_sectors(disk, 0, 1)).status();
+    return node.get_process().run(client.read_rows(disk, {}, {0, 1})).status();
   }
 
   // Changes the address of disk 2, whose server runs but reaches only the first node.

@@ -78,9 +78,10 @@ void InvariantChecker::check_members() {
 Task<> InvariantChecker::check_block_server_refusal(Incarnation incarnation, DiskId disk) {
   const Environment environment = simulator_.get_environment();
   rpc::RpcClient rpc(environment, incarnation);
-  block::BlockClient client(environment, rpc);
-  const Status status = co_await client.write_sectors(disk, 0, Buffer::allocate_zeroed(kSectorSize));
-  require(!status.ok(), "a block server accepts a fenced incarnation", incarnation);
+  block::BlockClient client(environment, rpc, block::TrafficClass::kBackground);
+  const Status status = co_await client.write_rows(disk, {}, 0, Buffer::allocate_zeroed(kSectorSize));
+  // The server looks for the shard only if it has admitted the caller.
+  require(!status.ok() && !has_error(status, ENXIO), "a block server accepts a fenced incarnation", incarnation);
 }
 
 }  // namespace gyrefs::cluster

@@ -82,7 +82,7 @@ TEST_P(LeaseEndTest, PausedBlockServerRefusesANodeThatWasFencedMeanwhile) {
     rpc::RpcClient rpc(simulator_.get_environment(), incarnation_);
     block::BlockClient client(simulator_.get_environment(), rpc);
     EXPECT_ERROR(ClusterError::kUnavailable,
-                 co_await client.write_sectors(kDiskCount - 1, 0, Buffer::allocate_zeroed(kSectorSize)));
+                 co_await client.write_rows(kDiskCount - 1, {}, 0, Buffer::allocate_zeroed(kSectorSize)));
   });
 }
 

@@ -93,11 +93,11 @@ TEST_F(FsckTest, DetectsReferenceToUnallocatedSpace) {
 TEST_F(FsckTest, DetectsWrongChecksum) {
   block::BlockClient blocks(editor_.get_instance().get_context(),
                             editor_.get_instance().get_context().membership.get_rpc_client());
-  const uint64_t sector_count =
-      block::get_data_sector_count(simulator_.get_config().block_servers[0].disk_size);
-  const Buffer garbage = Buffer::copy_from(std::string(kMiB, 'g'));
-  for (uint64_t sector = 0; sector + kMiB / kSectorSize <= sector_count; sector += kMiB / kSectorSize) {
-    ASSERT_OK(editor_.get_process().run(blocks.write_sectors(0, sector, garbage)));
+  const Buffer garbage = Buffer::copy_from(std::string(kSectorSize, 'g'));
+  const block::ShardList list = editor_.get_process().run(blocks.list_shards(0, {})).value();
+  for (const block::ShardRows& shard : list.shards) {
+    const uint64_t first_row = shard.rows.find_next_range(0).value().begin;
+    ASSERT_OK(editor_.get_process().run(blocks.write_rows(0, shard.id, first_row, garbage)));
   }
   expect_problem("on disk 0 has a wrong checksum");
 }

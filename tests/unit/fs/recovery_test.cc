@@ -208,7 +208,7 @@ TEST_F(RecoveryTest, FenceMissesAReplicaAndSurvivesRestarts) {
     cluster_.block_servers[disk]->restart();
     simulator_.run_for(10s);
     const Buffer sector = Buffer::copy_from(std::string(kSectorSize, 'z'));
-    EXPECT_ERROR(EACCES, simulator_.run(zombie.write_sectors(disk, 0, sector)));
+    EXPECT_ERROR(EACCES, simulator_.run(zombie.write_rows(disk, {}, 0, sector)));
   }
   network_.heal_all();
   writer_.get_process().resume();

@@ -69,13 +69,13 @@ TEST_F(BatcherTest, DropsBatchWithoutCallers) {
 class RangeCacheTest : public SharedWorkTest {
  protected:
   // Blocks have 2 bytes, and a load fails if it is asked for a '!'.
-  Task<Result<Buffer>> load_blocks(uint64_t, Range range) {
+  Task<Result<RangeCache::Blocks>> load_blocks(uint64_t, Range range) {
     loads_.push_back(range);
     const std::string contents = contents_;
     co_await runtime_.sleep_for(1s);
     if (contents.find('!', range.begin) < range.end) co_return make_error(EIO);
     const uint64_t begin = range.begin / 2 * 2;
-    co_return Buffer::copy_from(contents.substr(begin, (range.end + 1) / 2 * 2 - begin));
+    co_return RangeCache::Blocks{Buffer::copy_from(contents.substr(begin, (range.end + 1) / 2 * 2 - begin))};
   }
   std::string read_text(Range range) {
     const Result<BufferList> slices = simulator_.run(cache_.read(1, range));

@@ -58,7 +58,7 @@ TEST_P(DiskFailureTest, ReadsAroundAPausedDisk) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskFailureTest, testing::Range<uint64_t>(1, 17));
 
-TEST(RepairTest, QuarantinesAFailedWriteUntilItHasDrained) {
+TEST(RepairTest, DelayedWriteDoesNotReachReusedSectors) {
   SpaceCluster cluster({.disk_size = 8 * kMiB});
   std::vector<StoredData> writes{cluster.write(1, kKiB)};
   SimulatedNetwork& network = cluster.get_simulator().get_network();
@@ -66,7 +66,6 @@ TEST(RepairTest, QuarantinesAFailedWriteUntilItHasDrained) {
                             cluster.get_fixture().get_block_server(2).get_host());
   writes.push_back(cluster.write(1, 500 * kKiB));
   append(writes, cluster.fill(0));
-  EXPECT_GT(cluster.get_status().quarantined_bytes(), 0);
   network.heal_all();
   cluster.expect_consistent(writes);
 }

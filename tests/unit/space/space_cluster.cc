@@ -5,6 +5,7 @@
 
 #include "block/client/versioned_client.h"
 #include "block/disk_layout.h"
+#include "space/row_codec.h"
 #include "space/server/space_manager.h"
 #include "space/space_checker.h"
 #include "space/table_checker.h"
@@ -200,9 +201,9 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   EXPECT_EQ(get_status().lost_bytes(), 0);
   RegionTableContents table;
   std::vector<std::string> data_problems;
-  // A widening vacates sectors that the loaded table names, so it invalidates a concurrent check.
-  for (std::optional<uint64_t> widened_count; widened_count != get_count("probe_space_region_widened");) {
-    widened_count = get_count("probe_space_region_widened");
+  // A move trims shards that the loaded table names, so it invalidates a concurrent check.
+  for (std::optional<uint64_t> moved_bytes; moved_bytes != get_count("moved_bytes");) {
+    moved_bytes = get_count("moved_bytes");
     table = load_table();
     data_problems = check_data(table);
   }
@@ -273,12 +274,22 @@ void SpaceCluster::replace_disk(DiskId disk, SimulatedDisk::Snapshot contents) {
   fixture_.get_block_server(disk).restart();
 }
 
-void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard) {
-  // A later write-back of the block server's logged sectors would replace the corrupt one.
+uint64_t SpaceCluster::find_sector(const RegionLayout& layout, uint64_t row, size_t shard) {
+  // The block server writes its logged sectors back within this time.
   simulator_.run_for(200ms);
-  const Range sectors = layout.shards[shard].get_sectors(layout.get_rows(get_byte_range(extent)));
+  const SimulatedDisk::Snapshot sectors = fixture_.get_disk(layout.shards[shard].disk).take_snapshot();
+  RowBatch batch{layout, {row, row + 1}, BufferList(layout.shards.size())};
+  const uint64_t first_sector = block::DiskLayout(options_.disk_size).data_offset / kSectorSize;
+  for (auto sector = sectors.lower_bound(first_sector); sector != sectors.end(); ++sector) {
+    batch.shards[shard] = sector->second;
+    if (find_invalid_rows(batch)[shard].is_empty()) return sector->first;
+  }
+  throw std::runtime_error("the disk has no valid sector for the row");
+}
+
+void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard) {
   fixture_.get_disk(layout.shards[shard].disk)
-      .corrupt_sector(block::DiskLayout(options_.disk_size).data_offset / kSectorSize + sectors.begin);
+      .corrupt_sector(find_sector(layout, layout.get_rows(get_byte_range(extent)).begin, shard));
 }
 
 }  // namespace gyrefs::space
