@@ -1,7 +1,10 @@
 #include "fs/metanode/cleaner.h"
 
+#include <bit>
+
 #include "base/invariant.h"
 #include "fs/client/metanode_client.h"
+#include "space/extent_set.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -12,6 +15,9 @@ constexpr Duration kFreeDelay = 50ms;
 constexpr Duration kDeletionDelay = 500ms;
 constexpr size_t kDrainStepEntryCount = 64;
 constexpr size_t kFreeStepMappingCount = 4096;
+// The extents of a deleted file are collected over twice as many steps each time, up to this count. Those of
+// interleaved writers then merge into whole regions.
+constexpr uint64_t kMaxStepsPerFree = 128;
 
 }  // namespace
 
@@ -103,6 +109,8 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
 // Only reads the block map, which is removed with the object. After an interruption the next attempt starts
 // again at offset 0, because freeing an extent twice is harmless.
 Task<Status> Cleaner::free_block_map(InodeId id) {
+  space::ExtentSet extents;
+  uint64_t step_count = 0;
   for (std::string begin = make_key(KeyPrefix::kMapping);;) {
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
     if (!inode.object->exists()) co_return Status();
@@ -110,14 +118,16 @@ Task<Status> Cleaner::free_block_map(InodeId id) {
         const auto entries,
         co_await inode.object->scan(begin, make_end_key(KeyPrefix::kMapping), kFreeStepMappingCount));
     inode = {};
-    std::vector<space::Extent> extents;
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
-      if (message.has_region()) extents.push_back(Mapping::parse(message).get_extent());
+      if (message.has_region()) extents.insert(Mapping::parse(message).get_extent());
     }
-    co_await context_.extents.free(std::move(extents));
+    const bool is_last_step = entries.size() < kFreeStepMappingCount;
+    if (is_last_step || std::has_single_bit(++step_count) || step_count % kMaxStepsPerFree == 0) {
+      co_await context_.extents.free(extents.take_extents());
+    }
     context_.metrics.get_counter("freed_mapping_count") += entries.size();
-    if (entries.size() < kFreeStepMappingCount) co_return Status();
+    if (is_last_step) co_return Status();
     begin = entries.back().key + '\0';
   }
 }

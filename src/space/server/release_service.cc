@@ -1,15 +1,15 @@
 #include "space/server/release_service.h"
 
+#include "space/extent_set.h"
+
 namespace gyrefs::space {
 namespace {
 
 std::map<RegionId, RangeSet> group_by_region(
     const google::protobuf::RepeatedPtrField<proto::SpaceExtent>& extents) {
-  std::map<RegionId, RangeSet> bytes;
-  for (const proto::SpaceExtent& extent : extents) {
-    bytes[extent.region()].insert(get_byte_range(decode_extent(extent)));
-  }
-  return bytes;
+  ExtentSet set;
+  for (const proto::SpaceExtent& extent : extents) set.insert(decode_extent(extent));
+  return set.take_bytes_by_region();
 }
 
 }  // namespace

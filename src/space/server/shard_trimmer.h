@@ -14,8 +14,6 @@ class ShardTrimmer {
 
   // Succeeds once `disk` has applied the trims that were pending, and not suspended, at the call.
   Task<Status> flush_trims(DiskId disk);
-  // Returns false if `disk` has applied all trims that are not suspended.
-  bool may_have_trims(DiskId disk) const;
 
  private:
   struct DiskProgress {
@@ -24,6 +22,8 @@ class ShardTrimmer {
     Mutex mutex;
   };
 
+  // Returns false if `disk` has applied all trims that are not suspended.
+  bool may_have_trims(DiskId disk) const;
   Task<> run_background_flushes();
   Task<> flush_in_background(DiskId disk);
   Task<Status> send_trims(DiskId disk, const std::vector<PendingTrim>& trims);

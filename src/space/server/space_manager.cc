@@ -41,7 +41,6 @@ struct SpaceManager::Components {
       disk_status.set_is_up(membership.get_view().disks[disk].is_up);
       disk_status.set_capacity_bytes(table->get_capacity_sectors(disk) * kSectorSize);
       disk_status.set_used_bytes(table->get_disk_totals(disk).sector_count * kSectorSize);
-      disk_status.set_has_pending_trims(allocator.get_trimmer().may_have_trims(disk));
     }
     *status.mutable_usage() = usage.compute_usage();
     status.set_region_count(table->get_totals().region_count);

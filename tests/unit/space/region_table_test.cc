@@ -67,7 +67,7 @@ class TableCluster {
     get_simulator().run_for(3s);
     RegionTableContents table = check_stored_table();
     EXPECT_THAT(table.pending_trims, IsEmpty());
-    cluster_.expect_exact_allocation(table);
+    EXPECT_THAT(cluster_.list_allocation_differences(table), IsEmpty());
     return table;
   }
 

@@ -55,12 +55,6 @@ Task<Result<RegionTableContents>> read_table(MemberContext context) {
   co_return parse_region_table(context.membership.get_view().disk_table, object.header, object.entries);
 }
 
-bool has_pending_trims(const proto::SpaceStatusReply& status) {
-  return std::ranges::any_of(status.disks(), [](const proto::SpaceDiskStatus& disk) {
-    return disk.is_up() && disk.has_pending_trims();
-  });
-}
-
 }  // namespace
 
 StoredData get_part(const StoredData& stored, uint64_t offset, uint64_t length) {
@@ -198,14 +192,24 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
       [](const auto& status) { return status.open_region_count() == 0; });
   wait_for_repair();
   EXPECT_EQ(get_status().lost_bytes(), 0);
+  const TimePoint deadline = simulator_.get_time() + 300s;
+  const auto is_disk_up = [&](const PendingTrim& trim) {
+    return fixture_.get_node(0).get_membership().get_view().disks[trim.disk].is_up;
+  };
   RegionTableContents table;
   std::vector<std::string> data_problems;
-  // A widening vacates sectors that the loaded table names, so it invalidates a concurrent check.
-  for (std::optional<uint64_t> widened_count; widened_count != get_count("probe_space_region_widened");) {
-    widened_count = get_count("probe_space_region_widened");
+  std::vector<AllocatedRows> allocation_differences;
+  // A move changes the disks, so the check counts only if the table is the same afterwards.
+  for (bool is_stable = false; !is_stable;) {
     table = load_table();
     data_problems = check_data(table);
+    allocation_differences = list_allocation_differences(table);
+    is_stable = std::ranges::none_of(table.pending_trims, is_disk_up) &&
+                load_table().header.SerializeAsString() == table.header.SerializeAsString();
+    if (!is_stable) simulator_.run_for(1s);
+    ASSERT_LT(simulator_.get_time(), deadline) << "the region table keeps changing";
   }
+  EXPECT_THAT(allocation_differences, testing::IsEmpty());
   std::map<RegionId, RangeSet> expected_bytes;
   for (const StoredData& stored : writes) {
     for (const Extent& extent : stored.extents) expected_bytes[extent.region].insert(get_padded_range(extent));
@@ -233,6 +237,39 @@ void SpaceCluster::wait_for_repair() {
   wait_for_status([](const auto& status) {
     return status.degraded_region_count() == 0 && status.repair_backlog_bytes() == 0;
   });
+}
+
+std::vector<block::ShardRows> SpaceCluster::list_shards(DiskId disk) {
+  const MemberContext& context = fixture_.get_node(0).get_context();
+  block::BlockClient blocks(context.environment, context.membership.get_rpc_client());
+  std::vector<block::ShardRows> shards;
+  for (block::ShardId first;; first = {shards.back().id.region, shards.back().id.version + 1}) {
+    const block::ShardList list = get_process(0).run(blocks.list_shards(disk, first)).value();
+    if (list.shards.empty()) return shards;
+    shards.insert(shards.end(), list.shards.begin(), list.shards.end());
+  }
+}
+
+std::vector<AllocatedRows> SpaceCluster::list_allocation_differences(const RegionTableContents& table) {
+  const std::vector<cluster::DiskState> disks = fixture_.get_node(0).get_membership().get_view().disks;
+  std::set<AllocatedRows> expected;
+  for (const auto& [id, region] : table.regions) {
+    for (const Range& rows : region.get_live_rows().get_ranges()) {
+      for (const Shard& shard : region.layout.shards) {
+        if (disks[shard.disk].is_up) expected.insert({shard.disk, id, shard.version, rows.begin, rows.end});
+      }
+    }
+  }
+  std::set<AllocatedRows> actual;
+  for (DiskId disk = 0; disk < disks.size(); ++disk) {
+    if (!disks[disk].is_up) continue;
+    for (const auto& [id, row_set] : list_shards(disk)) {
+      for (const Range& rows : row_set.get_ranges()) actual.insert({disk, id.region, id.version, rows.begin, rows.end});
+    }
+  }
+  std::vector<AllocatedRows> differences;
+  std::ranges::set_symmetric_difference(expected, actual, std::back_inserter(differences));
+  return differences;
 }
 
 void SpaceCluster::release_all_regions() {

@@ -31,6 +31,9 @@ struct StoredData {
   Buffer data;
 };
 
+// A disk, a region, the version of a shard, and the begin and end of a range of rows.
+using AllocatedRows = std::array<uint64_t, 5>;
+
 // Returns `length` bytes at `offset` of a write that has one extent.
 StoredData get_part(const StoredData& stored, uint64_t offset, uint64_t length);
 uint64_t sum_sizes(const std::vector<StoredData>& writes);
@@ -72,8 +75,9 @@ class SpaceCluster {
   }
   void wait_for_status(const std::function<bool(const proto::SpaceStatusReply&)>& predicate);
   void wait_for_repair();
-  // Each block server that is up must have exactly the live rows of `table` allocated.
-  void expect_exact_allocation(const RegionTableContents& table);
+  std::vector<block::ShardRows> list_shards(DiskId disk);
+  // Compares the live rows of `table` with those that the block servers which are up have allocated.
+  std::vector<AllocatedRows> list_allocation_differences(const RegionTableContents& table);
   void release_all_regions();
   // Returns the table after all changes so far.
   RegionTableContents load_table();
