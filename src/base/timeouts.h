@@ -27,6 +27,8 @@ constexpr Duration kRelayTimeout = 1s;
 
 // A request waits this long for the server's lease.
 constexpr Duration kAdmissionTimeout = 1s;
+// The leader grants a region while it allocates the shards, so a write waits this long for its rows.
+constexpr Duration kAllocationTimeout = 2s;
 // A restarted replica waits this long for unreachable peers before a majority suffices.
 constexpr Duration kCatchUpTimeout = 3s;
 // A disk with an operation that is this old counts as hung.

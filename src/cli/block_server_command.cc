@@ -5,6 +5,7 @@
 #include "cli/readiness.h"
 #include "cluster/block_server_role.h"
 #include "runtime/linux/linux_disk.h"
+#include "space/mover/copy_service.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -24,6 +25,7 @@ Status serve_disk(const BlockServerOptions& options) {
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
   ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, server_config.address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "block-server"));
+  space::CopyService copy_service(environment, *server);
   const auto announce_service = [&] {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();

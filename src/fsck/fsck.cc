@@ -33,7 +33,7 @@ class Checker {
     co_await check_space();
     co_await check_logs();
     const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
-    if (view_.next_incarnation != next_incarnation || get_widening_progress(status) != widening_progress_) {
+    if (view_.next_incarnation != next_incarnation || get_move_progress(status) != move_progress_) {
       context_.count_event("probe_fsck_repeated");
       co_return make_error(ClusterError::kConflict);
     }
@@ -43,11 +43,11 @@ class Checker {
   }
 
  private:
-  // The leader, and the number of regions that it has widened.
-  using WideningProgress = std::pair<Incarnation, uint64_t>;
+  // The leader, and the number of regions that it has moved.
+  using MoveProgress = std::pair<Incarnation, uint64_t>;
 
-  WideningProgress get_widening_progress(const proto::SpaceStatusReply& status) const {
-    return {view_.leader, status.widened_region_count()};
+  MoveProgress get_move_progress(const proto::SpaceStatusReply& status) const {
+    return {view_.leader, status.move_count()};
   }
 
   // A node that has died is a member until its lease ends, and its recovery follows.
@@ -68,7 +68,7 @@ class Checker {
       }
       // Repair is awaited only if it can finish.
       const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
-      widening_progress_ = get_widening_progress(status);
+      move_progress_ = get_move_progress(status);
       const bool are_disks_up = cluster::find_failed_groups(view_).empty();
       if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
                        : context_.runtime.get_time() < deadline) {
@@ -161,7 +161,7 @@ class Checker {
   FsckReport report_;
   InodeChecker inodes_{report_.problems};
   space::RegionTableContents table_;
-  WideningProgress widening_progress_;
+  MoveProgress move_progress_;
 };
 
 }  // namespace
@@ -171,7 +171,7 @@ Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServ
   Event finished;
   fs::Node node(environment, server, "fsck", cluster::MemberRole::kNode,
                 [&](fs::NodeInstance& instance) -> Task<> {
-                  // A member that joined during a check, or the widening of a region, may have changed what
+                  // A member that joined during a check, or the move of a region, may have changed what
                   // it read.
                   do {
                     report = co_await Checker(instance.get_context()).run();

@@ -10,18 +10,21 @@ Task<Result<BufferList>> RangeCache::read(uint64_t object, Range range) {
   BufferList slices;
   for (const std::shared_ptr<Entry>& entry : entries) {
     co_await entry->loaded.wait();
-    if (entry->data.ok() && ++entry->read_count == options_.zero_copy_read_count)
-      entry->data->enable_zero_copy();
+    if (entry->contents.ok() && ++entry->read_count == options_.zero_copy_read_count)
+      entry->contents->data.enable_zero_copy();
     const Range part = range.intersect(entry->blocks);
-    Result<Buffer> data = entry->data;
+    const Result<Blocks>* contents = &entry->contents;
     uint64_t data_offset = entry->blocks.begin;
-    if (!data.ok() && !range.contains(entry->requested_range)) {
-      // The failure may concern only bytes that another caller requested.
-      data = co_await loader_(object, part);
+    const auto overlaps_part = [&](Range hole) { return hole.overlaps(part) && GYREFS_GUARD(cached_hole); };
+    std::optional<Result<Blocks>> reloaded;
+    // A failure may concern only bytes that another caller requested.
+    if (contents->ok() ? std::ranges::any_of((*contents)->holes, overlaps_part)
+                       : !range.contains(entry->requested_range)) {
+      contents = &reloaded.emplace(co_await loader_(object, part));
       data_offset = round_to_blocks(part).begin;
     }
-    CO_RETURN_IF_ERROR(data);
-    slices.push_back(data->get_slice(part.begin - data_offset, part.get_length()));
+    if (!contents->ok()) co_return contents->status();
+    slices.push_back((*contents)->data.get_slice(part.begin - data_offset, part.get_length()));
   }
   co_return slices;
 }
@@ -70,11 +73,11 @@ auto RangeCache::find_or_load_entry(uint64_t object, Range range) -> std::shared
 }
 
 Task<> RangeCache::load_entry(std::shared_ptr<Entry> entry) {
-  entry->data = co_await loader_(entry->object, entry->requested_range);
+  entry->contents = co_await loader_(entry->object, entry->requested_range);
   entry->loaded.set();
   loading_bytes_ -= entry->blocks.get_length();
   if (entry->is_removed) co_return;
-  if (!entry->data.ok()) co_return remove_entry(*entry);
+  if (!entry->contents.ok()) co_return remove_entry(*entry);
   mark_used(*entry);
   cached_bytes_ += entry->blocks.get_length();
   while (cached_bytes_ > options_.capacity) remove_entry(recency_order_.front());

@@ -26,8 +26,13 @@ class RangeCache {
     // The read of an entry at which it calls Buffer::enable_zero_copy, or 0 for none.
     uint64_t zero_copy_read_count = 0;
   };
-  // Returns the whole blocks that contain `range`.
-  using Loader = std::function<Task<Result<Buffer>>(uint64_t object, Range range)>;
+  struct Blocks {
+    Buffer data;
+    // The parts of the object in `data` that the loader could not provide. A read of one calls it again.
+    std::vector<Range> holes{};
+  };
+  // Returns the whole blocks that contain `range`, with no hole in `range`.
+  using Loader = std::function<Task<Result<Blocks>>(uint64_t object, Range range)>;
 
   RangeCache(const Environment& environment, const Options& options, Loader loader)
       : runtime_(environment.runtime),
@@ -48,7 +53,7 @@ class RangeCache {
     // `blocks` is `requested_range`, rounded outward.
     Range requested_range;
     Range blocks;
-    Result<Buffer> data;
+    Result<Blocks> contents;
     Event loaded;
     bool is_removed = false;
     uint64_t read_count = 0;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "runtime/range_cache.h"
 #include "runtime/rate_limited_log.h"
 #include "space/client/layout_cache.h"
 #include "space/disk_health.h"
+#include "space/row_codec.h"
 
 namespace gyrefs::space {
 
@@ -15,9 +17,13 @@ class ExtentReader {
                DiskHealth& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
-  Task<Result<Buffer>> read_sectors(Extent extent);
+  // The holes are freed bytes that a compacted layout does not store.
+  Task<Result<RangeCache::Blocks>> read_sectors(Extent extent);
 
  private:
+  // One attempt to read the payloads `bytes`. The data is empty unless `layout` stores all of `extent`.
+  Task<DecodedBytes> read_layout(const RegionLayout& layout, const Extent& extent, Range bytes,
+                                 bool use_server_cache);
   // `unconfirmed_shards` were invalid in a reply without a payload checksum. They are read again first, and
   // nothing is reported if they are valid on their disks.
   void report_corruption(const Extent& extent, const RegionLayout& layout, ShardSet unconfirmed_shards);

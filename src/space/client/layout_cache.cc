@@ -8,6 +8,12 @@ namespace {
 constexpr size_t kMaxLayoutCount = 8192;
 constexpr size_t kMaxBatchSize = 1024;
 
+// A layout counts once more for each of this many packed ranges, which bounds the cache at about 50 MiB.
+size_t get_weight(const RegionLayout& layout) {
+  constexpr size_t kRangesPerWeight = 256;
+  return 1 + (layout.packing ? layout.packing->get_range_count() / kRangesPerWeight : 0);
+}
+
 }  // namespace
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
@@ -17,11 +23,15 @@ LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
   positions_[layout.id] = layouts_.insert(layouts_.end(), layout);
-  if (layouts_.size() > kMaxLayoutCount) erase(layouts_.front().id);
+  total_weight_ += get_weight(layout);
+  while (total_weight_ > kMaxLayoutCount && layouts_.size() > 1) erase(layouts_.front().id);
 }
 
 void LayoutCache::erase(RegionId id) {
-  if (const auto position = positions_.extract(id)) layouts_.erase(position.mapped());
+  const auto position = positions_.extract(id);
+  if (!position) return;
+  total_weight_ -= get_weight(*position.mapped());
+  layouts_.erase(position.mapped());
 }
 
 Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
@@ -39,18 +49,23 @@ Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
 }
 
 Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch) {
-  proto::SpaceLookupRequest request;
-  for (const auto& lookup : batch) *request.add_extents() = encode_extent(lookup->extent);
-  const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
-  if (std::cmp_less(reply.results_size(), batch.size()))
-    co_return make_error(EIO, "the lookup reply has too few results");
-  for (int index = 0; const auto& lookup : batch) {
-    const auto& result = reply.results(index++);
-    lookup->layout = result.has_layout()
-                         ? decode_layout(result.layout())
-                         : make_error(ClusterError::kExtentFreed,
-                                      absl::StrCat("extent of region ", lookup->extent.region, " is freed"));
-    if (lookup->layout.ok()) insert(*lookup->layout);
+  for (auto lookup = batch.begin(); lookup != batch.end();) {
+    proto::SpaceLookupRequest request;
+    for (auto next = lookup; next != batch.end(); ++next)
+      *request.add_extents() = encode_extent((*next)->extent);
+    const auto reply = co_await manager_.call<proto::SpaceLookupReply>(std::move(request));
+    if (reply.results().empty() || reply.results_size() > batch.end() - lookup) {
+      co_return make_error(EIO, absl::StrCat("the lookup reply has ", reply.results_size(), " results"));
+    }
+    std::map<RegionId, Result<RegionLayout>> layouts;
+    for (const proto::SpaceLookupResult& result : reply.results()) {
+      auto& [extent, layout] = **lookup++;
+      if (result.has_layout()) layouts[extent.region] = decode_layout(result.layout());
+      layout = result.is_live() ? layouts[extent.region]
+                                : make_error(ClusterError::kExtentFreed,
+                                             absl::StrCat("extent of region ", extent.region, " is freed"));
+      if (layout.ok()) insert(*layout);
+    }
   }
   co_return Status();
 }

@@ -34,6 +34,7 @@ class LayoutCache {
   // Least recently used first.
   std::list<RegionLayout> layouts_;
   std::map<RegionId, std::list<RegionLayout>::iterator> positions_;
+  size_t total_weight_ = 0;
   Batcher<Lookup> batcher_;
 };
 
