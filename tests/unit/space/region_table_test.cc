@@ -240,9 +240,11 @@ TEST(RegionTableTest, DoesNotTrimTheTargetOfAMoveThatFinishesDuringAFlush) {
       auto move = co_await begin_shard_move(cluster, id, disk);
       table.get_trims().add_trim({disk, {id + 1, 1}, kWholeRange});
       SimulatedProcess& leader = cluster.get_cluster().get_fixture().find_leader()->get_process();
+      const auto flush_trims = [&]() -> Task<> {
+        EXPECT_OK(co_await cluster.get_allocator().get_trimmer().flush_trims(disk));
+      };
       TaskGroup flush(leader);
-      Event flushed;
-      flush.spawn(set_event_after(cluster.get_allocator().get_trimmer().flush_trims(disk), &flushed));
+      flush.spawn(flush_trims());
       for (int count = 0; count < yield_count; ++count) co_await leader.yield();
       table.finish_move(std::move(move), false);
       co_await flush.join();

@@ -265,7 +265,8 @@ std::vector<AllocatedRows> SpaceCluster::list_allocation_differences(const Regio
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
     if (!disks[disk].is_up) continue;
     for (const auto& [id, row_set] : list_shards(disk)) {
-      for (const Range& rows : row_set.get_ranges()) actual.insert({disk, id.region, id.version, rows.begin, rows.end});
+      for (const Range& rows : row_set.get_ranges())
+        actual.insert({disk, id.region, id.version, rows.begin, rows.end});
     }
   }
   std::vector<AllocatedRows> differences;
