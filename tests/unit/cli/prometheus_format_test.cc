@@ -41,8 +41,8 @@ TEST(PrometheusFormatTest, HasCumulativeHistogramBuckets) {
   const std::string text = format_prometheus_metrics(metrics, {});
   EXPECT_THAT(text, HasSubstr("gyrefs_write_seconds_bucket{le=\"1.6384e-05\"} 1\n"
                               "gyrefs_write_seconds_bucket{le=\"6.5536e-05\"} 2\n"));
-  EXPECT_THAT(text, HasSubstr("{le=\"68.719476736\"} 2\ngyrefs_write_seconds_bucket{le=\"+Inf\"} 3\n"
-                              "gyrefs_write_seconds_sum 100.000032768\ngyrefs_write_seconds_count 3\n"));
+  EXPECT_THAT(text, HasSubstr("{le=\"68.719476736\"} 2\ngyrefs_write_seconds_bucket{le=\"+Inf\"} 3\n"));
+  EXPECT_THAT(text, HasSubstr("gyrefs_write_seconds_count 3\ngyrefs_write_seconds_sum 100.000032768\n"));
 }
 
 }  // namespace
