@@ -32,6 +32,8 @@ std::string ErrorCode::get_description() const {
       return "the result of an earlier attempt is lost";
     case ClusterError::kIncompleteCredentials:
       return "the credentials of the caller are incomplete";
+    case ClusterError::kMissingMovePermit:
+      return "the rename needs the move permit";
   }
   return "unknown cluster error " + std::to_string(value_);
 }

@@ -32,6 +32,8 @@ enum class ClusterError : uint16_t {
   kResultLost = 1010,
   // The result depends on a member that the caller's fs::Credentials lack. Nothing has changed.
   kIncompleteCredentials = 1011,
+  // The rename would move a directory that the caller's fs::MovePermit does not cover. Nothing has changed.
+  kMissingMovePermit = 1075,
 };
 
 // An errno value with its POSIX meaning, a ClusterError, or 0 for success. ESTALE means that the inode is

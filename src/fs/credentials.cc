@@ -43,11 +43,13 @@ proto::Credentials serialize_credentials(const Credentials& credentials) {
     approval.set_user_id(permissions.user_id);
     approval.set_group_id(permissions.group_id);
   }
+  if (const MovableDirectories& directories = credentials.movable_directories)
+    message.mutable_movable_directories()->mutable_inodes()->Add(directories->begin(), directories->end());
   return message;
 }
 
 Credentials parse_credentials(const proto::Credentials& message) {
-  Credentials credentials{message.user_id(), message.group_id(), std::nullopt, std::nullopt, {}};
+  Credentials credentials{message.user_id(), message.group_id(), std::nullopt, std::nullopt, {}, {}};
   if (message.has_privileges()) {
     const proto::Credentials::Privileges& input = message.privileges();
     credentials.privileges = {.supplementary_group_ids = {input.supplementary_group_ids().begin(),
@@ -59,6 +61,10 @@ Credentials parse_credentials(const proto::Credentials& message) {
   }
   for (const proto::Credentials::Approval& approval : message.approvals())
     credentials.approvals[approval.inode()] = {approval.mode(), approval.user_id(), approval.group_id()};
+  if (message.has_movable_directories()) {
+    const auto& inodes = message.movable_directories().inodes();
+    credentials.movable_directories.emplace(inodes.begin(), inodes.end());
+  }
   return credentials;
 }
 

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/range.h"
@@ -36,6 +37,9 @@ struct Privileges {
   uint32_t regular_file_protection_level = 0;
 };
 
+// The directories that a rename may move or replace. nullopt stands for all.
+using MovableDirectories = std::optional<std::set<InodeId>>;
+
 // The caller of an operation. The default is the superuser.
 struct Credentials {
   uint32_t user_id = 0;
@@ -46,6 +50,8 @@ struct Credentials {
   // The caller's kernel has permitted the operation on these inodes with these permissions. Its checks are
   // not repeated for an inode that still has them.
   std::map<InodeId, Permissions> approvals;
+  // Those of the caller's MovePermit. A rename of another directory fails with kMissingMovePermit.
+  MovableDirectories movable_directories;
 };
 
 proto::Credentials serialize_credentials(const Credentials& credentials);

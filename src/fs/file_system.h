@@ -14,6 +14,9 @@ namespace gyrefs::fs {
 
 struct FileInspection;
 
+// A watch of a directory, which ends with the last copy of this pointer, or with its incarnation.
+using DirectoryWatch = std::shared_ptr<void>;
+
 // Is told when what the kernel may have cached becomes outdated.
 class KernelCacheListener {
  public:
@@ -24,9 +27,12 @@ class KernelCacheListener {
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
   // The incarnation has ended, with its directory watches.
   virtual void end_incarnation() = 0;
-  // Another node has renamed or removed the watched directory `inode`. `names` include its new name. The
-  // event is set once the kernel's entry is up to date.
+  // Another node has renamed or removed the watched directory `inode`. `names` include its new name. They are
+  // empty after rmdir, and the update must then wait for no kernel lock. The event is set once the kernel's
+  // entry is up to date.
   virtual std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) = 0;
+  // A node has ended, possibly before it called start_directory_update for its last change.
+  virtual void start_directory_check() = 0;
   // This node has changed the size of a file that it has open for reading. The operation that did so has not
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
@@ -61,16 +67,16 @@ class FileSystem {
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                                    size_t max_count) = 0;
   virtual Task<Result<std::string>> read_symlink(InodeId inode) = 0;
-  // Until unwatch_directory, another node's rename or removal of `directory` returns only after
+  // While the watch exists, another node's rename or removal of `directory` returns only after
   // KernelCacheListener::start_directory_update.
-  virtual Task<Result<FileHandle>> watch_directory(InodeId directory) = 0;
-  virtual Task<Status> unwatch_directory(FileHandle watch) = 0;
-  // The watchers of a directory that is renamed without the permit may be updated only after the call, if
-  // they are renaming or removing a directory themselves.
-  virtual Task<Result<std::shared_ptr<MovePermit>>> get_move_permit() = 0;
-  // Returns null if no other node watches one of `directories`. Fails with kConflict if the permit is in use.
+  virtual Task<Result<DirectoryWatch>> watch_directory(InodeId directory) = 0;
+  // Waits for the permit for all directories. With KernelLocks::kHeld, fails with kConflict if the notice of
+  // another node's rename is blocked meanwhile.
+  virtual Task<Result<std::shared_ptr<MovePermit>>> get_move_permit(KernelLocks locks) = 0;
+  // Returns a permit that covers `directories`. Fails with kConflict if that has to be the one for all
+  // directories, and it is in use.
   virtual Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(
-      std::vector<InodeId> directories) = 0;
+      MovableDirectories directories) = 0;
 
   virtual Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) = 0;
   virtual Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) = 0;

@@ -56,7 +56,10 @@ Task<> NodeInstance::watch_for_isolation() {
 }
 
 Task<> NodeInstance::prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) {
-  if (key.kind == token::TokenKind::kMetanode) co_return co_await owner_.close(key.inode);
+  if (key.kind == token::TokenKind::kMetanode) {
+    watches_.start_token_release(key.inode);
+    co_return co_await owner_.close(key.inode);
+  }
   const InodeReference inode = inodes_.find(key.inode);
   // A new metanode looks for dirty writes, delegations and watchers among the holders of the open token.
   if (inode != nullptr && (key.kind == token::TokenKind::kData || key.kind == token::TokenKind::kOpen)) {
@@ -130,21 +133,16 @@ Task<Result<std::vector<DirectoryEntry>>> NodeInstance::read_directory(InodeId d
 
 Task<Result<std::string>> NodeInstance::read_symlink(InodeId inode) { return metadata_.read_symlink(inode); }
 
-Task<Result<FileHandle>> NodeInstance::watch_directory(InodeId directory) {
+Task<Result<DirectoryWatch>> NodeInstance::watch_directory(InodeId directory) {
   co_return co_await watches_.add_watch(directory);
 }
 
-Task<Status> NodeInstance::unwatch_directory(FileHandle watch) {
-  co_await watches_.remove_watch(watch);
-  co_return Status();
-}
-
-Task<Result<std::shared_ptr<MovePermit>>> NodeInstance::get_move_permit() {
-  return watches_.get_move_permit();
+Task<Result<std::shared_ptr<MovePermit>>> NodeInstance::get_move_permit(KernelLocks locks) {
+  return watches_.get_move_permit(locks);
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> NodeInstance::try_to_get_move_permit(
-    std::vector<InodeId> directories) {
+    MovableDirectories directories) {
   return watches_.try_to_get_move_permit(std::move(directories));
 }
 

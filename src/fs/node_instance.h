@@ -37,10 +37,9 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<std::string>> read_symlink(InodeId inode) override;
-  Task<Result<FileHandle>> watch_directory(InodeId directory) override;
-  Task<Status> unwatch_directory(FileHandle watch) override;
-  Task<Result<std::shared_ptr<MovePermit>>> get_move_permit() override;
-  Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(std::vector<InodeId> directories) override;
+  Task<Result<DirectoryWatch>> watch_directory(InodeId directory) override;
+  Task<Result<std::shared_ptr<MovePermit>>> get_move_permit(KernelLocks locks) override;
+  Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(MovableDirectories directories) override;
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name) override;
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode) override;
   Task<Status> set_extended_attribute(InodeId inode, std::string name, std::optional<std::string> value,

@@ -5,10 +5,13 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
+#include <future>
+#include <thread>
 
 #include "base/result.h"
 #include "fuse/child_process.h"
@@ -18,6 +21,9 @@ namespace {
 
 // FILEID_INO64_GEN: the high and the low half of the node id, and its generation.
 constexpr int kFuseHandleType = 0x81;
+// A lookup that is not blocked ends sooner, and then no longer keeps the mount busy.
+constexpr Duration kDropPollInterval = 5ms;
+constexpr Duration kDropTimeout = 200ms;
 
 Result<struct statx> get_cached_status(int descriptor) {
   struct statx status{};
@@ -51,11 +57,39 @@ Result<int> open_node(uint64_t node_id) {
   return descriptor;
 }
 
+// Returns true if the directory `node_id` has no entry. Takes no lock.
+bool is_unlinked(uint64_t node_id) {
+  const Result<int> directory = open_node(node_id);
+  if (!directory.ok()) return false;
+  const absl::Cleanup close_directory = [&] { close(*directory); };
+  char path = 0;
+  return fchdir(*directory) == 0 && syscall(SYS_getcwd, &path, sizeof(path)) < 0 && errno == ENOENT;
+}
+
+// The kernel revalidates a cached entry without a lock, and drops it if that fails. The lookup then waits for
+// the lock of the parent, so it runs in a thread that may outlast the command.
+Status drop_entry(int parent, std::string name, uint64_t directory_id) {
+  const int thread_parent = dup(parent);
+  if (thread_parent < 0) return make_error(errno);
+  std::packaged_task<void()> lookup([thread_parent, name = std::move(name)] {
+    struct stat ignored{};
+    fstatat(thread_parent, name.c_str(), &ignored, AT_SYMLINK_NOFOLLOW);
+    close(thread_parent);
+  });
+  const std::future<void> end = lookup.get_future();
+  std::thread(std::move(lookup)).detach();
+  for (Duration time{}; time < kDropTimeout; time += kDropPollInterval) {
+    if (end.wait_for(kDropPollInterval) == std::future_status::ready || is_unlinked(directory_id)) return {};
+  }
+  return make_error(ETIMEDOUT);
+}
+
 Status execute_command(const AgentCommand& command, AgentResult& result) {
   ASSIGN_OR_RETURN(const int node, open_node(command.entry.directory_id));
   const absl::Cleanup close_node = [node] { close(node); };
   const char* const name = command.entry.name.data();
-  if (command.target.name[0] != '\0') {
+  if (command.operation == AgentOperation::kDrop) return drop_entry(node, name, command.target.directory_id);
+  if (command.operation == AgentOperation::kRename) {
     ASSIGN_OR_RETURN(const int target, open_node(command.target.directory_id));
     const absl::Cleanup close_target = [target] { close(target); };
     return renameat(node, name, target, command.target.name.data()) == 0 ? Status() : make_error(errno);

@@ -17,10 +17,13 @@ struct AgentEntry {
   std::array<char, 256> name{};
 };
 
+enum class AgentOperation : uint8_t { kStat, kRename, kDrop };
+
 struct AgentCommand {
   uint64_t sequence = 0;
+  AgentOperation operation = AgentOperation::kStat;
   AgentEntry entry;
-  // If it has a name, `entry` is renamed to it. Otherwise the agent calls stat on `entry`.
+  // For kRename, the new entry. For kDrop, the id is that of the removed directory.
   AgentEntry target;
 };
 

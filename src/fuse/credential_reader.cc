@@ -38,7 +38,7 @@ Result<fs::Credentials> parse_thread_status(const std::string& text) {
   if (user_ids.size() != 4 || group_ids.size() != 4 || !has_capabilities)
     return make_error(EPROTO, "unknown format of /proc/TID/status");
   const bool keeps_set_id_bits = (privileges.capabilities >> CAP_FSETID & 1) != 0;
-  return fs::Credentials{user_ids.back(), group_ids.back(), std::move(privileges), keeps_set_id_bits, {}};
+  return fs::Credentials{user_ids.back(), group_ids.back(), std::move(privileges), keeps_set_id_bits, {}, {}};
 }
 
 std::vector<Range> parse_id_map(const std::string& text) {

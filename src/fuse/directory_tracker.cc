@@ -1,5 +1,6 @@
 #include "fuse/directory_tracker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include "fuse/conversions.h"
@@ -19,42 +20,47 @@ DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& nod
     : environment_(environment),
       node_(node),
       nodes_(nodes),
-      agent_(environment, std::move(mount)),
+      agent_(environment, mount),
+      removal_agent_(environment, std::move(mount)),
       tasks_(environment.tasks) {}
 
-Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& request) {
-  for (InodeId watched_inode = 0;;) {
+Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& request, LookupCheck check) {
+  InodeId directory = 0;
+  absl::Cleanup release_directory = [&] { release_watch(directory); };
+  while (true) {
     const uint64_t start_sequence = sequence_;
-    Result<fs::Attributes> attributes =
-        co_await node_.call(request.deadline, &fs::FileSystem::lookup, request.inode, request.get_string());
-    if (!attributes.ok() || attributes->inode != watched_inode) release_watch(watched_inode);
-    if (!attributes.ok() || !S_ISDIR(attributes->mode)) co_return attributes;
-    watched_inode = attributes->inode;
-    const auto watch = watches_.find(watched_inode);
-    if (watch == watches_.end()) {
-      CO_RETURN_IF_ERROR(co_await add_watch(watched_inode, request.deadline));
-    } else if (watch->second.sequence <= start_sequence) {
-      co_return attributes;
+    CO_ASSIGN_OR_RETURN(
+        fs::Attributes attributes,
+        co_await node_.call(request.deadline, &fs::FileSystem::lookup, request.inode, request.get_string()));
+    if (attributes.inode != directory)
+      release_watch(std::exchange(directory, S_ISDIR(attributes.mode) ? attributes.inode : 0));
+    if (directory != 0 && !watches_.contains(directory)) {
+      CO_RETURN_IF_ERROR(co_await add_watch(directory, request.deadline));
+      continue;
     }
+    const Status status = co_await check(attributes);
+    if (has_error(status, ClusterError::kConflict)) continue;
+    CO_RETURN_IF_ERROR(status);
+    if (directory != 0 && !is_watched_since(directory, start_sequence)) continue;
+    std::move(release_directory).Cancel();
+    co_return attributes;
   }
 }
 
 Task<Status> DirectoryTracker::add_watch(InodeId inode, TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(const fs::FileHandle handle,
+  CO_ASSIGN_OR_RETURN(fs::DirectoryWatch handle,
                       co_await node_.call(deadline, &fs::FileSystem::watch_directory, inode));
-  if (!watches_.emplace(inode, Watch{handle, ++sequence_}).second) tasks_.spawn(close_watch(handle));
+  watches_.emplace(inode, Watch{std::move(handle), ++sequence_});
   co_return Status();
 }
 
-void DirectoryTracker::release_watch(InodeId inode) {
+bool DirectoryTracker::is_watched_since(InodeId inode, uint64_t sequence) const {
   const auto watch = watches_.find(inode);
-  if (watch == watches_.end() || !nodes_.get_nodes(inode).empty()) return;
-  tasks_.spawn(close_watch(watch->second.handle));
-  watches_.erase(watch);
+  return watch != watches_.end() && watch->second.sequence <= sequence;
 }
 
-Task<> DirectoryTracker::close_watch(fs::FileHandle handle) {
-  (co_await node_.call(TimePoint::max(), &fs::FileSystem::unwatch_directory, handle)).IgnoreError();
+void DirectoryTracker::release_watch(InodeId inode) {
+  if (nodes_.get_nodes(inode).empty()) watches_.erase(inode);
 }
 
 void DirectoryTracker::renew_watches() {
@@ -82,11 +88,44 @@ Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {
 }
 
 std::shared_ptr<Event> DirectoryTracker::start_update(InodeId inode, std::vector<std::string> names) {
-  if (const auto watch = watches_.find(inode); watch != watches_.end()) watch->second.sequence = ++sequence_;
   auto finished = std::make_shared<Event>();
-  if (tasks_.is_cancelled()) finished->set();
-  tasks_.spawn(set_event_after(update_entry(inode, std::move(names)), finished));
+  const auto watch = watches_.find(inode);
+  // A process can refer to a directory only after a lookup, which starts a watch.
+  if (watch == watches_.end() || tasks_.is_cancelled()) {
+    finished->set();
+    return finished;
+  }
+  watch->second.sequence = ++sequence_;
+  tasks_.spawn(
+      set_event_after(names.empty() ? drop_entry(inode) : update_entry(inode, std::move(names)), finished));
   return finished;
+}
+
+void DirectoryTracker::start_check() {
+  if (pending_check_count_++ == 0) tasks_.spawn(check_entries());
+}
+
+Task<> DirectoryTracker::check_entries() {
+  while (const size_t count = pending_check_count_) {
+    for (const InodeId inode : nodes_.list_directories()) {
+      if (watches_.contains(inode)) co_await update_entry(inode, {});
+    }
+    pending_check_count_ -= count;
+  }
+}
+
+// A local rmdir or rename can hold the lock of the parent while it waits for the node that waits for this
+// call.
+Task<> DirectoryTracker::drop_entry(InodeId inode) {
+  // The update in progress may belong to an earlier rename, and add the entry again.
+  if (!update_mutex_.is_idle()) tasks_.spawn(update_entry(inode, {}));
+  while (const NodeReference node = nodes_.find_current_node(inode)) {
+    const Status status = co_await removal_agent_.drop_entry(node->location, node->id);
+    if (has_error(status, ClusterError::kConflict) || has_error(status, ETIMEDOUT)) continue;
+    // Without its parent, the kernel has no entry for the directory.
+    if (!status.ok() && !has_error(status, EBADF)) environment_.count_event("directory_update_failure_count");
+    break;
+  }
 }
 
 Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> names) {

@@ -12,11 +12,14 @@ namespace gyrefs::fuse {
 // again before that call returns, upon which the kernel moves or drops its entry.
 class DirectoryTracker {
  public:
+  using LookupCheck = std::function<Task<Status>(const fs::Attributes&)>;
+
   DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes, MountIdentity mount);
 
-  // FileSystem::lookup. A directory is watched from before the returned result was valid. The caller adds the
+  // FileSystem::lookup, followed by `check` of its result. If that fails with kConflict, both are repeated.
+  // A directory is watched from before the result was valid, and has had no notice since. The caller adds the
   // result to the table without a suspension.
-  Task<Result<fs::Attributes>> look_up_entry(const Request& request);
+  Task<Result<fs::Attributes>> look_up_entry(const Request& request, LookupCheck check);
   // Ends the watch of `inode` if the kernel has no id for it.
   void release_watch(InodeId inode);
   // For the end of an incarnation, during which notices may have been missed.
@@ -24,16 +27,18 @@ class DirectoryTracker {
   // Returns once the entries are up to date again, or a short time after the node has rejoined.
   Task<> wait_for_renewal();
 
-  // Moves or drops the entry of `inode` in the background. `names` are candidates for its new name. The event
-  // is set afterwards.
+  // As in fs::KernelCacheListener.
   std::shared_ptr<Event> start_update(InodeId inode, std::vector<std::string> names);
-  bool is_agent_request(const Request& request) const { return agent_.is_sender_of(request); }
+  void start_check();
+  bool is_agent_request(const Request& request) const {
+    return agent_.is_sender_of(request) || removal_agent_.is_sender_of(request);
+  }
   // Returns the reply to a request with which the agent moves an entry, and nullopt for other requests.
   std::optional<Reply> answer_move_request(const Request& request);
 
  private:
   struct Watch {
-    fs::FileHandle handle;
+    fs::DirectoryWatch handle;
     // The value of sequence_ after the start of the watch, or its last notice.
     uint64_t sequence = 0;
   };
@@ -48,8 +53,10 @@ class DirectoryTracker {
                       arguments...);
   }
   Task<Status> add_watch(InodeId inode, TimePoint deadline);
-  Task<> close_watch(fs::FileHandle handle);
+  bool is_watched_since(InodeId inode, uint64_t sequence) const;
   Task<> renew_each_watch(std::vector<InodeId> inodes);
+  Task<> check_entries();
+  Task<> drop_entry(InodeId inode);
   Task<> update_entry(InodeId inode, std::vector<std::string> names);
   // Fails with kConflict if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
@@ -62,11 +69,15 @@ class DirectoryTracker {
   fs::Node& node_;
   NodeTable& nodes_;
   KernelAgent agent_;
+  // For the notices of rmdir. Unlike agent_, it never waits for a kernel lock.
+  KernelAgent removal_agent_;
   absl::flat_hash_map<InodeId, Watch> watches_;
   uint64_t sequence_ = 0;
   // Of the last renew_watches call, or null.
   std::shared_ptr<Event> renewal_;
   std::optional<TimePoint> renewal_deadline_;
+  // The number of start_check calls that no finished check covers.
+  size_t pending_check_count_ = 0;
   // Held during an update.
   Mutex update_mutex_;
   // The rename call that the agent is making.

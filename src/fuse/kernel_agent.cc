@@ -26,9 +26,17 @@ Task<Status> KernelAgent::stat_entry(Location location) {
 }
 
 Task<Status> KernelAgent::rename_entry(Location source, Location target) {
-  co_return (
-      co_await execute_command({.entry = make_agent_entry(source), .target = make_agent_entry(target)}))
-      .status();
+  const AgentCommand command{.operation = AgentOperation::kRename,
+                             .entry = make_agent_entry(source),
+                             .target = make_agent_entry(target)};
+  co_return (co_await execute_command(command)).status();
+}
+
+Task<Status> KernelAgent::drop_entry(Location location, NodeId directory) {
+  const AgentCommand command{.operation = AgentOperation::kDrop,
+                             .entry = make_agent_entry(location),
+                             .target = {.directory_id = directory}};
+  co_return (co_await execute_command(command)).status();
 }
 
 Task<Result<AgentResult>> KernelAgent::execute_command(AgentCommand command) {

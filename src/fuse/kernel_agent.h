@@ -34,6 +34,9 @@ class KernelAgent {
   Task<Status> stat_entry(Location location);
   // Causes a LOOKUP of each location, and a RENAME.
   Task<Status> rename_entry(Location source, Location target);
+  // Makes the kernel drop the entry of the removed `directory`, without waiting for an inode lock. Fails with
+  // ETIMEDOUT if the entry may still exist. Its LOOKUP comes from a thread that is_sender_of does not know.
+  Task<Status> drop_entry(Location location, NodeId directory);
 
  private:
   Task<Result<AgentResult>> execute_command(AgentCommand command);

@@ -21,6 +21,7 @@ class KernelCache : public fs::KernelCacheListener {
   std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
     return directories_.start_update(inode, std::move(names));
   }
+  void start_directory_check() override { directories_.start_check(); }
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
 

@@ -10,51 +10,72 @@ constexpr Duration kLockedUpdateTimeout = 200ms;
 
 }  // namespace
 
-Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::begin_rename(const Request& request,
-                                                                             std::vector<Location> entries) {
-  std::vector<InodeId> directories;
+Task<Status> RenameSerializer::run_rename(const Request& request, std::vector<Location> entries,
+                                          Attempt attempt) {
+  fs::MovableDirectories directories{std::in_place};
   for (const Location& location : entries) {
     const NodeReference node = context_.nodes.find_entry(location);
-    if (node != nullptr && S_ISDIR(node->attributes.mode)) directories.push_back(node->attributes.inode);
+    if (node != nullptr && S_ISDIR(node->attributes.mode)) directories->insert(node->attributes.inode);
   }
-  std::shared_ptr<fs::MovePermit> permit = std::move(context_.threads.get_state(request).move_permit);
-  if (permit == nullptr && !directories.empty()) {
-    auto result = co_await context_.call(request, &fs::FileSystem::try_to_get_move_permit, directories);
-    ThreadState& thread = context_.threads.get_state(request);
-    if (!has_error(result, ClusterError::kConflict)) {
-      CO_ASSIGN_OR_RETURN(permit, std::move(result));
-    } else if (request.header.pid != 0 && thread.use_retry()) {
-      context_.count_event("probe_rename_waits_for_permit");
-      thread.needs_move_permit = true;
-      co_return make_error(ESTALE);
-    } else {
-      context_.count_event("unserialized_rename_count");
+  std::shared_ptr<fs::MovePermit> permit = get_retry(request).take_move_permit();
+  while (true) {
+    const bool needs_permit = !directories || !directories->empty();
+    if (needs_permit && (permit == nullptr || !permit->is_held)) {
+      CO_ASSIGN_OR_RETURN(permit, co_await acquire_permit(request, directories));
     }
+    if (permit != nullptr && permit->is_held) {
+      permit->expiry_time = TimePoint::max();
+      directories = permit->directories;
+    }
+    const Status status = co_await attempt(directories);
+    if (!has_error(status, ClusterError::kMissingMovePermit)) {
+      get_retry(request).end_call();
+      co_return status;
+    }
+    // Another node has put a directory at one of the names since the kernel's lookup.
+    context_.count_event("probe_rename_of_unexpected_directory");
+    permit.reset();
+    directories.reset();
   }
-  // The thread's next call has a retry again.
-  context_.threads.get_state(request).retry_time = TimePoint::min();
-  if (permit != nullptr) permit->expiry_time = TimePoint::max();
-  co_return permit;
+}
+
+Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::acquire_permit(
+    const Request& request, fs::MovableDirectories directories) {
+  auto permit = co_await context_.call(request, &fs::FileSystem::try_to_get_move_permit, directories);
+  if (!has_error(permit, ClusterError::kConflict)) co_return permit;
+  // Threads without an id share one CallRetry, so the daemon cannot recognize their retry.
+  const bool has_thread_id = request.header.pid != 0;
+  if (!has_thread_id || !get_retry(request).use_retry()) {
+    permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, fs::KernelLocks::kHeld);
+    if (!has_error(permit, ClusterError::kConflict)) co_return permit;
+    context_.count_event("refused_rename_count");
+  }
+  context_.count_event("probe_rename_waits_for_permit");
+  if (has_thread_id) get_retry(request).request_move_permit();
+  co_return make_error(ESTALE);
 }
 
 Task<> RenameSerializer::wait_before_retry(const Request& request) {
-  ThreadState& thread = context_.threads.get_state(request);
-  const std::shared_ptr<Event> update = std::exchange(thread.directory_update, nullptr);
-  if (std::exchange(thread.needs_move_permit, false)) {
-    const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit);
-    context_.threads.get_state(request).move_permit = permit.value_or(nullptr);
-  } else if (update != nullptr && thread.moved_directory != request.header.nodeid) {
-    // The kernel could not move a directory for the thread's last lookup.
-    // After a successful lookup under a lock, it checks the permissions of a parent next.
-    const NodeId id = request.header.nodeid;
-    const bool may_hold_lock = id == thread.last_lookup.location.parent ||
-                               (thread.was_rename_target && id == thread.previous_lookup.location.parent);
-    const bool is_updated = co_await update->wait_until(
-        may_hold_lock ? context_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
-    if (!is_updated) context_.count_event("directory_update_timeout_count");
+  const std::shared_ptr<Event> update = get_retry(request).take_directory_update(request.header.nodeid);
+  if (get_retry(request).take_move_permit_request()) {
+    const auto permit =
+        co_await context_.call(request, &fs::FileSystem::get_move_permit, fs::KernelLocks::kFree);
+    get_retry(request).set_move_permit(permit.value_or(nullptr));
   } else if (update != nullptr) {
-    thread.retry_time = TimePoint::min();
+    co_await wait_for_directory_update(request, update);
   }
+}
+
+// After a successful lookup under a lock, the kernel checks the permissions of a parent next. That request
+// looks like the first one of a retry.
+Task<> RenameSerializer::wait_for_directory_update(const Request& request, std::shared_ptr<Event> update) {
+  const ThreadState& thread = context_.threads.get_state(request);
+  const NodeId id = request.header.nodeid;
+  const bool may_hold_lock = id == thread.last_lookup.location.parent ||
+                             (thread.was_rename_target && id == thread.previous_lookup.location.parent);
+  const bool is_updated = co_await update->wait_until(
+      may_hold_lock ? context_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
+  if (!is_updated) context_.count_event("directory_update_timeout_count");
 }
 
 }  // namespace gyrefs::fuse

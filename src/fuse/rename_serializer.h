@@ -7,19 +7,28 @@ namespace gyrefs::fuse {
 // Lets one node at a time rename directories that other nodes watch.
 //
 // A kernel holds its rename locks until its RENAME is answered, and the notice of another node's rename needs
-// them. So a RENAME must not wait for the MovePermit. It fails with ESTALE, and the kernel's retry waits at
-// its first request, which precedes every lock.
+// them. So a RENAME that finds the MovePermit in use fails with ESTALE, and the kernel's retry waits for the
+// permit at its first request, which precedes every lock.
 class RenameSerializer {
  public:
+  // Attempts the rename. Its parameter is the value for fs::Credentials::movable_directories.
+  using Attempt = std::function<Task<Status>(fs::MovableDirectories)>;
+
   explicit RenameSerializer(const SessionContext& context) : context_(context) {}
 
-  // Returns null if `request` may go on without a permit, or has to because its call has no retry left.
-  Task<Result<std::shared_ptr<fs::MovePermit>>> begin_rename(const Request& request,
-                                                             std::vector<Location> entries);
+  // Returns the result of `attempt`, under a permit for the directories that it moves. `entries` are the
+  // source and the target of `request`.
+  Task<Status> run_rename(const Request& request, std::vector<Location> entries, Attempt attempt);
   // Precedes each GETATTR.
   Task<> wait_before_retry(const Request& request);
 
  private:
+  Task<Result<std::shared_ptr<fs::MovePermit>>> acquire_permit(const Request& request,
+                                                               fs::MovableDirectories directories);
+  Task<> wait_for_directory_update(const Request& request, std::shared_ptr<Event> update);
+  // The reference is valid until the caller suspends.
+  CallRetry& get_retry(const Request& request) { return context_.threads.get_state(request).retry; }
+
   SessionContext context_;
 };
 

@@ -37,7 +37,7 @@ struct Request {
   // Set for a READ that fills the page cache. It must exist until the reply has been written.
   std::shared_ptr<RequestSlot> slot;
 
-  // Session sets the other members before it calls a handler.
+  // RequestServer sets the other members before it calls a handler.
   // The node of header.nodeid, and its inode.
   std::shared_ptr<KernelNode> node;
   InodeId inode = 0;

@@ -6,7 +6,6 @@ namespace {
 constexpr size_t kMinCleanupSize = 1024;
 // Longer than a system call can last.
 constexpr Duration kMaxThreadIdleDuration = 2min;
-constexpr Duration kMaxRetryDuration = 1s;
 
 }  // namespace
 
@@ -24,25 +23,14 @@ const CompletedLookup* ThreadState::find_rename_source(const Location& target) c
 
 void ThreadState::record_lookup(CompletedLookup lookup) {
   // A retry that finds no source ends without a RENAME.
-  if (lookup.result == 0 && find_rename_source(lookup.location) == nullptr && move_permit != nullptr) {
-    move_permit.reset();
-    retry_time = TimePoint::min();
-  }
+  if (lookup.result == 0 && find_rename_source(lookup.location) == nullptr && retry.has_move_permit())
+    retry.end_call();
   if (adjacent_lookup_count == 0 || lookup.location != last_lookup.location) {
     previous_lookup = std::move(last_lookup);
     adjacent_lookup_count = std::min(adjacent_lookup_count + 1, 2);
   }
   last_lookup = std::move(lookup);
   was_rename_target = adjacent_lookup_count > 1;
-}
-
-bool ThreadState::use_retry() {
-  return std::exchange(retry_time, request_time) < request_time - kMaxRetryDuration && move_permit == nullptr;
-}
-
-Status ThreadState::refuse_rename_target() {
-  is_refusing_lookups |= use_retry();
-  return make_error(is_refusing_lookups ? ESTALE : ENOENT);
 }
 
 void ThreadTable::begin_request(Request& request, TimePoint now) {
@@ -63,15 +51,8 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
       request.get_string(sizeof(fuse_getxattr_in)) == "security.capability") {
     state.capability_check = header.nodeid;
   }
-  // A retry begins with a GETATTR, so the kernel has moved the directory.
-  if (header.opcode != FUSE_GETATTR) state.directory_update.reset();
-  if (header.opcode == FUSE_LOOKUP) return;
-  state.adjacent_lookup_count = 0;
-  state.is_refusing_lookups = false;
-  if (header.opcode != FUSE_GETATTR && header.opcode != FUSE_READLINK && header.opcode != FUSE_RENAME &&
-      header.opcode != FUSE_RENAME2) {
-    state.move_permit.reset();
-  }
+  state.retry.begin_request(header.opcode, now);
+  if (header.opcode != FUSE_LOOKUP) state.adjacent_lookup_count = 0;
 }
 
 }  // namespace gyrefs::fuse

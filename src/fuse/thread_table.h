@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "fs/move_permit.h"
+#include "fuse/call_retry.h"
 #include "fuse/call_timer.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
@@ -23,36 +23,20 @@ struct ThreadState {
   // Only rename looks up two names without a permission check between them.
   const CompletedLookup* find_rename_source(const Location& target) const;
   void record_lookup(CompletedLookup lookup);
-  // Returns true if the kernel will repeat the current call after ESTALE, which it does only once.
-  bool use_retry();
-  // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
-  // the source up again, but only once. After ENOENT it leaves the decision to the RENAME request.
-  Status refuse_rename_target();
 
   TimePoint request_time;
   CallState call;
+  CallRetry retry;
   // The last request read security.capability of this node id.
   NodeId capability_check = 0;
-  // The number of further lookups that keep their file alive, after an ESTALE.
-  int retained_lookup_count = 0;
   CompletedLookup last_lookup;
   CompletedLookup previous_lookup;
   // How many of these two have been followed by lookups only.
   int adjacent_lookup_count = 0;
   // These two were the lookups of one rename.
   bool was_rename_target = false;
-  // The last time at which the thread may have used up the retry of a call.
-  TimePoint retry_time = TimePoint::min();
-  // The current lookups get ESTALE. The kernel ignores the error of the first if it has a cached entry.
-  bool is_refusing_lookups = false;
   // Held after a failed lookup of a directory's entry.
   std::shared_ptr<EntryLookups> entry_lookups;
-  // The last lookup has found this directory in a new parent. The event is set once its entry is there.
-  NodeId moved_directory = 0;
-  std::shared_ptr<Event> directory_update;
-  // A RENAME has failed for want of the permit. The retry then holds it until its own RENAME.
-  bool needs_move_permit = false;
-  std::shared_ptr<fs::MovePermit> move_permit;
   UnappliedReply unapplied_reply;
 };
 

@@ -10,7 +10,7 @@ namespace gyrefs::token {
 // Tokens are acquired in the order of their kinds, and within a kind in object order.
 enum class TokenKind : uint8_t {
   kOpen,        // Read: the file is open. Write: the right to delete an unlinked inode.
-  kLocation,    // Read only: the kernel has an entry for the directory.
+  kLocation,    // The kernel has an entry for the directory. See fs::DirectoryWatches.
   kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
   kRename,      // One token, on kRootInode, for moving a directory to another parent.
   kAttributes,  // Attributes that writes do not change, extended attributes and directory entries.

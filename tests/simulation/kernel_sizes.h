@@ -9,7 +9,7 @@
 namespace gyrefs {
 
 // A model of the file sizes that one node's kernel has cached.
-class KernelSizes final : public fs::KernelCacheListener {
+class KernelSizes : public fs::KernelCacheListener {
  public:
   KernelSizes(Simulator& simulator, Runtime& runtime) : simulator_(simulator), runtime_(runtime) {}
 
@@ -23,6 +23,7 @@ class KernelSizes final : public fs::KernelCacheListener {
     finished->set();
     return finished;
   }
+  void start_directory_check() override {}
   void end_incarnation() override {}
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});

@@ -126,6 +126,20 @@ def list_mount_points(directory):
     return sorted(path for path in paths if path.is_relative_to(directory))
 
 
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, mount_point):
+    """Yields `mount_point`, whose node runs in a PID namespace that does not contain the callers."""
+    mount_point.mkdir(exist_ok=True)
+    command = ["unshare", "--pid", "--kill-child", *make_command("mount", cluster.config_path, mount_point)]
+    with subprocess.Popen(command) as node:
+        wait_until(lambda: list_mount_points(mount_point) or node.poll() is not None)
+        try:
+            yield mount_point
+        finally:
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
+    assert node.returncode == 0
+
+
 class Cluster:
     """A `gyrefs cluster` directory. Processes are named node-0, manager-0, block-server-0 and so on.
 

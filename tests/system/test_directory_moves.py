@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import open_descriptor, run_concurrently, wait_until
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from system_calls import RENAME_EXCHANGE, expect_error, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
@@ -61,6 +61,24 @@ def test_removed_working_directory_has_no_path(cluster, is_replaced):
         (remote / "next").rename(remote / "run")
         with expect_error(errno.ENOENT):
             os.getcwd()
+
+
+def try_to_rename(source, target):
+    try:
+        source.rename(target)
+    except OSError as error:
+        assert error.errno == errno.ESTALE
+        return False
+    return True
+
+
+def read_or_fail_with_eio(path):
+    try:
+        with open(path) as file:
+            return file.read()
+    except OSError as error:
+        assert error.errno == errno.EIO
+        return None
 
 
 def make_file_mover(root, name):
@@ -142,15 +160,58 @@ def test_concurrent_moves_reach_every_node_before_they_return(cluster):
     assert any("probe_rename_waits_for_permit" in cluster.get_stats(index) for index in range(3))
 
 
-def test_nodes_that_remove_directories_of_one_parent_do_not_deadlock(cluster):
-    names = [str(index) for index in range(60)]
+def test_concurrent_removals_reach_every_node_before_they_return(cluster):
+    """Each kernel holds the lock of the parent while its node waits for the other two."""
+    names = [str(index) for index in range(90)]
     for name in names:
         (cluster.mounts[0] / name).mkdir()
-        assert all((mount / name).is_dir() for mount in cluster.mounts)
-    run_concurrently([lambda index=index: [(cluster.mounts[index] / name).rmdir() for name in names[index::3]]
-                      for index in range(3)])
+
+    def remove_and_check(index, descriptors):
+        for name in names[index::3]:
+            (cluster.mounts[index] / name).rmdir()
+            for mount in cluster.mounts:
+                assert get_cached_path(descriptors[mount, name]) == f"{mount / name} (deleted)"
+
+    with contextlib.ExitStack() as stack:
+        descriptors = {(mount, name): stack.enter_context(open_descriptor(mount / name, os.O_PATH))
+                       for mount in cluster.mounts for name in names}
+        run_concurrently([functools.partial(remove_and_check, index, descriptors) for index in range(3)])
     assert os.listdir(cluster.mounts[0]) == []
     assert all(cluster.get_stats(index)["expulsion_count"] == 0 for index in range(3))
+
+
+def test_moves_by_threads_without_an_id_are_exact_or_have_no_effect(cluster, tmp_path):
+    """The daemon cannot let the retry of such a thread wait for the permit."""
+    for index in range(2):
+        (cluster.mounts[0] / "0" / str(index)).mkdir(parents=True)
+    (cluster.mounts[0] / "1").mkdir()
+
+    def move_and_check(root, index, descriptors):
+        for step in range(40):
+            source, target = f"{step % 2}/{index}", f"{1 - step % 2}/{index}"
+            wait_until(lambda: try_to_rename(root / source, root / target))
+            for mount, descriptor in descriptors.items():
+                assert get_cached_path(descriptor) == str(mount / target)
+
+    with contextlib.ExitStack() as stack:
+        mounts = [stack.enter_context(mount_in_pid_namespace(cluster, tmp_path / name)) for name in "ab"]
+        run_concurrently([
+            functools.partial(move_and_check, root, index, {
+                mount: stack.enter_context(open_descriptor(mount / f"0/{index}", os.O_PATH))
+                for mount in mounts})
+            for index, root in enumerate(mounts)])
+
+
+def test_renames_list_the_watchers_only_if_there_are_any(cluster):
+    local, remote, _ = cluster.mounts
+    for index in range(20):
+        (local / str(index)).mkdir()
+        (local / str(index)).rename(local / "renamed").rmdir()
+    assert "watcher_listing_count" not in cluster.get_stats(0)
+    (local / "watched").mkdir()
+    os.stat(remote / "watched")
+    (local / "watched").rename(local / "renamed")
+    assert cluster.get_stats(0)["watcher_listing_count"] == 1
 
 
 def test_directory_stays_usable_after_opposite_renames(cluster):
@@ -179,6 +240,25 @@ def test_only_nodes_that_have_looked_up_a_directory_are_told(cluster):
     os.stat(local / "second")
     (remote / "second").rename(remote / "third")
     assert cluster.get_stats(1)["directory_notice_count"] == 1
+
+
+def test_getcwd_gives_the_last_known_path_while_the_node_is_out_of_the_cluster(make_cluster):
+    """A known limit. test_kernel_limits.py shows what making getcwd fail would do."""
+    cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE)
+    local, remote = cluster.mounts
+    (remote / "first/run").mkdir(parents=True)
+    (remote / "second").mkdir()
+    (remote / "second/sibling").write_text("data")
+    with contextlib.chdir(local / "first/run"):
+        cluster.pause("node-0")
+        try:
+            (remote / "first/run").rename(remote / "second/run")
+            assert os.getcwd() == str(local / "first/run")
+        finally:
+            cluster.resume("node-0")
+        # A call that uses a path sends a request, which fails or waits for the node to rejoin.
+        wait_until(lambda: read_or_fail_with_eio("../sibling") == "data")
+        assert os.getcwd() == str(local / "second/run")
 
 
 def test_node_catches_up_with_moves_after_its_expulsion(make_cluster):

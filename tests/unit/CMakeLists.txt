@@ -11,3 +11,8 @@ foreach(name cluster space token)
     target_link_libraries(${name}_test PRIVATE gyrefs_fixtures)
   endif()
 endforeach()
+
+# DirectoryTracker is tested on simulated nodes, which need the switchable copy of the file system library.
+foreach(name child_process conversions directory_tracker kernel_agent node_table)
+  target_sources(fs_test PRIVATE ${PROJECT_SOURCE_DIR}/src/fuse/${name}.cc)
+endforeach()

@@ -28,6 +28,7 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   record.set_symlink_target(std::move(properties.symlink_target));
   CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
+  if (S_ISDIR(properties.mode)) watches_.start_token_prefetch(reply.created_inode());
   if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
   co_return co_await get_result_attributes(reply.created_inode(), record);
 }

@@ -1,72 +1,131 @@
 #include "fs/client/directory_watches.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fs/client/holder_call.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::fs {
 namespace {
 
-// A watcher that takes longer may be waiting for the kernel locks of its own call.
+// A notice that takes longer may be waiting for the kernel locks of a local call.
 constexpr Duration kDeadlockCheckInterval = 20ms;
 // The time in which the holder of a permit must have begun its rename.
 constexpr Duration kPermitDuration = 4s;
-constexpr token::TokenKey kMoveToken{kRootInode, token::TokenKind::kLocation};
+
+constexpr token::TokenKey get_location_key(InodeId inode) { return {inode, token::TokenKind::kLocation}; }
+
+size_t count_recovered_members(const cluster::ClusterView& view) {
+  return view.next_incarnation - 1 - std::ranges::count_if(view.members, [](const auto& entry) {
+           return entry.second.state != cluster::MemberState::kRecovered;
+         });
+}
 
 }  // namespace
 
 DirectoryWatches::DirectoryWatches(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context), inodes_(inodes), service_(context, server), tasks_(context.tasks) {
   service_.add_method(this, &DirectoryWatches::answer_notice);
+  tasks_.spawn(report_recovered_members());
 }
 
-Task<FileHandle> DirectoryWatches::add_watch(InodeId directory) {
-  Watch& watch = watches_[directory];
-  ++watch.handle_count;
-  watch.pin =
-      co_await context_.tokens.acquire({directory, token::TokenKind::kLocation}, token::TokenMode::kRead);
-  co_return FileHandle{directory, context_.membership.get_incarnation()};
+Task<DirectoryWatch> DirectoryWatches::add_watch(InodeId directory) {
+  ++watch_counts_[directory];
+  DirectoryWatch watch(this, [owner = std::weak_ptr(self_), directory](void*) {
+    if (const auto watches = owner.lock()) (*watches)->remove_watch(directory);
+  });
+  co_await context_.tokens.acquire(get_location_key(directory), token::TokenMode::kRead);
+  co_return watch;
 }
 
-Task<> DirectoryWatches::remove_watch(FileHandle handle) {
-  if (handle.incarnation != context_.membership.get_incarnation()) co_return;
-  if (--watches_.at(handle.inode).handle_count > 0) co_return;
-  watches_.erase(handle.inode);
-  co_await context_.tokens.release({handle.inode, token::TokenKind::kLocation});
+void DirectoryWatches::remove_watch(InodeId directory) {
+  if (--watch_counts_.at(directory) > 0) return;
+  watch_counts_.erase(directory);
+  start_token_release(directory);
+}
+
+void DirectoryWatches::start_token_prefetch(InodeId directory) { tasks_.spawn(prefetch_token(directory)); }
+
+Task<> DirectoryWatches::prefetch_token(InodeId directory) {
+  const auto is_metanode = [&] {
+    const token::TokenKey key{directory, token::TokenKind::kMetanode};
+    return !context_.tokens.get_held_range(key, token::TokenMode::kWrite, 0).is_empty();
+  };
+  if (!is_metanode()) co_return;
+  co_await context_.tokens.acquire_if_uncontended(get_location_key(directory), token::TokenMode::kWrite);
+  // The token is released together with that role.
+  if (!is_metanode()) co_await release_token(directory);
+}
+
+void DirectoryWatches::start_token_release(InodeId inode) {
+  if (inode != kRootInode && context_.tokens.get_range_count(get_location_key(inode)) > 0)
+    tasks_.spawn(release_token(inode));
+}
+
+Task<> DirectoryWatches::release_token(InodeId inode) {
+  if (!watch_counts_.contains(inode)) co_await context_.tokens.release(get_location_key(inode));
 }
 
 Task<std::set<Incarnation>> DirectoryWatches::list_other_watchers(InodeId directory) {
-  std::set<Incarnation> watchers = co_await context_.tokens.list_holders(
-      {directory, token::TokenKind::kLocation}, token::TokenMode::kRead);
+  const token::TokenKey key = get_location_key(directory);
+  if (!context_.tokens.get_held_range(key, token::TokenMode::kWrite, 0).is_empty())
+    co_return std::set<Incarnation>();
+  context_.count_event("watcher_listing_count");
+  std::set<Incarnation> watchers = co_await context_.tokens.list_holders(key, token::TokenMode::kRead);
   watchers.erase(context_.membership.get_incarnation());
   co_return watchers;
 }
 
-Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::get_move_permit() {
-  co_return make_permit(co_await context_.tokens.acquire(kMoveToken, token::TokenMode::kWrite));
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::get_move_permit(KernelLocks locks) {
+  if (locks == KernelLocks::kFree) return wait_for_move_permit();
+  return run_until_first(context_.runtime, wait_for_move_permit(), fail_on_blocked_notice());
+}
+
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit() {
+  std::vector<token::TokenPin> pins;
+  pins.push_back(co_await context_.tokens.acquire(get_location_key(kRootInode), token::TokenMode::kWrite));
+  co_return make_permit(std::move(pins), std::nullopt);
+}
+
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::fail_on_blocked_notice() {
+  co_await notice_blocked_.wait();
+  co_return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::try_to_get_move_permit(
-    std::vector<InodeId> directories) {
-  for (const InodeId directory : directories) {
-    if ((co_await list_other_watchers(directory)).empty()) continue;
-    std::optional<token::TokenPin> pin =
-        co_await context_.tokens.acquire_if_unpinned(kMoveToken, token::TokenMode::kWrite);
-    if (!pin) co_return make_error(ClusterError::kConflict);
-    co_return make_permit(*std::move(pin));
+    MovableDirectories directories) {
+  std::vector<token::TokenPin> pins;
+  for (const InodeId directory : directories.value_or(std::set<InodeId>())) {
+    std::optional<token::TokenPin> pin = co_await context_.tokens.acquire_if_uncontended(
+        get_location_key(directory), token::TokenMode::kWrite);
+    if (!pin) break;
+    pins.push_back(*std::move(pin));
+    // The release waits for the pin.
+    start_token_release(directory);
   }
-  co_return nullptr;
+  if (directories && pins.size() == directories->size()) co_return make_permit(std::move(pins), directories);
+  pins.clear();
+  std::optional<token::TokenPin> pin =
+      co_await context_.tokens.acquire_if_unpinned(get_location_key(kRootInode), token::TokenMode::kWrite);
+  if (!pin) co_return make_error(ClusterError::kConflict, "the move permit is in use");
+  pins.push_back(*std::move(pin));
+  co_return make_permit(std::move(pins), std::nullopt);
 }
 
-std::shared_ptr<MovePermit> DirectoryWatches::make_permit(token::TokenPin pin) {
+std::shared_ptr<MovePermit> DirectoryWatches::make_permit(std::vector<token::TokenPin> pins,
+                                                          MovableDirectories directories) {
   auto permit = std::make_shared<MovePermit>();
+  permit->directories = std::move(directories);
   permit->expiry_time = context_.runtime.get_time() + kPermitDuration;
-  auto shared_pin = std::make_shared<token::TokenPin>(std::move(pin));
-  move_pin_ = shared_pin;
-  tasks_.spawn(hold_permit(std::move(shared_pin), permit));
+  tasks_.spawn(hold_permit(std::move(pins), permit));
   return permit;
 }
 
-Task<> DirectoryWatches::hold_permit(std::shared_ptr<token::TokenPin> /*pin*/,
+Task<> DirectoryWatches::hold_permit(std::vector<token::TokenPin> /*pins*/,
                                      std::weak_ptr<MovePermit> permit) {
+  const absl::Cleanup end_permit = [&] {
+    if (!permit.expired()) permit.lock()->is_held = false;
+  };
   while (!permit.expired() && context_.runtime.get_time() < permit.lock()->expiry_time) {
     const std::shared_ptr<Event> released = permit.lock()->released;
     const TimePoint expiry_time = permit.lock()->expiry_time;
@@ -76,9 +135,7 @@ Task<> DirectoryWatches::hold_permit(std::shared_ptr<token::TokenPin> /*pin*/,
 
 Task<> DirectoryWatches::notify_watchers(const proto::DirectoryChangeReply& change,
                                          std::vector<std::string> names) {
-  const std::shared_ptr<token::TokenPin> pin = names.empty() ? nullptr : move_pin_.lock();
   proto::DirectoryNotice notice;
-  notice.set_has_permit(pin != nullptr);
   notice.mutable_names()->Add(names.begin(), names.end());
   std::vector<Task<std::optional<proto::DirectoryNoticeReply>>> calls;
   for (const InodeId directory : change.moved_directories()) {
@@ -89,14 +146,9 @@ Task<> DirectoryWatches::notify_watchers(const proto::DirectoryChangeReply& chan
           call_holder<proto::DirectoryNoticeReply>(context_, watcher, notice, HolderCall::kToWatcher));
     }
   }
-  // A call is cancelled only together with this object.
-  ++pending_notice_count_;
   co_await collect_all(context_.runtime, std::move(calls));
-  --pending_notice_count_;
 }
 
-// While a rename or rmdir waits for its watchers, its kernel holds locks that a notice from another node may
-// need. Only one node has the permit, so each such cycle has a notice without it, which is answered early.
 Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
     const proto::DirectoryNotice& notice, rpc::CallContext&) {
   KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
@@ -104,12 +156,20 @@ Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
   const std::shared_ptr<Event> finished =
       listener->start_directory_update(notice.inode(), {notice.names().begin(), notice.names().end()});
   while (!co_await finished->wait_until(context_.runtime.get_time() + kDeadlockCheckInterval)) {
-    if (pending_notice_count_ > 0 && !notice.has_permit()) {
-      context_.count_event("probe_directory_notice_answered_early");
-      break;
-    }
+    if (!notice.names().empty()) notice_blocked_.notify_all();
   }
   co_return proto::DirectoryNoticeReply();
+}
+
+// A node can end between the commit of a change and its notices.
+Task<> DirectoryWatches::report_recovered_members() {
+  cluster::Membership& membership = context_.membership;
+  for (size_t known_count = count_recovered_members(membership.get_view());;) {
+    co_await membership.get_view_condition().wait();
+    const size_t count = count_recovered_members(membership.get_view());
+    KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
+    if (std::exchange(known_count, count) != count && listener != nullptr) listener->start_directory_check();
+  }
 }
 
 }  // namespace gyrefs::fs

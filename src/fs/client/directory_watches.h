@@ -1,46 +1,56 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "fs/client/inode_cache.h"
 
 namespace gyrefs::fs {
 
-// Tells the nodes that watch a directory of its rename or removal. A watch pins the directory's location
-// token, which is never revoked: its holders are the list of watchers. The root cannot move, and its token is
-// the MovePermit.
+// Tells the nodes that watch a directory of its rename or removal.
+//
+// The holders of a directory's location token are its watchers. The write mode is granted only while there is
+// no other holder, so the read mode is never revoked, and a node with the write mode has nobody to tell. The
+// root cannot move, and its token is the MovePermit for all directories.
 class DirectoryWatches {
  public:
   DirectoryWatches(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes);
 
-  Task<FileHandle> add_watch(InodeId directory);
-  Task<> remove_watch(FileHandle handle);
   // As in FileSystem.
-  Task<Result<std::shared_ptr<MovePermit>>> get_move_permit();
-  Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(std::vector<InodeId> directories);
+  Task<DirectoryWatch> add_watch(InodeId directory);
+  Task<Result<std::shared_ptr<MovePermit>>> get_move_permit(KernelLocks locks);
+  Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(MovableDirectories directories);
   // Returns once each other watcher of the directories that `change` has moved or removed has updated its
-  // kernel, or is expelled. `names` include their new names.
+  // kernel, or is expelled. `names` include their new names, and are empty for rmdir.
   Task<> notify_watchers(const proto::DirectoryChangeReply& change, std::vector<std::string> names);
 
- private:
-  struct Watch {
-    size_t handle_count = 0;
-    token::TokenPin pin;
-  };
+  // Acquires the token of a new `directory` in the background, if this node is its metanode. Watching,
+  // renaming and removing it then need no message.
+  void start_token_prefetch(InodeId directory);
+  // Releases the token of `inode` in the background, unless it is watched.
+  void start_token_release(InodeId inode);
 
+ private:
+  Task<> prefetch_token(InodeId directory);
+  Task<> release_token(InodeId inode);
+  void remove_watch(InodeId directory);
   Task<std::set<Incarnation>> list_other_watchers(InodeId directory);
-  std::shared_ptr<MovePermit> make_permit(token::TokenPin pin);
-  Task<> hold_permit(std::shared_ptr<token::TokenPin> pin, std::weak_ptr<MovePermit> permit);
+  Task<Result<std::shared_ptr<MovePermit>>> wait_for_move_permit();
+  Task<Result<std::shared_ptr<MovePermit>>> fail_on_blocked_notice();
+  std::shared_ptr<MovePermit> make_permit(std::vector<token::TokenPin> pins, MovableDirectories directories);
+  Task<> hold_permit(std::vector<token::TokenPin> pins, std::weak_ptr<MovePermit> permit);
   Task<Result<proto::DirectoryNoticeReply>> answer_notice(const proto::DirectoryNotice& notice,
                                                           rpc::CallContext& call);
+  Task<> report_recovered_members();
 
   NodeContext context_;
   InodeCache& inodes_;
-  std::map<InodeId, Watch> watches_;
-  // The number of notify_watchers calls that wait for other nodes.
-  size_t pending_notice_count_ = 0;
-  // Shared by the permit, and by each notify_watchers call for a rename under it.
-  std::weak_ptr<token::TokenPin> move_pin_;
+  absl::flat_hash_map<InodeId, size_t> watch_counts_;
+  // Notified repeatedly while the notice of a rename waits for this node's kernel.
+  Condition notice_blocked_;
   rpc::RpcService service_;
   TaskGroup tasks_;
+  // Tells a DirectoryWatch whether this object still exists.
+  const std::shared_ptr<DirectoryWatches*> self_ = std::make_shared<DirectoryWatches*>(this);
 };
 
 }  // namespace gyrefs::fs

@@ -264,8 +264,13 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
     CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
   }
 
-  if (S_ISDIR(entry.type())) attempt.reply.add_moved_directories(entry.inode());
-  if (target && S_ISDIR(target->type())) attempt.reply.add_moved_directories(target->inode());
+  std::set<InodeId> moved_directories;
+  if (S_ISDIR(entry.type())) moved_directories.insert(entry.inode());
+  if (target && S_ISDIR(target->type())) moved_directories.insert(target->inode());
+  const MovableDirectories& movable_directories = attempt.caller.movable_directories;
+  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories))
+    co_return make_error(ClusterError::kMissingMovePermit);
+  attempt.reply.mutable_moved_directories()->Add(moved_directories.begin(), moved_directories.end());
   InodeChange& change = attempt.change;
   remove_entry(source_directory, change, attempt.request.name(), entry, attempt.time);
   if (target) {

@@ -20,6 +20,7 @@ class TestNode {
 
   SimulatedProcess& get_process() const { return process_; }
   const std::string& get_host() const { return process_.get_host(); }
+  Node& get_node() const { return *node_; }
   NodeInstance& get_instance() const { return *instance_; }
   Incarnation get_incarnation() const { return instance_->get_context().membership.get_incarnation(); }
 

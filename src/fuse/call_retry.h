@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/result.h"
+#include "fs/move_permit.h"
+#include "fuse/node_table.h"
+
+namespace gyrefs::fuse {
+
+// After ESTALE, the kernel repeats a system call that takes a path, but only once. This class tracks whether
+// the current call of one thread has used that retry, and what the retry needs to succeed.
+//
+// The kernel does not say where a call ends, so a retry counts as used for a short time after its cause.
+class CallRetry {
+ public:
+  // Precedes the other methods for each request of the thread.
+  void begin_request(uint32_t opcode, TimePoint now);
+  // The call has ended, or is about to end without ESTALE. Releases the MovePermit.
+  void end_call();
+
+  // Returns true if the kernel will repeat the current call after ESTALE. Afterwards the retry is used.
+  bool use_retry();
+  void record_stale_reply(TimePoint now);
+  // Returns true if the current LOOKUP may belong to a retry, so that its file must stay alive until OPEN.
+  bool may_retain_file() const { return retained_lookup_count_ > 0; }
+  void count_retained_file() { --retained_lookup_count_; }
+  // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
+  // the source up again. After ENOENT it leaves the decision to the RENAME request.
+  Status refuse_rename_target();
+
+  // The current LOOKUP has found `directory` in a new parent, which gives ESTALE if the kernel's rename locks
+  // are busy. `update` is set once its entry is there.
+  void record_moved_directory(NodeId directory, std::shared_ptr<Event> update);
+  // For a GETATTR of `node`. Returns that event if the request may begin a retry, and otherwise null.
+  std::shared_ptr<Event> take_directory_update(NodeId node);
+
+  // The current RENAME fails with ESTALE because the MovePermit is in use.
+  void request_move_permit() { needs_move_permit_ = true; }
+  bool take_move_permit_request() { return std::exchange(needs_move_permit_, false); }
+  // Keeps `permit` for as long as the thread's requests can belong to a rename.
+  void set_move_permit(std::shared_ptr<fs::MovePermit> permit) { move_permit_ = std::move(permit); }
+  std::shared_ptr<fs::MovePermit> take_move_permit() { return std::move(move_permit_); }
+  bool has_move_permit() const { return move_permit_ != nullptr; }
+
+ private:
+  TimePoint request_time_;
+  // The last time at which the thread may have used a retry.
+  TimePoint retry_time_ = TimePoint::min();
+  int retained_lookup_count_ = 0;
+  // The current lookups get ESTALE. The kernel ignores the error of the first if it has a cached entry.
+  bool is_refusing_lookups_ = false;
+  NodeId moved_directory_ = 0;
+  std::shared_ptr<Event> directory_update_;
+  bool needs_move_permit_ = false;
+  std::shared_ptr<fs::MovePermit> move_permit_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,129 @@
+#include "fuse/lookup_requests.h"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "fuse/conversions.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+bool is_creating_call(int64_t number) {
+#ifdef SYS_mkdir
+  if (number == SYS_mkdir || number == SYS_mknod || number == SYS_link || number == SYS_symlink) return true;
+#endif
+  return number == SYS_mkdirat || number == SYS_mknodat || number == SYS_linkat || number == SYS_symlinkat;
+}
+
+}  // namespace
+
+Task<Reply> LookupRequests::look_up_entry(const Request& request) {
+  const Location location{request.header.nodeid, request.get_string()};
+  const NodeReference cached = context_.nodes.find_entry(location);
+  std::shared_ptr<EntryLookups> lookups;
+  if (cached != nullptr && S_ISDIR(cached->attributes.mode)) {
+    if (cached->entry_lookups == nullptr) cached->entry_lookups = std::make_shared<EntryLookups>();
+    lookups = cached->entry_lookups;
+  }
+  const Result<NodeReference> result = co_await look_up_node(request);
+  const NodeReference node = result.value_or(nullptr);
+  ThreadState& thread = context_.threads.get_state(request);
+  thread.record_lookup({location, node == nullptr ? 0 : node->id});
+  if (lookups != nullptr && node != cached) {
+    lookups->has_failure = true;
+    if (!context_.is_agent_request(request)) thread.entry_lookups = lookups;
+  }
+  if (node == nullptr) co_return result.status();
+  node->size.record_reply(node->size.get_size());
+  co_return make_reply(encode_entry(node->id, node->get_attributes()));
+}
+
+Task<Result<NodeReference>> LookupRequests::look_up_node(const Request& request) {
+  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, X_OK));
+  bool needs_private_id = false;
+  Result<fs::Attributes> result = co_await context_.directories.look_up_entry(
+      request,
+      [&](const fs::Attributes& attributes) { return check_result(request, attributes, needs_private_id); });
+  if (result.ok()) co_return add_lookup(request, *result, needs_private_id);
+  // Without a target, the kernel still checks the permission to remove the source of a rename.
+  if (has_error(result, ENOENT) && request.header.uid != 0)
+    CO_RETURN_IF_ERROR(co_await check_rename_target(request, 0));
+  co_return result.status();
+}
+
+Task<Status> LookupRequests::check_result(const Request& request, const fs::Attributes& attributes,
+                                          bool& needs_private_id) {
+  if (S_ISREG(attributes.mode)) CO_RETURN_IF_ERROR(co_await retain_file(request, attributes.inode));
+  CO_ASSIGN_OR_RETURN(needs_private_id, co_await check_rename_target(request, attributes.inode));
+  if (!needs_private_id)
+    needs_private_id = co_await is_creation_at_moved_directory(request, attributes.inode);
+  co_return Status();
+}
+
+// A call that creates an entry is not repeated if the kernel fails to move a cached directory to that name.
+// It keeps no reference to the directory, so a private id can stand in.
+Task<bool> LookupRequests::is_creation_at_moved_directory(const Request& request, InodeId inode) {
+  const NodeReference node = context_.nodes.find_current_node(inode);
+  if (node == nullptr || !S_ISDIR(node->attributes.mode) || node->location.parent == request.header.nodeid ||
+      context_.is_agent_request(request)) {
+    co_return false;
+  }
+  const Result<SystemCall> call =
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+  co_return call.ok() && is_creating_call(call->number);
+}
+
+// The kernel ends a rename without a request if its two lookups give one id, or if RENAME_NOREPLACE finds a
+// target. But another node may have renamed the source between them.
+Task<Result<bool>> LookupRequests::check_rename_target(const Request& request, InodeId target) {
+  const CompletedLookup* const previous =
+      context_.threads.get_state(request).find_rename_source({request.header.nodeid, request.get_string()});
+  if (previous == nullptr || request.header.pid == 0) co_return false;
+  const CompletedLookup source = *previous;
+  const NodeReference source_node = context_.nodes.find_node(source.result);
+  const NodeReference directory = context_.nodes.find_node(source.location.parent);
+  if (source_node == nullptr || directory == nullptr) co_return false;
+  const Result<fs::Attributes> current_source = co_await context_.call(
+      request, &fs::FileSystem::lookup, directory->attributes.inode, source.location.name);
+  if (has_error(current_source.status(), ENOENT))
+    co_return context_.threads.get_state(request).retry.refuse_rename_target();
+  if (!current_source.ok()) co_return current_source.status();
+  const bool are_hard_links =
+      current_source->inode == target && !S_ISDIR(current_source->mode) && current_source->link_count > 1;
+  co_return source_node->attributes.inode == target && !are_hard_links;
+}
+
+NodeReference LookupRequests::add_lookup(const Request& request, const fs::Attributes& attributes,
+                                         bool needs_private_id) {
+  const Location location{request.header.nodeid, request.get_string()};
+  // The threads of another PID namespace all have the id 0, so each of their lookups may be a rename's
+  // second.
+  const NodeReference current = context_.nodes.find_current_node(attributes.inode);
+  if (request.header.pid == 0 && current != nullptr && current->location != location)
+    current->is_superseded = true;
+  NodeReference node = needs_private_id ? context_.nodes.add_private_lookup(attributes, location)
+                                        : context_.nodes.add_lookup(attributes, location);
+  if (node->may_have_moved && !context_.is_agent_request(request)) {
+    context_.count_event("probe_lookup_of_moving_directory");
+    context_.threads.get_state(request).retry.record_moved_directory(
+        node->id, context_.directories.start_update(attributes.inode, {location.name}));
+  }
+  return node;
+}
+
+// Another node can replace a file between its LOOKUP and its OPEN. The kernel retries after ESTALE, but only
+// once, so the file of the second attempt must stay alive.
+Task<Status> LookupRequests::retain_file(const Request& request, InodeId inode) {
+  if (!context_.threads.get_state(request).retry.may_retain_file()) co_return Status();
+  context_.count_event("probe_lookup_after_stale_inode");
+  const Result<fs::FileHandle> file =
+      co_await context_.call(request, &fs::FileSystem::open, inode, fs::OpenMode::kUnreadable);
+  if (has_error(file, ESTALE)) co_return make_error(ClusterError::kConflict, "the file has been replaced");
+  CO_RETURN_IF_ERROR(file);
+  context_.threads.get_state(request).retry.count_retained_file();
+  opens_.retain_file(*file);
+  co_return Status();
+}
+
+}  // namespace gyrefs::fuse

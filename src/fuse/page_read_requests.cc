@@ -1,0 +1,41 @@
+#include "fuse/page_read_requests.h"
+
+#include <set>
+
+namespace gyrefs::fuse {
+
+// If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.
+Task<Reply> PageReadRequests::read_pages(const Request& request) {
+  while (!is_shutting_down_) {
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await data_.read_file(request));
+    request.slot->set_replying(true);
+    const bool has_lease = context_.runtime.get_time() < shared_state_.get_lease_end();
+    // A supervisor can set a marker just after a renewal.
+    if (has_lease && !remove_size_markers()) co_return data;
+    request.slot->set_replying(false);
+  }
+  co_return make_error(ENOTCONN);
+}
+
+bool PageReadRequests::remove_size_markers() {
+  const std::vector<NodeId> node_ids = shared_state_.take_marked_nodes();
+  if (node_ids.empty()) return false;
+  std::set<NodeId> readable_ids;
+  for (const auto& [number, file] : context_.files.get_files()) {
+    if (file.read_node != nullptr && file.handle.incarnation == context_.node.get_incarnation())
+      readable_ids.insert(file.read_node->id);
+  }
+  for (const NodeId id : node_ids) {
+    const NodeReference node = context_.nodes.find_node(id);
+    if (node == nullptr) continue;
+    // Files that predate an expulsion learn of no growth, so their reads must go on reaching the daemon.
+    if (node->reader_count > 0 && !readable_ids.contains(id)) {
+      node->is_superseded = true;
+    } else {
+      context_.cache.remove_size_marker(node);
+    }
+  }
+  return true;
+}
+
+}  // namespace gyrefs::fuse

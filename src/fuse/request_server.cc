@@ -1,0 +1,130 @@
+#include "fuse/request_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+// A worker thread sends a reply of at least this size, because the kernel copies it during the call.
+constexpr size_t kLargeReplySize = 256 * kKiB;
+
+bool is_change(uint32_t opcode) {
+  static constexpr std::array kOpcodes{
+      FUSE_WRITE,       FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE, FUSE_SETATTR, FUSE_SETXATTR,
+      FUSE_REMOVEXATTR, FUSE_CREATE,    FUSE_MKNOD,           FUSE_MKDIR,   FUSE_SYMLINK,
+      FUSE_LINK,        FUSE_UNLINK,    FUSE_RMDIR,           FUSE_RENAME,  FUSE_RENAME2};
+  return std::ranges::find(kOpcodes, opcode) != kOpcodes.end();
+}
+
+}  // namespace
+
+void RequestServer::dispatch_request(Request request) {
+  const fuse_in_header& header = request.header;
+  if (router_.handle_one_way_request(request)) return;
+  // A request that concerns no inode has the node id 0.
+  request.node = context_.nodes.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
+  if (is_shutting_down_ || request.node == nullptr) {
+    return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
+        .IgnoreError();
+  }
+  const TimePoint now = context_.runtime.get_time();
+  request.inode = request.node->attributes.inode;
+  context_.threads.begin_request(request, now);
+  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call, now);
+  request_tasks_.spawn(serve_request(std::move(request)));
+}
+
+void RequestServer::start_release_of_all_files() {
+  for (const auto& [number, file] : context_.files.get_files())
+    request_tasks_.spawn(router_.get_opens().release_file(number));
+}
+
+Task<bool> RequestServer::wait_for_requests() {
+  co_await request_tasks_.join();
+  co_return true;
+}
+
+Task<> RequestServer::serve_request(Request request) {
+  const fuse_in_header& header = request.header;
+  const TimePoint start_time = context_.runtime.get_time();
+  // An unanswered READ would keep its pages locked, and block the invalidation at shutdown.
+  absl::Cleanup fail_request = [&] {
+    device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
+  };
+  SharedState& shared_state = *device_->get_shared_state();
+  const int change_count = is_change(header.opcode) ? 1 : 0;
+  shared_state.add_pending_changes(change_count);
+  const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };
+  Reply reply = co_await handle_timed_request(request);
+  std::move(fail_request).Cancel();
+  // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
+  const bool ignores_handle = header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR ||
+                              header.opcode == FUSE_READDIR || header.opcode == FUSE_GETXATTR ||
+                              header.opcode == FUSE_SETXATTR || header.opcode == FUSE_LISTXATTR ||
+                              header.opcode == FUSE_REMOVEXATTR;
+  if (ignores_handle && has_error(reply, ESTALE) && context_.files.is_open(request.inode))
+    reply = make_error(EIO);
+  // A shutdown closes the files of the requests that outlast its first timeout.
+  if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
+  call_timer_.end_request(request, reply, context_.threads.get_state(request).call, start_time,
+                          context_.runtime.get_time());
+
+  if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
+  if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
+  if (!reply.ok() && has_error(reply, EIO)) {
+    ++io_error_count_;
+    if (is_change(header.opcode)) context_.tasks->spawn(refresh_cached_size(get_changed_node(request)));
+  }
+  if (has_error(reply, ESTALE))
+    context_.threads.get_state(request).retry.record_stale_reply(context_.runtime.get_time());
+  if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
+    context_.runtime.post_to_worker(
+        [device = device_, unique = header.unique, slot = request.slot, reply = std::move(reply)] {
+          device->send_reply(unique, reply).IgnoreError();
+        });
+  } else {
+    device_->send_reply(header.unique, reply).IgnoreError();
+  }
+
+  if (header.opcode == FUSE_SETLKW) co_return;
+  Histogram& latency = header.opcode == FUSE_READ    ? read_latency_
+                       : header.opcode == FUSE_WRITE ? write_latency_
+                                                     : metadata_latency_;
+  latency.record(context_.runtime.get_time() - start_time);
+}
+
+NodeReference RequestServer::get_changed_node(const Request& request) const {
+  if (request.header.opcode != FUSE_COPY_FILE_RANGE) return request.node;
+  return context_.nodes.find_node(request.get_argument<fuse_copy_file_range_in>().nodeid_out);
+}
+
+// The kernel learns the result of this node's own change from the reply, and an error carries none.
+Task<> RequestServer::refresh_cached_size(NodeReference node) {
+  if (!S_ISREG(node->attributes.mode)) co_return;
+  const InodeId inode = node->attributes.inode;
+  const Result<fs::Attributes> attributes = co_await context_.node.run(
+      [inode](fs::FileSystem& file_system) { return file_system.get_attributes(inode); }, TimePoint::max());
+  if (attributes.ok()) co_await context_.cache.update_size(inode, attributes->generation, attributes->size);
+}
+
+Task<Reply> RequestServer::handle_timed_request(Request& request) {
+  co_await router_.prepare_request(request);
+  PendingRequest pending;
+  call_timer_.add_pending_request(request, pending);
+  while (true) {
+    const TimePoint begin = context_.runtime.get_time();
+    Reply reply = co_await router_.handle_request(request);
+    const auto lock_holders =
+        call_timer_.find_later_lock_holders(request, begin, context_.runtime.get_time());
+    if (lock_holders.empty() || context_.is_agent_request(request)) co_return reply;
+    // The reply would be outdated after the wait, so the request is handled again.
+    router_.discard_reply(request, reply);
+    context_.count_event("probe_wait_for_later_lock_holder");
+    for (const std::shared_ptr<Event>& finished : lock_holders) {
+      if (!co_await finished->wait_until(request.deadline)) co_return make_error(EIO, "the call timed out");
+    }
+  }
+}
+
+}  // namespace gyrefs::fuse
