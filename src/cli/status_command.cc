@@ -19,6 +19,13 @@ struct StatusOptions {
   uint64_t timeout_microseconds = 5'000'000;
 };
 
+std::string format_backlog(const Json& work) {
+  std::string text = format_bytes(work["backlog_bytes"]) + " to do";
+  if (work["remaining_seconds"].is_null()) return text;
+  const auto seconds = work["remaining_seconds"].get<uint64_t>();
+  return fmt::format("{} in about {}:{:02}:{:02}", text, seconds / 3600, seconds / 60 % 60, seconds % 60);
+}
+
 void print_summary(const Json& report) {
   fmt::print("Cluster {} is {}\n", format_text(report["cluster"]), format_text(report["health"]));
   for (const Json& problem : report["problems"]) fmt::print("  {}\n", format_text(problem));
@@ -30,8 +37,11 @@ void print_summary(const Json& report) {
   fmt::print("Redundancy  {} failure groups failed, {} tolerated; {} of {} regions degraded\n",
              format_text(report["failed_group_count"]), format_text(report["fault_tolerance"]),
              format_text(repair["degraded_region_count"]), format_text(repair["region_count"]));
-  fmt::print("Repair      {} to do, {} rebuilt, {} lost\n", format_bytes(repair["backlog_bytes"]),
+  fmt::print("Repair      {}, {} rebuilt, {} lost\n", format_backlog(repair),
              format_bytes(repair["repaired_bytes"]), format_bytes(repair["lost_bytes"]));
+  const Json& rebalance = report["rebalance"];
+  fmt::print("Rebalance   {}, {} moved; {} regions to compact\n", format_backlog(rebalance),
+             format_bytes(rebalance["moved_bytes"]), format_text(rebalance["compaction_region_count"]));
 }
 
 void print_servers(const Json& report) {

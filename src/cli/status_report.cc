@@ -177,12 +177,18 @@ class StatusCollector {
   void add_space() {
     if (!space_.ok()) return add_problem("the leader does not report the capacity and redundancy");
     const proto::SpaceUsageReply& usage = space_->usage();
+    const auto encode_estimate = [](uint64_t seconds) { return seconds == 0 ? Json() : Json(seconds); };
     report_["capacity"] = {{"total_bytes", usage.total_bytes()}, {"free_bytes", usage.free_bytes()}};
     report_["repair"] = {{"region_count", space_->region_count()},
                          {"degraded_region_count", space_->degraded_region_count()},
                          {"backlog_bytes", space_->repair_backlog_bytes()},
+                         {"remaining_seconds", encode_estimate(space_->repair_remaining_seconds())},
                          {"repaired_bytes", space_->repaired_bytes()},
                          {"lost_bytes", space_->lost_bytes()}};
+    report_["rebalance"] = {{"backlog_bytes", space_->rebalance_backlog_bytes()},
+                            {"remaining_seconds", encode_estimate(space_->rebalance_remaining_seconds())},
+                            {"moved_bytes", space_->moved_bytes()},
+                            {"compaction_region_count", space_->compaction_region_count()}};
     if (space_->lost_bytes() > 0) {
       add_critical_problem(
           fmt::format("{} of file data cannot be recovered", format_bytes(space_->lost_bytes())));

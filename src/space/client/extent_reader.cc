@@ -17,10 +17,17 @@ constexpr Duration kRefetchTimeout = 1s;
 constexpr int kLossConfirmationCount = 3;
 constexpr size_t kMaxPendingReportCount = 4096;
 
-std::vector<Range> list_holes(const RegionLayout& layout, Range bytes) {
+// Returns the packed offsets of the payloads `bytes`, within the rows of `extent`. Other rows may be freed.
+Range get_packed_bytes(const RegionLayout& layout, const Extent& extent, Range bytes) {
+  const Range rows = GYREFS_GUARD(packed_rows) ? layout.get_rows(get_byte_range(extent)) : Range{0, layout.row_count};
+  return layout.packing->pack(bytes).intersect(layout.remove_packing().get_bytes(rows));
+}
+
+std::vector<Range> list_holes(const RegionLayout& layout, const Extent& extent, Range bytes) {
   if (!layout.packing) return {};
+  const Range span = layout.packing->unpack(get_packed_bytes(layout, extent, bytes));
   RangeSet stored_bytes;
-  for (const Range& range : layout.packing->get_ranges(bytes)) stored_bytes.insert(range);
+  for (const Range& range : layout.packing->get_ranges(span)) stored_bytes.insert(range);
   return stored_bytes.get_gaps(bytes);
 }
 
@@ -44,18 +51,18 @@ ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager,
 Task<DecodedBytes> ExtentReader::read_layout(const RegionLayout& layout, const Extent& extent, Range bytes,
                                              bool use_server_cache) {
   if (!stores_extent(layout, extent) && GYREFS_GUARD(packed_extent)) co_return DecodedBytes();
-  const Range stored_bytes = layout.packing ? round_to_sectors(layout.packing->pack(bytes)) : bytes;
+  const Range packed_bytes = layout.packing ? get_packed_bytes(layout, extent, bytes) : bytes;
+  const Range stored_bytes = round_to_sectors(packed_bytes);
   const Semaphore::Permit permit = co_await bytes_in_flight_.acquire(bytes.get_length());
   DecodedBytes result = co_await HedgedRead(environment_, blocks_, health_, layout.remove_packing(),
                                             stored_bytes, use_server_cache)
                             .run();
   if (!layout.packing || result.data.is_empty()) co_return result;
 
-  const Range packed_bytes = layout.packing->pack(bytes);
   result.data = result.data.get_slice(packed_bytes.begin - stored_bytes.begin, packed_bytes.get_length());
   if (result.data.size() == bytes.get_length()) co_return result;
   const Buffer unpacked = Buffer::allocate_zeroed(bytes.get_length());
-  for (const uint8_t* input = result.data.data(); const Range& range : layout.packing->get_ranges(bytes)) {
+  for (const uint8_t* input = result.data.data(); const Range& range : layout.packing->get_ranges(layout.packing->unpack(packed_bytes))) {
     std::copy_n(input, range.get_length(), unpacked.data() + (range.begin - bytes.begin));
     input += range.get_length();
   }
@@ -77,7 +84,7 @@ Task<Result<RangeCache::Blocks>> ExtentReader::read_sectors(Extent extent) {
       if (result.invalid_shards.any()) {
         report_corruption(extent, layout, is_first_attempt ? result.invalid_shards : ShardSet());
       }
-      co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
+      co_return RangeCache::Blocks{result.data, list_holes(layout, extent, bytes)};
     }
     environment_.count_event("probe_space_read_retried");
     auto fetched = co_await run_with_timeout(environment_.runtime, kRefetchTimeout, layouts_.fetch(extent));
@@ -85,7 +92,7 @@ Task<Result<RangeCache::Blocks>> ExtentReader::read_sectors(Extent extent) {
     CO_ASSIGN_OR_RETURN(RegionLayout current_layout, *std::move(fetched));
     // The extent is live in this layout, so the bytes that look like filler are file data.
     if (!result.data.is_empty() && current_layout == layout)
-      co_return RangeCache::Blocks{result.data, list_holes(layout, bytes)};
+      co_return RangeCache::Blocks{result.data, list_holes(layout, extent, bytes)};
     if (!stores_extent(current_layout, extent)) {
       co_return make_error(EIO,
                            absl::StrCat("region ", extent.region, " does not store offset ", extent.offset));

@@ -17,7 +17,7 @@ class ExtentReader {
                DiskHealth& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
-  // The holes are freed bytes that a compacted layout does not store.
+  // The holes are bytes beside `extent` that a compacted layout stores in other rows, or not at all.
   Task<Result<RangeCache::Blocks>> read_sectors(Extent extent);
 
  private:

@@ -275,6 +275,8 @@ TEST_F(VersionedBlocksTest, CreatingAndDeletingObjectsLeaksNothingAndEndsIdle) {
     });
   }
   EXPECT_EQ(cluster_.get_counter("probe_metadata_area_full"), 0);
+  // The list includes the keys of a replica that has missed their deletion, until anti-entropy repairs it.
+  simulator_.run_for(kPurgeTime);
   EXPECT_EQ(count_keys(), 0);
   simulator_.run_for(10min);
   const uint64_t event_count = simulator_.get_event_count();
