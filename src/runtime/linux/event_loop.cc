@@ -1,5 +1,6 @@
 #include "runtime/linux/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <pthread.h>
 
@@ -28,15 +29,8 @@ TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 EventLoop::EventLoop(size_t worker_count, Duration spin_duration) : spin_duration_(spin_duration) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
-  for (size_t index = 0; index < std::max<size_t>(worker_count, 1); ++index) {
-    workers_.emplace_back([this] { worker_context_.run(); });
-    pthread_setname_np(workers_.back().native_handle(), "gyrefs-worker");
-  }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  for (size_t index = 0; index < std::max<size_t>(worker_count, 1); ++index)
+    workers_.push_back(start_context_thread(worker_context_, "gyrefs-worker"));
 }
 
 EventLoop::~EventLoop() {
@@ -83,6 +77,17 @@ bool EventLoop::spin_for_handler(TimePoint start) {
     }
   }
   return true;
+}
+
+std::thread start_context_thread(asio::io_context& context, const char* name) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const absl::Cleanup restore_signals = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
+  std::thread thread([&context] { context.run(); });
+  pthread_setname_np(thread.native_handle(), name);
+  return thread;
 }
 
 Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction) {

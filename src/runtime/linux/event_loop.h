@@ -65,6 +65,9 @@ class EventLoop {
 // Returns the event loop's context. `runtime` is a LinuxRuntime.
 asio::io_context& get_io_context(Runtime& runtime);
 
+// Starts a thread that runs `context` with all signals blocked.
+std::thread start_context_thread(asio::io_context& context, const char* name);
+
 // `descriptor` belongs to the event loop's context.
 Task<> wait_until_ready(Descriptor& descriptor, Descriptor::wait_type direction);
 

@@ -5,11 +5,12 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <filesystem>
 
 #include "base/range_set.h"
-#include "runtime/linux/io_ring.h"
+#include "runtime/linux/disk_thread_pool.h"
 
 namespace gyrefs::inline runtime {
 namespace {
@@ -17,8 +18,6 @@ namespace {
 // The lock of a killed process lasts until the kernel has completed its I/O.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 20ms;
-// A larger copy to or from the page cache runs on a kernel thread, and not on the event loop.
-constexpr size_t kMaxInlineCopySize = 64 * kKiB;
 // A write of at most this size calls start_zero_ahead.
 constexpr size_t kMaxSmallWriteSize = 64 * kKiB;
 constexpr size_t kZeroAheadSize = 512 * kKiB;
@@ -39,9 +38,8 @@ RangeSet find_holes(int file, uint64_t size) {
 
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(Runtime& runtime, std::shared_ptr<IoRing> ring, int file, std::string path, uint64_t size,
-            bool use_direct_io)
-      : ring_(std::move(ring)),
+  LinuxDisk(LinuxRuntime& runtime, int file, std::string path, uint64_t size, bool use_direct_io)
+      : threads_(std::in_place, runtime.get_event_loop()),
         file_(file),
         path_(std::move(path)),
         size_(size),
@@ -50,7 +48,7 @@ class LinuxDisk final : public Disk {
         tasks_(runtime) {}
   ~LinuxDisk() override {
     tasks_.cancel();
-    ring_.reset();
+    threads_.reset();
     close(file_);
   }
 
@@ -59,7 +57,7 @@ class LinuxDisk final : public Disk {
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     CO_RETURN_IF_ERROR(check_range(offset, size));
     Buffer data = Buffer::allocate(size);
-    CO_RETURN_IF_ERROR(co_await transfer(IORING_OP_READ, offset, data));
+    CO_RETURN_IF_ERROR(co_await transfer(/*is_write=*/false, offset, data));
     co_return std::move(data);
   }
 
@@ -88,9 +86,7 @@ class LinuxDisk final : public Disk {
   }
 
   Task<Status> sync_file() {
-    io_uring_sqe request{};
-    io_uring_prep_fsync(&request, file_, IORING_FSYNC_DATASYNC);
-    const int result = co_await ring_->execute(request, {});
+    const int result = co_await threads_->execute([file = file_] { return fdatasync(file); });
     co_return result < 0 ? make_system_error(-result, "cannot sync " + path_) : Status();
   }
 
@@ -100,7 +96,7 @@ class LinuxDisk final : public Disk {
     holes_.erase(range);
     if (data.size() <= kMaxSmallWriteSize) start_zero_ahead(range.end);
     while (ranges_being_zeroed_.overlaps(range)) co_await range_zeroed_.wait();
-    co_return co_await transfer(IORING_OP_WRITE, offset, std::move(data), flags);
+    co_return co_await transfer(/*is_write=*/true, offset, std::move(data), flags);
   }
 
   // The first write to a block of a file changes its extent tree, which the next sync must write too. So a
@@ -116,25 +112,20 @@ class LinuxDisk final : public Disk {
 
   // After a failure, the range still reads as zeros.
   Task<> write_zeros(Range range) {
-    (co_await transfer(IORING_OP_WRITE, range.begin, Buffer::allocate_zeroed(range.get_length())))
+    (co_await transfer(/*is_write=*/true, range.begin, Buffer::allocate_zeroed(range.get_length())))
         .IgnoreError();
     ranges_being_zeroed_.erase(range);
     range_zeroed_.notify_all();
   }
 
-  Task<Status> transfer(int opcode, uint64_t offset, Buffer data, int flags = 0) {
+  Task<Status> transfer(bool is_write, uint64_t offset, Buffer data, int flags = 0) {
     while (!data.is_empty()) {
-      io_uring_sqe request{};
-      io_uring_prep_rw(opcode, &request, file_, data.data(), std::min(data.size(), kGiB), offset);
-      request.rw_flags = flags;
-      if (!use_direct_io_ && data.size() > kMaxInlineCopySize) request.flags |= IOSQE_ASYNC;
-      const int result = co_await ring_->execute(request, data);
-      if (result == -EINTR || result == -EAGAIN) continue;
+      const int result = co_await transfer_once(is_write, offset, data, flags);
+      if (result == -EINTR) continue;
       if (result <= 0) {
-        co_return make_system_error(
-            result == 0 ? EIO : -result,
-            fmt::format("cannot {} {} bytes at offset {} of {}", opcode == IORING_OP_READ ? "read" : "write",
-                        data.size(), offset, path_));
+        co_return make_system_error(result == 0 ? EIO : -result,
+                                    fmt::format("cannot {} {} bytes at offset {} of {}",
+                                                is_write ? "write" : "read", data.size(), offset, path_));
       }
       offset += result;
       data = data.get_slice(result, data.size() - result);
@@ -142,7 +133,15 @@ class LinuxDisk final : public Disk {
     co_return Status();
   }
 
-  std::shared_ptr<IoRing> ring_;
+  // Returns a byte count or a negated errno value.
+  Task<int> transfer_once(bool is_write, uint64_t offset, Buffer data, int flags) {
+    co_return co_await threads_->execute([=, file = file_] {
+      const iovec vector{data.data(), data.size()};
+      return (is_write ? pwritev2 : preadv2)(file, &vector, 1, static_cast<off_t>(offset), flags);
+    });
+  }
+
+  std::optional<DiskThreadPool> threads_;
   int file_;
   std::string path_;
   uint64_t size_;
@@ -212,15 +211,8 @@ Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string
   }
   const off_t size = lseek(file, 0, SEEK_END);
   if (size < 0) return make_system_error(errno, action);
-  auto ring = IoRing::create(runtime.get_event_loop());
-  if (!ring.ok()) {
-    return make_system_error(
-        get_error_number(ring.status()),
-        action + " with io_uring (see the sysctl kernel.io_uring_disabled, and any seccomp filter)");
-  }
   std::move(close_file).Cancel();
-  return std::make_unique<LinuxDisk>(runtime, *std::move(ring), file, path, size / kSectorSize * kSectorSize,
-                                     use_direct_io);
+  return std::make_unique<LinuxDisk>(runtime, file, path, size / kSectorSize * kSectorSize, use_direct_io);
 }
 
 }  // namespace gyrefs::inline runtime

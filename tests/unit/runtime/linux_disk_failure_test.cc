@@ -1,17 +1,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <gmock/gmock.h>
-#include <linux/filter.h>
+#include <gtest/gtest.h>
 #include <linux/loop.h>
-#include <linux/seccomp.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
-
-#include <array>
-#include <filesystem>
-#include <thread>
 
 #include "runtime/combinators.h"
 #include "runtime/linux/linux_disk.h"
@@ -40,17 +32,6 @@ std::optional<LoopDevice> attach_loop_device(int backing_file) {
   return std::nullopt;
 }
 
-// Gives the calling thread the result that the sysctl kernel.io_uring_disabled gives every process.
-bool disable_io_uring() {
-  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
-                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog program{filter.size(), filter.data()};
-  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
-}
-
 TEST(LinuxDiskFailureTest, EveryConcurrentSyncReportsAWritebackError) {
   const int backing_file = memfd_create("disk", MFD_CLOEXEC | MFD_ALLOW_SEALING);
   const absl::Cleanup close_backing_file = [backing_file] { close(backing_file); };
@@ -68,19 +49,6 @@ TEST(LinuxDiskFailureTest, EveryConcurrentSyncReportsAWritebackError) {
   syncs.push_back(disk->sync());
   syncs.push_back(disk->sync());
   for (const Status& status : runtime.run(collect_all(runtime, std::move(syncs)))) EXPECT_ERROR(EIO, status);
-}
-
-TEST(LinuxDiskFailureTest, NamesTheSettingThatDisablesIoUring) {
-  const std::string path = testing::TempDir() + "gyrefs_io_uring_test_" + std::to_string(getpid());
-  ASSERT_OK(create_disk_file(path, kMiB));
-  std::thread([&path] {
-    LinuxRuntime runtime;
-    ASSERT_TRUE(disable_io_uring());
-    const Status status = open_disk(runtime, path, /*use_direct_io=*/false).status();
-    EXPECT_ERROR(EPERM, status);
-    EXPECT_THAT(status.ToString(), testing::HasSubstr("kernel.io_uring_disabled"));
-  }).join();
-  std::filesystem::remove(path);
 }
 
 }  // namespace
