@@ -8,4 +8,4 @@ add_gyrefs_library(cli gyrefs_bench gyrefs_fsck gyrefs_fuse gyrefs_manager absl:
 add_executable(gyrefs main.cc)
 target_compile_definitions(gyrefs PRIVATE GYREFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(gyrefs PRIVATE gyrefs_cli)
-install(TARGETS gyrefs)
+install(TARGETS gyrefs RUNTIME_DEPENDENCY_SET gyrefs_libraries)

@@ -99,9 +99,8 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
       co_return co_await file_system.set_attributes(inode, changes, caller);
     });
   };
-  const AuthorizationScope scope{.keeps_set_id_bits = (input.valid & FATTR_KILL_SUIDGID) == 0};
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                      co_await context_.authorizer.authorize(request, scope, change_attributes));
+                      co_await context_.authorizer.authorize(request, {}, change_attributes));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
   co_await context_.cache.synchronize_readers(inode, node.id);

@@ -65,7 +65,7 @@ bool Authorizer::is_checked_by_kernel(const Request& request, KernelNode& node) 
 
 fs::Credentials Authorizer::make_credentials(const Request& request, const AuthorizationScope& scope) const {
   fs::Credentials caller{
-      request.header.uid, request.header.gid, std::nullopt, scope.keeps_set_id_bits, {}, {}};
+      request.header.uid, request.header.gid, std::nullopt, request.keeps_set_id_bits, {}, {}};
   for (KernelNode* node : {request.node.get(), scope.other_node.get()}) {
     if (node != nullptr && is_checked_by_kernel(request, *node)) add_approval(caller, *node);
   }

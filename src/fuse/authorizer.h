@@ -14,8 +14,6 @@ struct AuthorizationScope {
   NodeReference other_node;
   // The directory and the name of each entry that the request removes or moves.
   std::vector<std::pair<InodeId, std::string>> entries;
-  // Set if the request says whether its caller has CAP_FSETID.
-  std::optional<bool> keeps_set_id_bits;
 };
 
 // Supplies the Credentials of requests. docs/internals/authorization.md explains the method. Event loop only.

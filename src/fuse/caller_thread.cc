@@ -7,6 +7,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -80,6 +81,15 @@ Result<std::string> CallerThread::read_file(std::string_view name) const {
     if (text.size() > kMaxProcFileSize) return make_error(EFBIG);
   }
   return make_error(ECANCELED);
+}
+
+// The fdinfo file has this number only from Linux 5.14 on.
+Result<uint64_t> CallerThread::get_inode_number(int descriptor) const {
+  if (is_cancelled_) return make_error(ECANCELED);
+  const std::string path = absl::StrCat("/proc/", thread_id_, "/fd/", descriptor);
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return make_error(errno);
+  return status.stx_ino;
 }
 
 Result<SystemCall> CallerThread::get_system_call() const {

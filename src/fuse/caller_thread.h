@@ -42,6 +42,8 @@ class CallerThread {
   uint32_t get_id() const { return thread_id_; }
   // Returns the content of /proc/TID/`name`.
   Result<std::string> read_file(std::string_view name) const;
+  // Returns the inode number of the thread's `descriptor`. Sends no request to its file system.
+  Result<uint64_t> get_inode_number(int descriptor) const;
   // Waits until the thread is blocked. This method and the next need the permission to trace the thread.
   Result<SystemCall> get_system_call() const;
   // Copies the concatenation of `sources` until `target` is full or an address is unreadable, and returns the

@@ -21,10 +21,17 @@ Result<pid_t> spawn_child_process(std::vector<std::string> arguments, const std:
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  // This clears FD_CLOEXEC also if the two numbers are equal.
-  for (const auto& [number, descriptor] : descriptors)
-    posix_spawn_file_actions_adddup2(&actions, descriptor, number);
-  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  int spare_number = STDERR_FILENO + 1;
+  while (std::ranges::any_of(descriptors, [&](const auto& entry) {
+    return entry.first == spare_number || entry.second == spare_number;
+  })) {
+    ++spare_number;
+  }
+  // Before glibc 2.29, a duplication to the same number does not clear FD_CLOEXEC.
+  for (const auto& [number, descriptor] : descriptors) {
+    posix_spawn_file_actions_adddup2(&actions, descriptor, spare_number);
+    posix_spawn_file_actions_adddup2(&actions, spare_number, number);
+  }
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
@@ -39,16 +46,6 @@ Result<pid_t> spawn_child_process(std::vector<std::string> arguments, const std:
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return make_system_error(error, "cannot start " + arguments[0]);
   return process_id;
-}
-
-void close_other_descriptors(std::vector<int> retained_descriptors) {
-  std::ranges::sort(retained_descriptors);
-  int first = STDERR_FILENO + 1;
-  for (const int retained : retained_descriptors) {
-    if (first < retained) close_range(first, retained - 1, 0);
-    first = std::max(first, retained + 1);
-  }
-  close_range(first, ~0U, 0);
 }
 
 }  // namespace gyrefs::fuse

@@ -8,13 +8,15 @@ namespace gyrefs::fuse {
 namespace {
 
 // Without the lock flags, locks would silently be local to one node.
-constexpr uint32_t kRequiredFlags = FUSE_MAX_PAGES | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
-                                    FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
+constexpr uint32_t kRequiredFlags =
+    FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
+// The limit of a kernel that lacks FUSE_MAX_PAGES, which came with Linux 4.20.
+constexpr uint16_t kUnnegotiatedPageCount = 32;
 // Bounds the RELEASE requests in progress, which are the only background requests.
 constexpr uint16_t kMaxBackgroundCount = 1024;
 
-// Answers INIT, the first request of a connection. Blocks.
-Status negotiate_protocol(const Device& device, RequestLimit limit) {
+// Answers INIT, the first request of a connection, and lowers `limit` to that of the kernel. Blocks.
+Status negotiate_protocol(Device& device, RequestLimit& limit) {
   ASSIGN_OR_RETURN(const Request request, device.read_request());
   const auto input = request.get_argument<fuse_init_in>();
   if (request.header.opcode != FUSE_INIT || input.major != FUSE_KERNEL_VERSION ||
@@ -22,11 +24,14 @@ Status negotiate_protocol(const Device& device, RequestLimit limit) {
     return make_error(EPROTO, fmt::format("the kernel's FUSE protocol {}.{} lacks the INIT flags {:#x}",
                                           input.major, input.minor, kRequiredFlags & ~input.flags));
   }
+  if ((input.flags & FUSE_MAX_PAGES) == 0)
+    limit.page_count = std::min(limit.page_count, kUnnegotiatedPageCount);
+  device.set_minor_version(input.minor);
   return device.send_reply(request.header.unique,
                            make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                                     .minor = FUSE_KERNEL_MINOR_VERSION,
                                                     .max_readahead = input.max_readahead,
-                                                    .flags = kRequiredFlags,
+                                                    .flags = kRequiredFlags | (input.flags & FUSE_MAX_PAGES),
                                                     .max_background = kMaxBackgroundCount,
                                                     .congestion_threshold = kMaxBackgroundCount,
                                                     .max_write = limit.get_size(),
@@ -38,7 +43,7 @@ Status negotiate_protocol(const Device& device, RequestLimit limit) {
 
 Result<Connection> Connection::create(const Environment& environment, const std::string& path) {
   const Config& config = environment.config;
-  const RequestLimit limit = choose_request_limit(config.fuse_request_size, environment.logger);
+  RequestLimit limit = choose_request_limit(config.fuse_request_size, environment.logger);
   const std::string source = config.cluster_name.empty() ? "gyrefs" : config.cluster_name;
   ASSIGN_OR_RETURN(auto mount_point, MountPoint::create(path, source, environment.logger));
 

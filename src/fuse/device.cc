@@ -17,13 +17,21 @@ Device::Device(int descriptor, size_t max_write_size, std::shared_ptr<SharedStat
 Device::~Device() { close(descriptor_); }
 
 Result<Request> Device::read_request() const {
-  return buffers_->read_request(
-      std::bind_front(&SharedState::receive_request, shared_state_.get(), descriptor_));
+  return decode_request(std::bind_front(&SharedState::receive_request, shared_state_.get(), descriptor_));
 }
 
 Result<Request> Device::read_forwarded_request() const {
-  return buffers_->read_request(
-      std::bind_front(&SharedState::receive_forwarded_request, shared_state_.get()));
+  return decode_request(std::bind_front(&SharedState::receive_forwarded_request, shared_state_.get()));
+}
+
+Result<Request> Device::decode_request(ReceiveBufferPool::ReceiveFunction receive) const {
+  // FUSE_WRITE_KILL_SUIDGID came with Linux 5.2.
+  constexpr uint32_t kKillFlagMinorVersion = 31;
+  ASSIGN_OR_RETURN(Request request, buffers_->read_request(receive));
+  if (request.header.opcode == FUSE_WRITE && minor_version_ >= kKillFlagMinorVersion)
+    request.keeps_set_id_bits =
+        (request.get_argument<fuse_write_in>().write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
+  return request;
 }
 
 Status write_reply(int descriptor, uint64_t unique, const Reply& reply) {

@@ -17,6 +17,8 @@ class Device {
   Device& operator=(const Device&) = delete;
   ~Device();
 
+  // That of the kernel's protocol. Must precede the use by other threads.
+  void set_minor_version(uint32_t version) { minor_version_ = version; }
   int get_descriptor() const { return descriptor_; }
   const std::shared_ptr<SharedState>& get_shared_state() const { return shared_state_; }
   size_t get_max_request_size() const { return buffers_->get_max_request_size(); }
@@ -31,6 +33,9 @@ class Device {
   }
 
  private:
+  Result<Request> decode_request(ReceiveBufferPool::ReceiveFunction receive) const;
+
+  uint32_t minor_version_ = 0;
   const int descriptor_;
   const std::shared_ptr<ReceiveBufferPool> buffers_;
   const std::shared_ptr<SharedState> shared_state_;

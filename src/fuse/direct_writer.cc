@@ -124,9 +124,8 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
   const SessionContext& session = context_.session;
   const auto input = request.get_argument<fuse_write_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, session.files.find_handle(input.fh));
-  if ((input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0) {
-    CO_RETURN_IF_ERROR(co_await session.call_as_caller(request, {.keeps_set_id_bits = false},
-                                                       &fs::FileSystem::clear_privileges, file));
+  if (request.keeps_set_id_bits != true) {
+    CO_RETURN_IF_ERROR(co_await session.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
     CO_ASSIGN_OR_RETURN(const uint64_t offset,

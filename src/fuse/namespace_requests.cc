@@ -57,9 +57,8 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
     if (attributes.ok() && (flags & O_TRUNC) != 0) {
       const fs::AttributeChanges truncation{
           .size = 0, .modification_time = fs::AttributeChanges::kCurrentTime, .has_write_access = true};
-      attributes = co_await context_.call_as_caller(
-          request, {.keeps_set_id_bits = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) == 0},
-          &fs::FileSystem::set_attributes, attributes->inode, truncation);
+      attributes = co_await context_.call_as_caller(request, {}, &fs::FileSystem::set_attributes,
+                                                    attributes->inode, truncation);
       if (has_error(attributes, ESTALE)) continue;
       if (attributes.ok())
         co_await context_.cache.update_size(attributes->inode, attributes->generation, attributes->size);

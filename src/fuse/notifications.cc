@@ -7,10 +7,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 
 #include "fs/types.h"
-#include "fuse/child_process.h"
+#include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
@@ -41,20 +40,15 @@ void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size) {
 }
 
 Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors) {
-  // A signal handler would write to a descriptor that this thread does not have.
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  int highest = device_descriptor;
-  for (const int retained : retained_descriptors) highest = std::max(highest, retained);
-  const int clone =
-      close_range(highest + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 ? open("/dev/fuse", O_RDWR | O_CLOEXEC) : -1;
+  retained_descriptors.push_back(device_descriptor);
+  unshare_descriptor_table(retained_descriptors);
+  const int clone = open("/dev/fuse", O_RDWR | O_CLOEXEC);
   uint32_t original = device_descriptor;
   if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &original) != 0) {
     return make_system_error(errno, "cannot clone the descriptor of /dev/fuse");
   }
-  retained_descriptors.push_back(clone);
-  close_other_descriptors(std::move(retained_descriptors));
+  retained_descriptors.back() = clone;
+  close_other_descriptors(retained_descriptors);
   return clone;
 }
 

@@ -24,16 +24,18 @@ namespace {
 // before its reply. So there must be a thread for every caller.
 constexpr size_t kMaxCorrectionCountPerUser = 4096;
 
+// pidfd_getfd came with Linux 5.6, and nothing older gives access to the descriptor of another process.
+bool can_duplicate_descriptors() { return syscall(__NR_pidfd_getfd, -1, -1, 0) < 0 && errno == EBADF; }
+
 // The system calls bypass the C library, for the reason given in caller_thread.cc.
 void seek_descriptor(const CallerThread& thread, int descriptor, uint64_t inode_number,
                      PositionCorrector::Target& target) {
   // Another thread may have closed the descriptor, and opened another file.
-  const std::string description = thread.read_file(absl::StrCat("fdinfo/", descriptor)).value_or("");
-  if (find_labelled_number(description, "ino:") != inode_number) return;
+  if (thread.get_inode_number(descriptor).value_or(0) != inode_number) return;
   const auto process_id = find_labelled_number(thread.read_file("status").value_or(""), "Tgid:");
-  const long process = syscall(SYS_pidfd_open, process_id.value_or(0), 0);
+  const long process = syscall(__NR_pidfd_open, process_id.value_or(0), 0);
   if (process < 0) return;
-  const long duplicate = syscall(SYS_pidfd_getfd, process, descriptor, 0);
+  const long duplicate = syscall(__NR_pidfd_getfd, process, descriptor, 0);
   syscall(SYS_close, process);
   if (duplicate < 0) return;
   {
@@ -68,7 +70,9 @@ Task<> PositionCorrector::correct_position(const Request& request, Append append
   UserThreadPool::Function function = [target = std::move(target), is_traced, descriptor = append.descriptor,
                                        thread_id = static_cast<pid_t>(request.header.pid),
                                        inode = request.inode](UserThreadPool::Job& job) mutable {
-    if (job.is_cancelled() || ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) != 0) return;
+    if (job.is_cancelled() || !can_duplicate_descriptors() ||
+        ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) != 0)
+      return;
     ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
     // After a cancellation, the reply may have preceded the interrupt.
     const bool is_in_time = !job.is_cancelled();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -34,6 +35,8 @@ struct Request {
   // What follows the header, except for the data of a WRITE.
   std::string arguments;
   Buffer write_data;
+  // Set for a WRITE, if the kernel says whether its caller has CAP_FSETID.
+  std::optional<bool> keeps_set_id_bits;
   // Set for a READ that fills the page cache. It must exist until the reply has been written.
   std::shared_ptr<RequestSlot> slot;
 

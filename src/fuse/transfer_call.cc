@@ -1,5 +1,6 @@
 #include "fuse/transfer_call.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <sys/syscall.h>
 
@@ -63,16 +64,16 @@ bool is_single_request(const Submission& submission, const Transfer& transfer) {
                               : submission.length == transfer.size;
 }
 
-// Returns nullopt if the descriptor is closed or unknown, or the kernel does not show its inode.
+// Returns nullopt if the descriptor is closed or unknown.
 std::optional<bool> has_same_file(const CallerThread& thread, const Submission& submission,
                                   const Transfer& transfer) {
   if (!submission.descriptor) return {};
-  // Unlike stat, this sends no request to the mount.
-  const std::string text = thread.read_file(absl::StrCat("fdinfo/", *submission.descriptor)).value_or("");
-  const std::optional<uint64_t> position = find_labelled_number(text, "pos:");
-  if (position && uses_position(submission, transfer) && *position != transfer.offset) return false;
-  const std::optional<uint64_t> inode_number = find_labelled_number(text, "ino:");
-  return inode_number ? std::optional(*inode_number == transfer.inode_number) : std::nullopt;
+  if (uses_position(submission, transfer)) {
+    const std::string text = thread.read_file(absl::StrCat("fdinfo/", *submission.descriptor)).value_or("");
+    if (find_labelled_number(text, "pos:").value_or(transfer.offset) != transfer.offset) return false;
+  }
+  const Result<uint64_t> inode_number = thread.get_inode_number(*submission.descriptor);
+  return inode_number.ok() ? std::optional(*inode_number == transfer.inode_number) : std::nullopt;
 }
 
 Candidate examine_submission(const CallerThread& thread, const Submission& submission,
@@ -242,11 +243,17 @@ TransferCall make_kernel_call(const Transfer& transfer) {
       .interface = Interface::kKernel, .size = transfer.size, .is_append = transfer.has_append_descriptor};
 }
 
+// Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their queues.
+bool is_ring_kernel_thread(const CallerThread& thread) {
+  const std::string name = thread.read_file("comm").value_or("");
+  return name.starts_with("io_wq") || name.starts_with("io_uring") || absl::StrContains(name, "io_ring");
+}
+
 Result<TransferCall> identify_ring_entry(const CallerThread& thread, const SystemCall& system_call,
                                          const Transfer& transfer, bool uses_cache) {
   ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction, uses_cache));
   if (rings.is_kernel_thread && !uses_cache) {
-    return make_kernel_call(transfer);
+    return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
   }
   const auto may_be_waiting = [&](const Submission& entry) {
     return (rings.is_submitting || entry.is_deferred) && is_plausible(entry, transfer) &&

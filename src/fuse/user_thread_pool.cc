@@ -6,29 +6,18 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
 
-#include "base/check.h"
+#include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace gyrefs::fuse {
 namespace {
 
 constexpr Duration kIdleThreadTimeout = 10s;
-
-// Leaves the calling thread with the standard streams and `descriptor` as its only descriptors.
-void isolate_user_thread(int descriptor) {
-  // A signal handler would write to a descriptor that this thread does not have.
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  GYREFS_CHECK(close_range(descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
-  close_range(STDERR_FILENO + 1, descriptor - 1, 0);
-}
 
 }  // namespace
 
@@ -122,7 +111,7 @@ bool UserThreadPool::add_job(uint32_t user_id, std::shared_ptr<Job> job) {
   if (user->jobs.size() > user->idle_thread_count && user->thread_count < max_thread_count_per_user_) {
     try {
       std::thread([state = state_, user_id] {
-        isolate_user_thread(state->completion_descriptor);
+        unshare_descriptor_table({state->completion_descriptor});
         std::unique_lock thread_lock(state->mutex);
         state->serve_user(user_id, thread_lock);
       }).detach();

@@ -60,6 +60,9 @@ def make_cluster(request, tmp_path_factory):
 
 
 @pytest.fixture
-def cluster(make_cluster):
-    """A running cluster with the default settings and small disks: 4 nodes, 6 block servers, 3 managers."""
-    return make_cluster()
+def cluster(request, make_cluster):
+    """A running cluster with the default settings and small disks: 4 nodes, 6 block servers, 3 managers.
+
+    An indirect parameter has further arguments of `make_cluster`.
+    """
+    return make_cluster(**getattr(request, "param", {}))

@@ -12,6 +12,7 @@ import time
 
 import pytest
 from harness import GIB, KIB, MIB, open_descriptor, run_concurrently
+from old_kernel import for_default_and_old_kernel
 from system_calls import (FALLOC_FL_COLLAPSE_RANGE, FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE,
                           FALLOC_FL_ZERO_RANGE, UNPRIVILEGED_ID, allocate_range, drop_privileges,
                           expect_error)
@@ -68,6 +69,7 @@ def test_new_inodes_belong_to_their_creator_or_a_setgid_directory(cluster, roots
         (UNPRIVILEGED_ID, OTHER_USER_ID, stat.S_ISGID)]
 
 
+@for_default_and_old_kernel
 def test_change_of_owner_clears_setuid_set_on_another_node(cluster):
     local, remote, *_ = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:

@@ -12,6 +12,7 @@ from itertools import product
 
 import pytest
 from harness import list_mount_points, make_command, open_descriptor, run_concurrently, wait_until
+from old_kernel import for_default_and_old_kernel
 from system_calls import allocate_range, drop_privileges, expect_error
 from users import CAP_DAC_OVERRIDE, CAP_FSETID, User, impersonate
 
@@ -22,8 +23,8 @@ AS_NAMESPACE_ROOT = [*AS_MEMBER, "unshare", "--map-root-user"]
 
 
 @pytest.fixture
-def cluster(make_cluster):
-    cluster = make_cluster(nodes=3, block_servers=3, managers=1)
+def cluster(request, make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1, **getattr(request, "param", {}))
     os.chmod(cluster.mounts[0], 0o777)
     return cluster
 
@@ -258,6 +259,7 @@ def test_racing_creators_get_the_access_that_the_mode_grants(cluster, roots, mod
     assert sum(cluster.get_stats(index).get("probe_create_found_existing_file", 0) for index in range(3)) > 0
 
 
+@for_default_and_old_kernel
 def test_set_id_bits_from_another_node_are_cleared_as_on_a_local_disk(cluster, tmp_path):
     operations = [
         (os.pwrite, b"x", 0), (os.ftruncate, 1), (allocate_range, 0, 0, 1), (os.fchown, -1, -1),

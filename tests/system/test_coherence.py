@@ -7,14 +7,15 @@ import random
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
+from old_kernel import DEFAULT_KERNEL, OLD_KERNEL
 from records import count_records, make_record
 
-pytestmark = pytest.mark.sanitizer
-
-
-@pytest.fixture(params=["32MiB", "1MiB", "128KiB"])
-def cluster(request, make_cluster):
-    return make_cluster(fuse_request_size=request.param)
+pytestmark = [
+    pytest.mark.sanitizer,
+    pytest.mark.parametrize(
+        "cluster", [DEFAULT_KERNEL, pytest.param({"fuse_request_size": "1MiB"}, id="1MiB"), OLD_KERNEL],
+        indirect=True),
+]
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ import threading
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
+from old_kernel import for_default_and_old_kernel
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, RENAME_EXCHANGE, RENAME_NOREPLACE,
                           UNPRIVILEGED_ID, call_fcntl_lock, drop_privileges, expect_error, is_stale)
 
@@ -80,6 +81,7 @@ def test_lookup_after_estale_retains_its_file_for_a_limited_time(cluster):
     pytest.param(lambda descriptor: os.close(os.open(f"/proc/self/fd/{descriptor}", os.O_RDWR | os.O_TRUNC)),
                  id="O_TRUNC"),
 ])
+@for_default_and_old_kernel
 def test_unprivileged_modification_clears_setuid(cluster, modify):
     local, remote, *_ = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:

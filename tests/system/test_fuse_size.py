@@ -69,8 +69,8 @@ def test_requested_truncation_to_the_cached_size_is_obeyed(tracing_cluster):
         assert remote.read_bytes() == REMOTE_DATA[:6]
 
 
-def test_truncation_after_fallocate_is_obeyed(cluster):
-    local, remote = cluster.get_paths("file")
+def test_truncation_after_fallocate_is_obeyed(tracing_cluster):
+    local, remote = tracing_cluster.get_paths("file")
     with open_descriptor(local) as descriptor:
         os.posix_fallocate(descriptor, 0, MIB)
         os.ftruncate(descriptor, 10)

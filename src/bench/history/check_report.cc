@@ -10,6 +10,16 @@
 namespace gyrefs::bench {
 namespace {
 
+// strerrorname_np needs glibc 2.32.
+std::string get_error_name(int error_number) {
+  static const std::map<int, std::string> kNames{
+      {EACCES, "EACCES"}, {EAGAIN, "EAGAIN"}, {EBADF, "EBADF"},       {ECONNABORTED, "ECONNABORTED"},
+      {EEXIST, "EEXIST"}, {EINTR, "EINTR"},   {EINVAL, "EINVAL"},     {EIO, "EIO"},
+      {ENOENT, "ENOENT"}, {ENOSPC, "ENOSPC"}, {ENOTCONN, "ENOTCONN"}, {ESTALE, "ESTALE"}};
+  const auto entry = kNames.find(error_number);
+  return entry != kNames.end() ? entry->second : std::to_string(error_number);
+}
+
 using Json = nlohmann::json;
 
 constexpr size_t kMaxPrintedViolationCount = 20;
@@ -55,8 +65,7 @@ void add_call_statistics(const History& history, Json& report) {
       continue;
     }
     if (operation.error_number != 0) {
-      const char* error_name = ::strerrorname_np(operation.error_number);
-      ++client.error_counts[error_name ? error_name : std::to_string(operation.error_number)];
+      ++client.error_counts[get_error_name(operation.error_number)];
     } else if (operation.is_mutation()) {
       client.written_size += operation.count * kCellSize;
     }

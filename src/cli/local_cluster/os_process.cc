@@ -12,6 +12,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "runtime/linux/descriptor_table.h"
+
 namespace gyrefs::cli {
 namespace {
 
@@ -114,11 +116,11 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string envir
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND,
-                                     0666);
+  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, std::filesystem::absolute(log_path).c_str(),
+                                     O_WRONLY | O_CREAT | O_APPEND, 0666);
   ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  ::posix_spawn_file_actions_addchdir_np(&actions, "/");
+  for (const int descriptor : list_open_descriptors())
+    ::posix_spawn_file_actions_addclose(&actions, descriptor);
 
   posix_spawnattr_t attributes;
   sigset_t signals;
@@ -130,7 +132,12 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string envir
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
 
+  // posix_spawn can change the directory only from glibc 2.29 on.
+  const int working_directory = ::open(".", O_PATH | O_CLOEXEC);
+  std::ignore = ::chdir("/");
   Result<pid_t> pid = spawn_program(arguments, &actions, &attributes, environment.data());
+  std::ignore = ::fchdir(working_directory);
+  ::close(working_directory);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   return pid;

@@ -4,7 +4,6 @@
 #include <mntent.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 
@@ -99,18 +98,13 @@ Status Supervisor::spawn_process() {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0)
     return make_system_error(errno, "cannot create the supervisor's socket");
   socket_ = Descriptor(get_io_context(environment_.runtime), sockets[0]);
-  const auto own_process = static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0));
-  const absl::Cleanup close_descriptors = [&] {
-    close(sockets[1]);
-    close(own_process);
-  };
-  if (own_process < 0) return make_system_error(errno, "cannot open a pidfd for the supervisor");
+  const absl::Cleanup close_child_socket = [&] { close(sockets[1]); };
   ASSIGN_OR_RETURN(process_id_,
                    spawn_supervisor({.device = device_->get_descriptor(),
                                      .shared_state = state_->get_descriptor(),
                                      .timer = timer_.native_handle(),
                                      .socket = sockets[1],
-                                     .daemon_process = own_process,
+                                     .daemon_process_id = getpid(),
                                      .max_request_size = device_->get_max_request_size(),
                                      .lease_nanoseconds = environment_.config.lease_duration.count()}));
   // The process has a deadline, and is otherwise idle. This fails without CAP_SYS_NICE.

@@ -26,7 +26,7 @@ constexpr int kMaxRequestCountPerStep = 256;
 // Calls `visit` with all fields of `arguments`, in the order of the command line.
 auto visit_fields(auto& arguments, auto visit) {
   return visit(arguments.device, arguments.shared_state, arguments.timer, arguments.socket,
-               arguments.daemon_process, arguments.max_request_size, arguments.lease_nanoseconds);
+               arguments.daemon_process_id, arguments.max_request_size, arguments.lease_nanoseconds);
 }
 
 bool is_readable(int descriptor) {
@@ -94,7 +94,7 @@ class SupervisorProcess {
       const TimePoint now = get_boot_time();
       invalidator_.advance(now);
       const bool has_daemon_ended =
-          is_readable(arguments_.daemon_process) || now > exit_time + kDaemonExitTimeout;
+          getppid() != arguments_.daemon_process_id || now > exit_time + kDaemonExitTimeout;
       if (invalidator_.is_idle() && has_daemon_ended && now >= earliest_end) break;
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
@@ -143,6 +143,7 @@ int run_supervisor(int argument_count, char** arguments) {
     return EXIT_FAILURE;
   }
   prctl(PR_SET_NAME, kSupervisorProgramName);
+  std::ignore = chdir("/");
   close_other_descriptors(parsed.list_descriptors());
   SupervisorProcess(parsed, *state).run();
   return EXIT_SUCCESS;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 #include <vector>
 
@@ -14,7 +16,7 @@ constexpr const char* kSupervisorProgramName = "gyrefs-supervisor";
 struct SupervisorArguments {
   // Returns the command line, which run_supervisor parses.
   std::vector<std::string> format_command_line() const;
-  std::vector<int> list_descriptors() const { return {device, shared_state, timer, socket, daemon_process}; }
+  std::vector<int> list_descriptors() const { return {device, shared_state, timer, socket}; }
 
   // The daemon's open /dev/fuse.
   int device = -1;
@@ -23,8 +25,8 @@ struct SupervisorArguments {
   int timer = -1;
   // Reports the daemon's exit. A byte tells the daemon that the backlog has requests.
   int socket = -1;
-  // A pidfd.
-  int daemon_process = -1;
+  // The parent of the supervisor until the last thread of the daemon has ended.
+  pid_t daemon_process_id = 0;
   // The kernel refuses a read of `device` that offers less room.
   size_t max_request_size = 0;
   // Config::lease_duration.

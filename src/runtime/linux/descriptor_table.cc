@@ -1,0 +1,61 @@
+#include "runtime/linux/descriptor_table.h"
+
+#include <absl/strings/numbers.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+
+#include "base/check.h"
+
+// The system calls bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
+// the calling thread may have a private descriptor table.
+namespace gyrefs::inline runtime {
+
+std::vector<int> list_open_descriptors() {
+  const long directory = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_RDONLY | O_CLOEXEC);
+  GYREFS_CHECK(directory >= 0);
+  std::vector<int> descriptors;
+  std::array<dirent64, 32> entries{};
+  const auto* const bytes = reinterpret_cast<const char*>(entries.data());
+  for (long size = 0; (size = syscall(SYS_getdents64, directory, entries.data(), sizeof(entries))) > 0;) {
+    for (long offset = 0; offset < size;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(bytes + offset);
+      int descriptor = 0;
+      if (absl::SimpleAtoi(entry->d_name, &descriptor) && descriptor > STDERR_FILENO &&
+          descriptor != directory) {
+        descriptors.push_back(descriptor);
+      }
+      offset += entry->d_reclen;
+    }
+  }
+  syscall(SYS_close, directory);
+  return descriptors;
+}
+
+void close_other_descriptors(const std::vector<int>& retained_descriptors) {
+  const auto close_unless_retained = [&](int descriptor) {
+    const bool is_retained = std::ranges::count(retained_descriptors, descriptor) > 0;
+    if (!is_retained) syscall(SYS_close, descriptor);
+    return !is_retained;
+  };
+  // The listing needs a free descriptor.
+  for (int descriptor = STDERR_FILENO + 1; !close_unless_retained(descriptor);) ++descriptor;
+  std::ranges::for_each(list_open_descriptors(), close_unless_retained);
+}
+
+void unshare_descriptor_table(const std::vector<int>& retained_descriptors) {
+  // A signal handler would write to a descriptor that this thread does not have.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  GYREFS_CHECK(unshare(CLONE_FILES) == 0);
+  close_other_descriptors(retained_descriptors);
+}
+
+}  // namespace gyrefs::inline runtime

@@ -1,0 +1,74 @@
+"""The default settings on the interfaces of Linux 4.18. The coherence and set-id tests run on them too."""
+
+import errno
+import os
+import random
+from pathlib import Path
+
+import pytest
+from harness import KIB, MIB, open_descriptor, run_benchmark, wait_until
+from old_kernel import OldKernelCluster
+from system_calls import expect_error
+
+pytestmark = pytest.mark.sanitizer
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(cluster_type=OldKernelCluster, nodes=2, block_servers=3, managers=1)
+
+
+@pytest.mark.parametrize("use_direct_io", [True, False])
+def test_forecast_cycle_needs_no_io_uring(make_cluster, use_direct_io):
+    cluster = make_cluster(cluster_type=OldKernelCluster, nodes=2, use_direct_io=use_direct_io)
+    assert "Seccomp:\t2" in Path(f"/proc/{cluster.pids['block-server-0']}/status").read_text()
+    assert run_benchmark("forecast", *cluster.mounts, "--size=32MiB", "--terrain-size=8MiB")["verified"]
+
+
+def test_requests_have_32_pages(cluster):
+    local, remote = cluster.get_paths("file")
+    data = random.Random(1).randbytes(200 * KIB)
+    with open_descriptor(local) as descriptor:
+        assert os.writev(descriptor, [b"x"] * 32) == 32
+        assert "split_call_count" not in cluster.get_stats(0)
+        assert os.writev(descriptor, [b"y"] * 33) == 33
+        assert os.write(descriptor, data) == len(data)
+        assert cluster.get_stats(0)["split_call_count"] == 2
+    assert remote.read_bytes() == b"x" * 32 + b"y" * 33 + data
+
+
+def test_large_write_of_an_untraceable_caller_fails_without_effect(cluster):
+    cluster.restart_without_tracing("node-0")
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local) as descriptor, expect_error(errno.EMSGSIZE):
+        os.write(descriptor, bytes(MIB))
+    assert remote.read_bytes() == b""
+
+
+def test_position_after_a_remote_append_is_a_known_limit(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+        remote.write_bytes(b"remote\n")
+        os.write(descriptor, b"local\n")
+    assert remote.read_bytes() == b"remote\nlocal\n"
+    assert cluster.get_stats(0)["position_correction_failure_count"] == 1
+
+
+def test_agent_lowers_the_cached_size(cluster):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(bytes(MIB))
+    with open_descriptor(local):
+        os.truncate(remote, 10)
+        assert local.read_bytes() == bytes(10)
+    pid = cluster.pids["node-0"]
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    assert any("kernel-agent" in Path(f"/proc/{child}/cmdline").read_text() for child in children)
+    assert "attribute_refresh_failure_count" not in cluster.get_stats(0)
+
+
+def test_supervisor_ends_the_connection_of_a_killed_daemon(cluster):
+    supervisor_id = cluster.find_supervisor("node-0")
+    cluster.kill("node-0")
+    wait_until(lambda: os.waitpid(supervisor_id, os.WNOHANG) == (supervisor_id, 0))
+    with expect_error(errno.ENOTCONN):
+        os.listdir(cluster.mounts[0])
