@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/range_set.h"
+#include "runtime/linux/aio_queue.h"
 #include "runtime/linux/disk_thread_pool.h"
 
 namespace gyrefs::inline runtime {
@@ -18,6 +19,8 @@ namespace {
 // The lock of a killed process lasts until the kernel has completed its I/O.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 20ms;
+// Up to this size, the two wake-ups of a thread are a large part of a transfer (journal/disk-io.md).
+constexpr size_t kMaxAioSize = 64 * kKiB;
 // A write of at most this size calls start_zero_ahead.
 constexpr size_t kMaxSmallWriteSize = 64 * kKiB;
 constexpr size_t kZeroAheadSize = 512 * kKiB;
@@ -40,6 +43,7 @@ class LinuxDisk final : public Disk {
  public:
   LinuxDisk(LinuxRuntime& runtime, int file, std::string path, uint64_t size, bool use_direct_io)
       : threads_(std::in_place, runtime.get_event_loop()),
+        aio_queue_(use_direct_io ? AioQueue::create(runtime.get_event_loop()) : nullptr),
         file_(file),
         path_(std::move(path)),
         size_(size),
@@ -48,6 +52,7 @@ class LinuxDisk final : public Disk {
         tasks_(runtime) {}
   ~LinuxDisk() override {
     tasks_.cancel();
+    aio_queue_.reset();
     threads_.reset();
     close(file_);
   }
@@ -135,6 +140,11 @@ class LinuxDisk final : public Disk {
 
   // Returns a byte count or a negated errno value.
   Task<int> transfer_once(bool is_write, uint64_t offset, Buffer data, int flags) {
+    if (aio_queue_ != nullptr && data.size() <= kMaxAioSize) {
+      const uint16_t opcode = is_write ? IOCB_CMD_PWRITE : IOCB_CMD_PREAD;
+      const int result = co_await aio_queue_->transfer(file_, opcode, offset, data, flags);
+      if (result != -EAGAIN && result != -EOPNOTSUPP) co_return result;
+    }
     co_return co_await threads_->execute([=, file = file_] {
       const iovec vector{data.data(), data.size()};
       return (is_write ? pwritev2 : preadv2)(file, &vector, 1, static_cast<off_t>(offset), flags);
@@ -142,6 +152,8 @@ class LinuxDisk final : public Disk {
   }
 
   std::optional<DiskThreadPool> threads_;
+  // Null if all transfers use the threads.
+  std::shared_ptr<AioQueue> aio_queue_;
   int file_;
   std::string path_;
   uint64_t size_;

@@ -106,6 +106,25 @@ TEST_P(LinuxDiskTest, CancelledWriteKeepsItsBuffer) {
   EXPECT_TRUE(runtime.run(disk->read(0, kDiskSize)).value().get_view() == expected);
 }
 
+TEST_P(LinuxDiskTest, ServesMoreConcurrentSmallReadsThanQueueEntries) {
+  constexpr uint64_t kSectorCount = 1000;
+  std::string contents;
+  for (uint64_t sector = 0; sector < kSectorCount; ++sector) contents += get_sector_contents(sector);
+  ASSERT_OK(runtime.run(disk->write_durably(0, Buffer::copy_from(contents))));
+  const auto read_sectors = [this] {
+    std::vector<Task<Result<Buffer>>> reads;
+    reads.reserve(kSectorCount);
+    for (uint64_t sector = 0; sector < kSectorCount; ++sector)
+      reads.push_back(disk->read(sector * kSectorSize, kSectorSize));
+    return collect_all(runtime, std::move(reads));
+  };
+  // The cancelled reads must release their entries.
+  runtime.run(run_with_timeout(runtime, 0s, read_sectors()));
+  const std::vector<Result<Buffer>> results = runtime.run(read_sectors());
+  for (uint64_t sector = 0; sector < kSectorCount; ++sector)
+    EXPECT_EQ(results[sector].value().get_view(), get_sector_contents(sector));
+}
+
 TEST_P(LinuxDiskTest, RefusesBadRangeAndReportsTruncatedFile) {
   EXPECT_ERROR(EINVAL, runtime.run(disk->read(1, kSectorSize)));
   EXPECT_ERROR(EINVAL, runtime.run(disk->write(kDiskSize, Buffer::allocate_zeroed(kSectorSize))));
