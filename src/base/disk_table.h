@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/config.h"
@@ -53,7 +54,7 @@ struct DiskTable {
   bool operator==(const DiskTable&) const = default;
 };
 
-// The newest committed DiskTable that one process has seen.
+// The newest committed DiskTable that one process has seen, and the disks that are out of service.
 class DiskDirectory {
  public:
   // Has no entries until the process has heard from a cluster manager.
@@ -62,9 +63,13 @@ class DiskDirectory {
   void adopt_table(const DiskTable& table) {
     if (table.epoch > table_.epoch) table_ = table;
   }
+  // False for every disk in a process that holds no lease.
+  bool is_unavailable(DiskId disk) const { return std::ranges::count(unavailable_disks_, disk) > 0; }
+  void set_unavailable_disks(std::vector<DiskId> disks) { unavailable_disks_ = std::move(disks); }
 
  private:
   DiskTable table_;
+  std::vector<DiskId> unavailable_disks_;
 };
 
 }  // namespace gyrefs::inline base

@@ -29,8 +29,28 @@ constexpr Duration kRelayTimeout = 1s;
 constexpr Duration kAdmissionTimeout = 1s;
 // A restarted replica waits this long for unreachable peers before a majority suffices.
 constexpr Duration kCatchUpTimeout = 3s;
-// A disk with an operation that is this old counts as hung.
-constexpr Duration kHangTimeout = 20s;
+
+// Disk health.
+
+// A disk is slow if its operations take this long for kDiskHealthDelay, and those of most disks do not.
+constexpr Duration kSlowDiskLatency = 1s;
+// A disk is hung once an operation takes this long, until they have been fast for kDiskHealthDelay.
+constexpr Duration kHungDiskLatency = 5s;
+// Replaces kHungDiskLatency while more than fault_tolerance failure groups would be out of service.
+constexpr Duration kMaxDiskLatency = 20s;
+constexpr Duration kDiskHealthDelay = 3s;
+// A block server measures the latency of its disk at least this often.
+constexpr Duration kDiskProbeInterval = 1s;
+// A call to a disk that is out of service fails after at most this time.
+constexpr Duration kDiskStatePollInterval = 500ms;
+// A block server exits after this time without any readable sector.
+constexpr Duration kUnreadableDiskTimeout = 60s;
+// A disk that is out of service for less than this is probably restarting with its data.
+constexpr Duration kDiskRebuildDelay = 60s;
+// A shorter time in service between two failures counts toward kDiskRebuildDelay.
+constexpr Duration kStableDiskUptime = 30s;
+// The leader raises the write counter of a disk, and commits the reported ones, at most this often.
+constexpr Duration kWriteCounterInterval = 1s;
 
 // Retries.
 
@@ -79,6 +99,7 @@ struct LeaseTiming {
         request(lease_duration / 3),
         cache_margin(lease_duration / 10),
         disk_down_timeout(lease_duration * 3 / 10),
+        long_disk_outage(2 * lease_duration),
         probe_timeout(lease_duration / 5),
         watcher_timeout(2 * lease_duration),
         retry_interval(lease_duration / 100) {}
@@ -94,8 +115,10 @@ struct LeaseTiming {
   Duration request;
   // A node stops using its lease this long before the end, to leave time for emptying the kernel's caches.
   Duration cache_margin;
-  // DiskState::is_up is cleared after this time without a renewal.
+  // A disk is down after this time without a renewal.
   Duration disk_down_timeout;
+  // DiskState::is_long_outage is set after this time out of service.
+  Duration long_disk_outage;
   // A member that cannot reach a peer reports it after kMaxProbeFailureCount probes of this duration.
   Duration probe_timeout;
   // A member that answers its keepalives, but not an announcement within this time, is reported as stalled.
@@ -117,7 +140,9 @@ constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
       std::max(kPeerTimeout + (kMaxProbeFailureCount + 2) * timing.probe_timeout, timing.watcher_timeout);
   const Duration expulsion = add_drift_margin(timing.node.duration);
   const Duration fence = add_drift_margin(timing.disk.duration);
-  const Duration disk_failover = kPeerTimeout + kAdmissionTimeout + kCatchUpTimeout;
+  const Duration disk_failover =
+      std::max(kPeerTimeout + kAdmissionTimeout + kCatchUpTimeout,
+               kHungDiskLatency + 2 * timing.disk.renewal_interval + kDiskStatePollInterval);
   return election + report + expulsion + fence + disk_failover;
 }
 
@@ -125,6 +150,6 @@ constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
 // s.
 static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) < kDefaultOperationTimeout);
 static_assert(kDefaultOperationTimeout + 2 * kMaxGracePeriod < kMaxSystemCallDuration);
-static_assert(kHangTimeout < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);
+static_assert(kMaxDiskLatency < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);
 
 }  // namespace gyrefs::inline base

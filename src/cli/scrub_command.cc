@@ -26,10 +26,10 @@ class ScrubDriver {
   Task<Result<Json>> run() {
     CO_ASSIGN_OR_RETURN(view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc));
     fmt::print(stderr, "Scrubbing the metadata of {} block servers, and then the data\n",
-               std::ranges::count(view_.disk_table.entries, false, &DiskEntry::is_data_only));
+               std::ranges::count_if(view_.disk_table.entries, &DiskEntry::has_address));
     TaskGroup metadata_scrubs(client_.runtime);
     for (const DiskEntry& server : view_.disk_table.entries) {
-      if (!server.is_data_only) metadata_scrubs.spawn(scrub_metadata(server));
+      if (server.has_address()) metadata_scrubs.spawn(scrub_metadata(server));
     }
     co_await metadata_scrubs.join();
     CO_RETURN_IF_ERROR(co_await scrub_data());
@@ -50,13 +50,15 @@ class ScrubDriver {
       }
       add_count("verified_metadata_entry_count", reply->verified_entry_count());
       add_count("corrupt_metadata_entry_count", reply->corrupt_entry_count());
+      add_count("rewritten_structure_count", reply->rewritten_structure_count());
+      request.set_batch_position(reply->batch_position());
       request.set_position(reply->position());
       request.set_end_position(reply->end_position());
       if (is_progress_due()) {
         fmt::print(stderr, "Metadata: {} entries verified\n",
                    report_["verified_metadata_entry_count"].dump());
       }
-    } while (request.position() < request.end_position());
+    } while (request.batch_position() < request.end_position());
   }
 
   Task<Status> scrub_data() {
@@ -103,6 +105,7 @@ class ScrubDriver {
   TimePoint progress_time_ = client_.runtime.get_time() + kStepDuration;
   Json report_{{"verified_metadata_entry_count", 0},
                {"corrupt_metadata_entry_count", 0},
+               {"rewritten_structure_count", 0},
                {"skipped_block_servers", Json::array()},
                {"scrubbed_bytes", 0},
                {"repaired_sector_count", 0},
@@ -117,6 +120,10 @@ Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
   } else {
     fmt::print("Metadata: {} entries verified, {} corrupt\n", report["verified_metadata_entry_count"].dump(),
                report["corrupt_metadata_entry_count"].dump());
+    if (report["rewritten_structure_count"] != 0) {
+      fmt::print("Rewritten: {} invalid superblocks, anchors or logs\n",
+                 report["rewritten_structure_count"].dump());
+    }
     fmt::print("Data: {} verified, {} sectors repaired, {} regions incomplete, {} lost\n",
                format_bytes(report["scrubbed_bytes"]), report["repaired_sector_count"].dump(),
                report["incomplete_region_count"].dump(), format_bytes(report["lost_bytes"]));

@@ -132,12 +132,17 @@ class StatusCollector {
                                    {"token_shard_count", shard_count}});
   }
 
+  // Returns nullptr if no leader answers.
+  const cluster::DiskState* find_disk_state(DiskId disk) const {
+    return membership_.ok() ? &membership_->view.disks[disk] : nullptr;
+  }
+
   std::string get_disk_state(DiskId disk) const {
-    const bool is_down =
-        membership_.ok() && disk < membership_->view.disks.size() && !membership_->view.disks[disk].is_up;
-    if (is_down) return "down";
+    const cluster::DiskState* state = find_disk_state(disk);
+    if (state != nullptr && state->health != DiskHealth::kHealthy)
+      return kDiskHealthNames.at(static_cast<size_t>(state->health));
     if (!disks_[disk].ok()) return "unreachable";
-    if (disks_[disk]->is_hung()) return "hung";
+    if (state != nullptr && state->needs_rebuild) return "unstable";
     if (disk_table_.entries[disk].phase == DiskPhase::kDraining) return "draining";
     return disks_[disk]->is_caught_up() ? "up" : "catching_up";
   }
@@ -153,12 +158,20 @@ class StatusCollector {
       if (disks_[disk].ok() && disks_[disk]->is_metadata_nearly_full()) {
         add_problem(fmt::format("the metadata area of block server {} is nearly full", server.name));
       }
+      const uint64_t unreadable_count = disks_[disk].ok() ? disks_[disk]->unreadable_sector_count() : 0;
+      if (unreadable_count > 0) {
+        add_problem(fmt::format("block server {} has {} unreadable sectors; run `gyrefs scrub`", server.name,
+                                unreadable_count));
+      }
+      const bool has_latency = membership_.ok() && state != "down";
       const bool has_usage = space_.ok() && disk < static_cast<DiskId>(space_->disks_size());
       report_["disks"].push_back(
           {{"name", server.name},
            {"address", server.address.to_string()},
            {"failure_group", server.failure_group},
            {"state", state},
+           {"latency_seconds", has_latency ? encode_seconds(membership_->disk_latencies[disk]) : Json()},
+           {"unreadable_sector_count", disks_[disk].ok() ? Json(unreadable_count) : Json()},
            {"capacity_bytes", has_usage ? Json(space_->disks(disk).capacity_bytes()) : Json()},
            {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()}});
     }

@@ -1,6 +1,7 @@
 #include "cluster/block_server_role.h"
 
 #include "base/duration_format.h"
+#include "base/timeouts.h"
 #include "block/disk_peer.h"
 #include "block/lease.h"
 #include "block/server/block_server.h"
@@ -30,15 +31,28 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
   const GaugeRegistration registration = environment.metrics.register_gauges([&](GaugeList& gauges) {
     gauges.add("lease_margin_seconds", std::max(lease.get_remaining_time(), 0ns));
   });
+  const auto apply_fence = [&](block::FenceTable table) -> Task<> {
+    const Epoch epoch = table.epoch;
+    co_await block_server.apply_fence_table(std::move(table));
+    applied_epoch = std::max(applied_epoch, epoch);
+  };
   const auto make_request = [&] {
     proto::RenewDiskLeaseRequest request;
     *request.mutable_disk() = encode_disk_entry(settings);
     request.set_disk_table_epoch(table_epoch);
     request.set_boot_id(block_server.get_boot_id());
+    request.set_latency(block_server.get_disk_latency().count());
+    request.set_write_counter(block_server.get_write_counter());
+    if (Duration(request.latency()) >= kSlowDiskLatency) {
+      for (const Incarnation writer : block_server.list_waiting_writers())
+        request.add_waiting_writers(writer);
+    }
     request.set_fence_epoch(applied_epoch);
     request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
     return request;
   };
+  std::shared_ptr<Event> fence_applied;
+  TaskGroup fence_task(environment.runtime);
   while (true) {
     const auto [reply, send_time] =
         co_await leader.call<proto::RenewDiskLeaseReply>(make_request, period.renewal_interval);
@@ -60,11 +74,19 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
       lease.extend(send_time, send_time + std::min(Duration(reply.lease_duration()), period.duration));
       block_server.extend_lease(lease.get_end());
     }
+    environment.disk_directory.set_unavailable_disks(
+        {reply.unavailable_disks().begin(), reply.unavailable_disks().end()});
     if (reply.has_fence()) {
+      // The reports continue while the disk delays the fence.
       const auto& fence = reply.fence();
-      co_await block_server.apply_fence_table(
-          {fence.epoch(), fence.next_incarnation(), {fence.active().begin(), fence.active().end()}});
-      applied_epoch = std::max(applied_epoch, fence.epoch());
+      if (fence_task.is_empty()) {
+        fence_applied = std::make_shared<Event>();
+        fence_task.spawn(set_event_after(
+            apply_fence(
+                {fence.epoch(), fence.next_incarnation(), {fence.active().begin(), fence.active().end()}}),
+            fence_applied));
+      }
+      co_await fence_applied->wait_until(environment.runtime.get_time() + period.renewal_interval);
     } else {
       co_await environment.runtime.sleep_until(send_time + period.renewal_interval / 16);
     }
@@ -110,6 +132,7 @@ Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, D
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<block::BlockServer> block_server,
                       co_await block::BlockServer::open(environment, server, disk, disk_id));
   if (on_ready) on_ready();
+  block_server->start_disk_probes();
   VoteService votes(environment, server);
   co_return co_await run_until_first(
       environment.runtime,

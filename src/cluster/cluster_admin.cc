@@ -33,6 +33,8 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
     status.leases[lease.incarnation()] = {Duration(lease.silence()), Duration(lease.remaining_time()),
                                           lease.expulsion_reason()};
   }
+  for (const int64_t latency : reply.disk_latencies()) status.disk_latencies.emplace_back(latency);
+  status.disk_latencies.resize(status.view.disks.size());
   co_return status;
 }
 

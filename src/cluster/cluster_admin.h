@@ -20,6 +20,8 @@ struct LeaseStatus {
 struct MembershipStatus {
   ClusterView view;
   std::map<Incarnation, LeaseStatus> leases;
+  // By DiskId: the last latency that the block server has reported.
+  std::vector<Duration> disk_latencies;
 };
 
 Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, rpc::RpcClient& rpc,

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_health.h"
 #include "base/disk_table.h"
 
 namespace gyrefs::cluster {
@@ -50,12 +51,24 @@ struct TokenShard {
   bool operator==(const TokenShard&) const = default;
 };
 
+// The leader's DiskMonitor determines it.
 struct DiskState {
-  // The block server holds a lease and has renewed it recently.
-  bool is_up = false;
+  DiskHealth health = DiskHealth::kDown;
   // BlockServer::get_boot_id at the last renewal.
   uint64_t boot_id = 0;
+  // It has been out of service for two lease periods, so its free space no longer counts.
+  bool is_long_outage = false;
+  // Its shards should move to other disks, because it has been out of service for long or keeps failing.
+  bool needs_rebuild = false;
+  // A recent BlockServer::get_write_counter. A boot with a lower one changes content_id.
+  uint64_t write_counter = 0;
+  // While it is unchanged, the disk has every write that it acknowledged before it reached write_counter.
+  uint64_t content_id = 0;
 
+  // The block server holds a lease, and its disk is in service.
+  bool is_up() const { return health <= DiskHealth::kSlow; }
+  // True if the disk still has a shard that was complete under `id`, which is a boot id or a content id.
+  bool is_verified(uint64_t id) const { return id == boot_id || id == content_id; }
   bool operator==(const DiskState&) const = default;
 };
 
@@ -95,6 +108,14 @@ struct ClusterView {
 
   std::string describe_member(Incarnation incarnation) const {
     return get_member_name(incarnation) + " (incarnation " + std::to_string(incarnation) + ")";
+  }
+
+  std::vector<DiskId> list_unavailable_disks() const {
+    std::vector<DiskId> ids;
+    for (DiskId disk = 0; disk < disks.size(); ++disk) {
+      if (!disks[disk].is_up()) ids.push_back(disk);
+    }
+    return ids;
   }
 
   bool operator==(const ClusterView&) const = default;

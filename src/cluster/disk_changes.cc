@@ -67,7 +67,7 @@ Status add_disk(DiskTable& table, DiskEntry server) {
 // Without its address the disk is unavailable, so the cluster must be able to do without it.
 Status check_dispensable(const Config& config, const ClusterView& view, DiskId disk) {
   const DiskEntry& entry = view.disk_table.entries[disk];
-  if (view.disks[disk].is_up) {
+  if (view.disks[disk].health != DiskHealth::kDown) {
     return make_error(EBUSY, fmt::format("{} is still up at {}; stop that block server first", entry.name,
                                          entry.address.to_string()));
   }
@@ -154,7 +154,7 @@ std::set<std::string_view> find_failed_groups(const ClusterView& view) {
   std::set<std::string_view> groups;
   for (DiskId disk = 0; disk < view.disk_table.entries.size(); ++disk) {
     const DiskEntry& entry = view.disk_table.entries[disk];
-    if (!view.disks[disk].is_up && entry.phase != DiskPhase::kRemoved) groups.insert(entry.failure_group);
+    if (!view.disks[disk].is_up() && entry.phase != DiskPhase::kRemoved) groups.insert(entry.failure_group);
   }
   return groups;
 }

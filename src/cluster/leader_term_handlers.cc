@@ -92,10 +92,15 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   }
   CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
   CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(view_.disk_table, server));
-  reply.set_lease_duration(leases_.renew_disk(disk, request.boot_id(), request.fence_epoch()).count());
-  if (leases_.is_fencing() || view_.disks[disk] != DiskState{true, request.boot_id()}) {
+  const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
+  reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());
+  if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
     work_added_.notify_all();
+  // The writers of a disk that is out of service have abandoned their writes.
+  if (view_.disks[disk].is_up()) {
+    for (const Incarnation writer : request.waiting_writers()) arbiter_.record_disk_wait(writer);
   }
+  for (const DiskId unavailable : view_.list_unavailable_disks()) reply.add_unavailable_disks(unavailable);
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
   while (request.fence_epoch() >= leases_.get_fence_epoch()) {
     if (outcome_) co_return make_not_leader_error();
@@ -119,6 +124,8 @@ Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::Fetch
     entry.set_remaining_time((std::max(lease.end, now) - now).count());
     entry.set_expulsion_reason(lease.expulsion_reason);
   }
+  for (DiskId disk = 0; disk < view_.disks.size(); ++disk)
+    reply.add_disk_latencies(leases_.get_disks().get_latency(disk).count());
   co_return reply;
 }
 

@@ -13,10 +13,9 @@ LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
       timing_(environment.config),
       fence_epoch_(std::max<Epoch>(view.epoch, 1)),
       completed_fence_epoch_(view.epoch),
-      disk_states_(view.disks) {
+      disks_(environment, view.disks) {
   const TimePoint now = environment_.runtime.get_time();
-  if (disk_states_.empty()) disk_states_.resize(environment.config.block_servers.size());
-  disk_leases_.resize(disk_states_.size(), {.end = now + add_drift_margin(timing_.disk.duration)});
+  disk_leases_.resize(disks_.get_states().size(), {.end = now + add_drift_margin(timing_.disk.duration)});
   for (const auto& [incarnation, member] : view.members) {
     if (member.state == MemberState::kActive) add_member(incarnation, view, 0);
     if (member.state == MemberState::kExpelled) fences_[incarnation] = {view.epoch, now};
@@ -94,15 +93,16 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   return duration;
 }
 
-Duration LeaseTable::renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch) {
+Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch) {
   LeaseState& lease = disk_leases_.at(disk);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
-  if (GYREFS_GUARD(disk_renewal_fence_epoch) && fence_epoch < fence_epoch_) return {};
+  const bool is_granted = !GYREFS_GUARD(disk_renewal_fence_epoch) || fence_epoch >= fence_epoch_;
+  disks_.record_report(disk, report, is_granted);
+  if (!is_granted) return {};
   GYREFS_CHECK_INVARIANT(I2, fence_epoch >= completed_fence_epoch_);
   lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
   lease.silence = {};
   lease.has_renewed = true;
-  disk_states_[disk] = {true, boot_id};
   return timing_.disk.duration;
 }
 
@@ -122,10 +122,8 @@ void LeaseTable::add_silence(Duration elapsed) {
     if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
     if (lease.silence >= timing_.node.duration) request_expulsion(incarnation, "its lease has expired");
   }
-  for (size_t disk = 0; disk < disk_leases_.size(); ++disk) {
-    disk_leases_[disk].silence += elapsed;
-    if (disk_leases_[disk].silence >= timing_.disk_down_timeout) disk_states_[disk].is_up = false;
-  }
+  for (LeaseState& lease : disk_leases_) lease.silence += elapsed;
+  disks_.advance_time(elapsed);
 }
 
 bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
@@ -144,7 +142,7 @@ Epoch LeaseTable::get_enforced_epoch() const {
 }
 
 bool LeaseTable::has_pending_changes(const ClusterView& view) const {
-  if (view.disks != disk_states_) return true;
+  if (view.disks != disks_.get_states()) return true;
   const Epoch enforced_epoch = fences_.empty() ? 0 : get_enforced_epoch();
   return std::ranges::any_of(fences_,
                              [&](const auto& entry) { return entry.second.epoch <= enforced_epoch; }) ||
@@ -160,17 +158,11 @@ void LeaseTable::update_view(ClusterView& view) const {
   for (const auto& [incarnation, lease] : members_) {
     if (is_ready_for_expulsion(lease)) view.members.at(incarnation).state = MemberState::kExpelled;
   }
-  for (size_t disk = 0; disk < view.disks.size() && disk < disk_states_.size(); ++disk) {
-    if (view.disks[disk].is_up && !disk_states_[disk].is_up) environment_.count_event("probe_disk_down");
-    if (view.disks[disk].is_up == disk_states_[disk].is_up) continue;
-    environment_.logger.info("block server {} is {}", view.disk_table.entries[disk].name,
-                             disk_states_[disk].is_up ? "up" : "down");
-  }
-  view.disks = disk_states_;
+  disks_.update_view(view);
 }
 
 void LeaseTable::record_commit(const ClusterView& view) {
-  disk_states_.resize(view.disks.size());
+  disks_.set_disk_count(view.disks.size());
   disk_leases_.resize(view.disks.size(), {.end = TimePoint::min()});
   const TimePoint now = environment_.runtime.get_time();
   for (const auto& [incarnation, member] : view.members) {

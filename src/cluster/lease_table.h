@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/timeouts.h"
-#include "cluster/cluster_view.h"
+#include "cluster/disk_monitor.h"
 #include "runtime/environment.h"
 
 namespace gyrefs::cluster {
@@ -32,7 +32,7 @@ struct MemberLease : LeaseState {
 };
 
 // The leases of the active members and of the block servers during one term, and the progress of fencing.
-// It decides when a member becomes kExpelled and kFenced, and when a disk is up.
+// It decides when a member becomes kExpelled and kFenced.
 class LeaseTable {
  public:
   // Assumes that an earlier term has just renewed every lease.
@@ -42,6 +42,7 @@ class LeaseTable {
   Epoch get_fence_epoch() const { return fence_epoch_; }
   bool is_fencing() const { return !fences_.empty(); }
   const std::map<Incarnation, MemberLease>& get_members() const { return members_; }
+  const DiskMonitor& get_disks() const { return disks_; }
   // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
   bool is_renewing(Incarnation incarnation) const;
   bool is_expulsion_pending(Incarnation incarnation) const;
@@ -53,7 +54,7 @@ class LeaseTable {
 
   // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
   Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);
-  Duration renew_disk(DiskId disk, uint64_t boot_id, Epoch fence_epoch);
+  Duration renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch);
 
   // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
   void request_expulsion(Incarnation incarnation, std::string reason, bool has_lease = true);
@@ -85,7 +86,7 @@ class LeaseTable {
   Epoch completed_fence_epoch_;
   std::map<Incarnation, MemberLease> members_;
   std::vector<LeaseState> disk_leases_;
-  std::vector<DiskState> disk_states_;
+  DiskMonitor disks_;
   // The members in state kExpelled.
   std::map<Incarnation, Fence> fences_;
   // The members that this term has expelled, and that are not yet recovered.

@@ -41,7 +41,7 @@ class LeasedMembership final : public Membership {
         peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
     server_.set_incarnation(
         incarnation, [this](Incarnation caller) { return view_.get_state(caller) != MemberState::kActive; });
-    environment_.disk_directory.adopt_table(view_.disk_table);
+    adopt_disks();
     restart_renewals();
   }
 
@@ -136,13 +136,18 @@ class LeasedMembership final : public Membership {
     return request;
   }
 
+  void adopt_disks() {
+    environment_.disk_directory.adopt_table(view_.disk_table);
+    environment_.disk_directory.set_unavailable_disks(view_.list_unavailable_disks());
+  }
+
   void apply_deltas(const proto::RenewMemberLeaseReply& reply) {
     if (reply.deltas().empty()) return;
     for (const proto::ClusterViewDelta& delta : reply.deltas()) {
       const Status status = apply_view_delta(delta, view_);
       if (!status.ok()) environment_.logger.error("ignoring a view: {}", std::string(status.message()));
     }
-    environment_.disk_directory.adopt_table(view_.disk_table);
+    adopt_disks();
     view_changed_.notify_all();
     interrupt_member_calls();
   }

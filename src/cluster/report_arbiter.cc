@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/disk_changes.h"
 #include "cluster/peer_monitor.h"
 #include "runtime/combinators.h"
 
@@ -38,7 +37,7 @@ void ReportArbiter::report_unreachable(Incarnation reporter, Incarnation peer) {
 }
 
 void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
-  if (!leases_.is_renewing(reporter) || !leases_.is_renewing(peer) ||
+  if (!leases_.is_renewing(reporter) || !leases_.is_renewing(peer) || disk_wait_ends_.contains(peer) ||
       environment_.runtime.get_time() < last_impairment_time_ + timing_.node.duration) {
     return;
   }
@@ -46,16 +45,20 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
   expel_(peer, fmt::format("{} reports that it blocks other members", view_.describe_member(reporter)));
 }
 
+void ReportArbiter::record_disk_wait(Incarnation member) {
+  disk_wait_ends_[member] = environment_.runtime.get_time() + timing_.node.duration;
+}
+
 void ReportArbiter::sample_impairment() {
   const TimePoint now = environment_.runtime.get_time();
-  const std::set<std::string_view> failed_groups = find_failed_groups(view_);
+  std::erase_if(disk_wait_ends_, [now](const auto& entry) { return entry.second <= now; });
   const bool is_recovering = std::ranges::any_of(view_.members, [](const auto& entry) {
     return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
   });
   if (!is_recovering) recovery_start_time_ = now;
   // A recovery that takes much longer than usual may itself be waiting for the stalled member.
   const bool is_recent_recovery = is_recovering && now < recovery_start_time_ + 2 * timing_.node.duration;
-  if (is_recent_recovery || failed_groups.size() > environment_.config.fault_tolerance)
+  if (is_recent_recovery || leases_.get_disks().count_impaired_groups() > environment_.config.fault_tolerance)
     last_impairment_time_ = now;
 }
 

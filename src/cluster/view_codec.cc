@@ -5,6 +5,33 @@
 #include <limits>
 
 namespace gyrefs::cluster {
+namespace {
+
+proto::ClusterDisk encode_disk_state(const DiskState& state) {
+  proto::ClusterDisk message;
+  message.set_is_up(state.is_up());
+  message.set_boot_id(state.boot_id);
+  message.set_is_slow(state.health == DiskHealth::kSlow);
+  message.set_is_hung(state.health == DiskHealth::kHung);
+  message.set_is_long_outage(state.is_long_outage);
+  message.set_needs_rebuild(state.needs_rebuild);
+  message.set_write_counter(state.write_counter);
+  message.set_content_id(state.content_id);
+  return message;
+}
+
+DiskState decode_disk_state(const proto::ClusterDisk& message) {
+  DiskHealth health = message.is_hung() ? DiskHealth::kHung : DiskHealth::kDown;
+  if (message.is_up()) health = message.is_slow() ? DiskHealth::kSlow : DiskHealth::kHealthy;
+  return {health,
+          message.boot_id(),
+          message.is_long_outage(),
+          message.needs_rebuild(),
+          message.write_counter(),
+          message.content_id()};
+}
+
+}  // namespace
 
 proto::ClusterMember encode_member(Incarnation incarnation, const Member& member) {
   proto::ClusterMember message;
@@ -100,11 +127,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
     }
   }
   if (view.disks != base.disks) {
-    for (const DiskState& disk : view.disks) {
-      proto::ClusterDisk& message = *delta.add_disks();
-      message.set_is_up(disk.is_up);
-      message.set_boot_id(disk.boot_id);
-    }
+    for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
   }
   if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
   return delta;
@@ -142,7 +165,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   if (!delta.token_shards().empty()) view.token_shards.clear();
   for (const auto& shard : delta.token_shards()) view.token_shards.push_back({shard.server(), shard.epoch()});
   if (!delta.disks().empty()) view.disks.clear();
-  for (const auto& disk : delta.disks()) view.disks.push_back({disk.is_up(), disk.boot_id()});
+  for (const auto& disk : delta.disks()) view.disks.push_back(decode_disk_state(disk));
   return absl::OkStatus();
 }
 

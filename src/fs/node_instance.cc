@@ -45,7 +45,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
 // A node that renews its lease but cannot reach the disks would block every user of its inodes and tokens.
 Task<> NodeInstance::watch_for_isolation() {
   cluster::Membership& membership = context_.membership;
-  const auto is_up = [&](DiskId disk) { return membership.get_view().disks[disk].is_up; };
+  const auto is_up = [&](DiskId disk) { return membership.get_view().disks[disk].is_up(); };
   while (true) {
     co_await context_.runtime.sleep_for(context_.config.lease_duration / 4);
     if (std::ranges::any_of(blocks_.get_blocking_disks(context_.config.lease_duration * 3 / 2), is_up)) {

@@ -53,7 +53,7 @@ Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
     const std::optional<DiskId> disk = view_.disk_table.find_disk(server.name);
     if (!disk || view_.disk_table.entries[*disk].address == server.address) break;
     report_progress_({Step::kChangingAddress});
-    if (!view_.disks[*disk].is_up || environment_.runtime.get_time() >= deadline) break;
+    if (view_.disks[*disk].health == DiskHealth::kDown || environment_.runtime.get_time() >= deadline) break;
     co_await environment_.runtime.sleep_for(kPollInterval);
   }
   CO_RETURN_IF_ERROR(co_await request_change(proto::ChangeDiskRequest::REPLACE, server));
@@ -113,7 +113,7 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
     if (!disk) co_return make_error(ECANCELED, fmt::format("{} has been removed meanwhile", name));
     const auto state = co_await rpc_.call<proto::BlockServerStatusReply>(
         block::get_disk_peer(environment_, *disk), proto::BlockServerStatusRequest());
-    if (!state.ok() || view_.disks[*disk] != cluster::DiskState{true, state->boot_id()}) {
+    if (!state.ok() || !view_.disks[*disk].is_up() || view_.disks[*disk].boot_id != state->boot_id()) {
       report_progress_({Step::kWaitingForServer});
       continue;
     }

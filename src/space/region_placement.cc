@@ -28,7 +28,7 @@ const std::vector<std::vector<DiskId>>& RegionPlacement::get_groups() const {
 DiskMask RegionPlacement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
   DiskMask disks(view_.disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    disks[disk] = is_active(disk) && view_.disks[disk].is_up &&
+    disks[disk] = is_active(disk) && view_.disks[disk].is_up() &&
                   std::ranges::find(excluded_disks, disk) == excluded_disks.end();
   }
   return disks;
@@ -141,12 +141,13 @@ std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, si
     });
     for (const DiskId disk : group) {
       const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
-      if (has_other_shard || run.get_length() < rows.get_length()) disks[disk] = false;
+      if (has_other_shard || view_.disks[disk].needs_rebuild || run.get_length() < rows.get_length())
+        disks[disk] = false;
     }
   }
   const std::vector<DiskId> candidates = rank_disks(disks);
   if (candidates.empty()) return std::nullopt;
-  const DiskId disk = candidates.front();
+  const DiskId disk = std::ranges::min(candidates, {}, [this](DiskId id) { return view_.disks[id].health; });
   const Range run = table_.get_disk_space(disk).find_run(rows.get_length());
   return Shard{disk, static_cast<int64_t>(run.begin - rows.begin), view_.disks[disk].boot_id};
 }

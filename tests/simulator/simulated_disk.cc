@@ -21,6 +21,10 @@ struct CurrentRuntime : std::suspend_always {
   Runtime* runtime = nullptr;
 };
 
+Range get_sector_range(uint64_t offset, uint64_t size) {
+  return {offset / kSectorSize, (offset + size) / kSectorSize};
+}
+
 void store_sectors(SimulatedDisk::Snapshot& sectors, uint64_t offset, const Buffer& data) {
   static constexpr std::array<uint8_t, kSectorSize> kZeroSector{};
   for (size_t position = 0; position < data.size(); position += kSectorSize) {
@@ -47,6 +51,10 @@ void copy_overlap(uint64_t source_offset, std::string_view source, uint64_t targ
 Task<Result<Buffer>> SimulatedDisk::read(uint64_t offset, size_t size) {
   CO_RETURN_IF_ERROR(check_range(offset, size));
   CO_RETURN_IF_ERROR(co_await execute(std::nullopt, options_.read_error_probability));
+  if (unreadable_sectors_.overlaps(get_sector_range(offset, size))) {
+    co_await (co_await CurrentRuntime())->sleep_for(options_.media_error_latency);
+    co_return make_error(EIO, "simulated media error");
+  }
   co_return read_now(offset, size);
 }
 
@@ -83,16 +91,28 @@ Task<Status> SimulatedDisk::execute(std::optional<Write> write, double error_pro
   if (!operation->has_failed || events_.get_random_bool(0.5)) operation->write = std::move(write);
   const uint64_t operation_id = next_operation_id_++;
   operations_[operation_id] = operation;
-  events_.schedule_after(events_.get_random_duration(options_.minimum_latency, options_.maximum_latency),
-                         [this, operation_id] { complete(operation_id); });
+  schedule_completion(operation_id);
   co_await operation->completed.wait();
   co_return operation->has_failed ? make_error(EIO, "simulated disk error") : Status();
+}
+
+void SimulatedDisk::schedule_completion(uint64_t operation_id) {
+  events_.schedule_after(
+      events_.get_random_duration(options_.minimum_latency, options_.maximum_latency),
+      [this, operation_id] { is_hung_ ? held_operations_.push_back(operation_id) : complete(operation_id); });
+}
+
+void SimulatedDisk::set_hung(bool is_hung) {
+  is_hung_ = is_hung;
+  for (const uint64_t operation_id : std::exchange(held_operations_, {})) schedule_completion(operation_id);
 }
 
 void SimulatedDisk::complete(uint64_t operation_id) {
   const auto entry = operations_.extract(operation_id);
   if (entry.empty()) return;
   Operation& operation = *entry.mapped();
+  if (operation.write && !operation.has_failed)
+    unreadable_sectors_.erase(get_sector_range(operation.write->offset, operation.write->data.size()));
   if (operation.write && operation.write->is_durable && !operation.has_failed) {
     write_now(operation.write->offset, operation.write->data.get_view());
     ++durable_write_count_;
@@ -146,6 +166,7 @@ SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
 void SimulatedDisk::restore_snapshot(Snapshot snapshot) {
   complete_all();
   unsynced_writes_.clear();
+  unreadable_sectors_ = {};
   durable_sectors_ = std::move(snapshot);
 }
 

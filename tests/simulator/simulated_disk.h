@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/range_set.h"
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
 #include "simulator/event_queue.h"
@@ -17,6 +18,8 @@ struct DiskOptions {
   double read_error_probability = 0;
   double write_error_probability = 0;
   double sync_error_probability = 0;
+  // The time that the device spends on a read of an unreadable sector.
+  Duration media_error_latency{};
 };
 
 // A sparse disk that starts zeroed. It belongs to the process that used it last, whose crash completes the
@@ -49,6 +52,11 @@ class SimulatedDisk final : public Disk {
   void restore_snapshot(Snapshot snapshot);
   // Inverts one random bit of the sector with the number `sector`.
   void corrupt_sector(uint64_t sector);
+  // Reads that include `sector` fail with EIO until it is written.
+  void make_unreadable(uint64_t sector) { unreadable_sectors_.insert({sector, sector + 1}); }
+  uint64_t count_unreadable_sectors() const { return unreadable_sectors_.get_total_length(); }
+  // No operation completes while the disk is hung. A crash of its process still ends them.
+  void set_hung(bool is_hung);
   // Access without latency, faults or alignment. The write is durable.
   Buffer read_now(uint64_t offset, size_t size) const;
   void write_now(uint64_t offset, std::string_view bytes);
@@ -69,6 +77,7 @@ class SimulatedDisk final : public Disk {
   Task<Status> execute_write(Write write, double error_probability);
   Task<Status> execute(std::optional<Write> write, double error_probability);
   void complete(uint64_t operation_id);
+  void schedule_completion(uint64_t operation_id);
   void complete_all();
   void make_durable(uint64_t end_write_count);
 
@@ -77,6 +86,10 @@ class SimulatedDisk final : public Disk {
   DiskOptions options_;
   const Runtime* owner_ = nullptr;
   Snapshot durable_sectors_;
+  RangeSet unreadable_sectors_;
+  bool is_hung_ = false;
+  // The operations whose latency has passed while the disk was hung.
+  std::vector<uint64_t> held_operations_;
   // The last completed writes, in completion order.
   std::deque<Write> unsynced_writes_;
   std::map<uint64_t, std::shared_ptr<Operation>> operations_;

@@ -13,17 +13,13 @@ uint64_t get_data_sector_count(uint64_t disk_size) { return DiskLayout(disk_size
 BlockClient::BlockClient(const Environment& environment, rpc::RpcClient& rpc)
     : environment_(environment), rpc_(rpc) {}
 
-// The duration of a call depends on the load, so only the server can tell that its disk hangs.
+// The duration of a call depends on the load, so only the state of the disk can tell that it will not end.
 Task<Status> BlockClient::wait_until_hung(DiskId disk) {
-  constexpr Duration kProbeInterval = 5s;
-  const proto::ProbeDiskRequest request;
-  while (true) {
-    co_await environment_.runtime.sleep_for(kProbeInterval);
-    const auto reply = co_await rpc_.call<proto::ProbeDiskReply>(get_disk_peer(environment_, disk), request);
-    if (reply.ok() && reply->is_hung()) break;
-  }
-  environment_.count_event("probe_disk_hung");
-  co_return make_error(ETIMEDOUT, fmt::format("disk {} does not complete its I/O", disk));
+  do {
+    co_await environment_.runtime.sleep_for(kDiskStatePollInterval);
+  } while (!environment_.disk_directory.is_unavailable(disk));
+  environment_.count_event("probe_disk_call_abandoned");
+  co_return make_error(ETIMEDOUT, fmt::format("disk {} is out of service", disk));
 }
 
 template <typename Request>

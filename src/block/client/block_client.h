@@ -30,7 +30,7 @@ class BlockClient {
  private:
   template <typename Request>
   Task<Status> call_server(DiskId disk, const Request& request, rpc::CallOptions options);
-  // Returns an error once the block server reports that its disk hangs.
+  // Returns an error once the DiskDirectory shows `disk` out of service.
   Task<Status> wait_until_hung(DiskId disk);
 
   Environment environment_;

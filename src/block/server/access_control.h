@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <set>
 
 #include "base/timeouts.h"
 #include "block/fence_table.h"
@@ -35,6 +35,8 @@ class AccessControl {
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
 
+  // Returns the callers of the accepted writes.
+  std::set<Incarnation> list_writers() const;
   // Waits briefly if the server has no lease and `caller` is not fenced.
   Task<> wait_for_lease(Incarnation caller);
   // Called without a suspension before a write is submitted, and again before any reply.

@@ -1,5 +1,7 @@
 #include "block/server/admin_service.h"
 
+#include "base/timeouts.h"
+
 namespace gyrefs::block {
 namespace {
 
@@ -9,16 +11,19 @@ constexpr Duration kMinScrubInterval = 1s;
 }  // namespace
 
 AdminService::AdminService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
-                           MetadataStore& store, ReplicaTable& replicas, uint64_t boot_id,
-                           std::function<bool()> is_caught_up)
+                           MetadataStore& store, StructureScrubber& scrubber, ReplicaTable& replicas,
+                           uint64_t boot_id, std::function<bool()> is_caught_up)
     : environment_(environment),
       disk_(disk),
       store_(store),
+      scrubber_(scrubber),
       replicas_(replicas),
       boot_id_(boot_id),
       is_caught_up_(std::move(is_caught_up)),
       gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
-        gauges.add("disk_hung", disk_.is_hung());
+        gauges.add("disk_hung", disk_.get_latency() >= kHungDiskLatency);
+        gauges.add("disk_latency_seconds", disk_.get_latency());
+        gauges.add("unreadable_sectors", count_unreadable_sectors());
         gauges.add("metadata_caught_up", is_caught_up_());
         gauges.add("metadata_lost", has_loss());
         gauges.add("metadata_nearly_full", store_.is_nearly_full());
@@ -31,6 +36,7 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
   service_.add_method(this, &AdminService::handle_status);
   service_.add_method(this, &AdminService::handle_scrub);
   service_.add_method(this, &AdminService::acknowledge_loss);
+  service_.add_method(this, &AdminService::advance_write_counter);
   if (environment.config.scrub_interval > 0s) tasks_.spawn(run_background_scrubs());
 }
 
@@ -38,10 +44,24 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
     const proto::BlockServerStatusRequest& /*request*/, rpc::CallContext& /*context*/) {
   proto::BlockServerStatusReply reply;
   reply.set_boot_id(boot_id_);
-  reply.set_is_hung(disk_.is_hung());
+  reply.set_unreadable_sector_count(count_unreadable_sectors());
   reply.set_is_caught_up(is_caught_up_());
   reply.set_is_metadata_nearly_full(store_.is_nearly_full());
   reply.set_has_metadata_loss(has_loss());
+  co_return reply;
+}
+
+// Each boot of a disk begins a new epoch. So the counter exceeds every value of an earlier boot, also one
+// that a rollback has undone and that the leader never learned.
+Task<Result<proto::AdvanceWriteCounterReply>> AdminService::advance_write_counter(
+    const proto::AdvanceWriteCounterRequest& request, rpc::CallContext& /*context*/) {
+  constexpr int kEpochShift = 20;
+  if (request.boot_id() != boot_id_)
+    co_return make_error(ClusterError::kSuperseded, "boot_id is not that of the current boot");
+  MetadataLog& log = store_.get_log();
+  CO_RETURN_IF_ERROR(co_await log.advance_write_counter(request.epoch() << kEpochShift));
+  proto::AdvanceWriteCounterReply reply;
+  reply.set_write_counter(log.get_write_counter());
   co_return reply;
 }
 
@@ -63,9 +83,29 @@ Task<Result<proto::AcknowledgeMetadataLossReply>> AdminService::acknowledge_loss
 
 Task<Result<proto::ScrubMetadataReply>> AdminService::handle_scrub(const proto::ScrubMetadataRequest& request,
                                                                    rpc::CallContext& /*context*/) {
-  const uint64_t end = request.end_position() == 0 ? store_.get_log().get_end() : request.end_position();
-  co_return co_await scrub_entries({request.position(), end},
-                                   environment_.runtime.get_time() + kScrubStepDuration);
+  co_return co_await run_scrub_step(request, environment_.runtime.get_time() + kScrubStepDuration);
+}
+
+Task<proto::ScrubMetadataReply> AdminService::run_scrub_step(proto::ScrubMetadataRequest request,
+                                                             TimePoint deadline) {
+  uint64_t rewritten_count = 0;
+  if (request.end_position() == 0) {
+    request.set_end_position(store_.get_log().get_durable_end());
+    // The scrub of the data finds those again that matter.
+    scrubber_.forget_unreadable_data_sectors();
+    rewritten_count += co_await scrubber_.scrub_headers();
+  }
+  proto::ScrubMetadataReply reply =
+      co_await scrub_entries({request.position(), request.end_position()}, deadline);
+  Range batches{request.batch_position(),
+                std::min(request.end_position(), store_.get_log().get_durable_end())};
+  if (reply.position() >= reply.end_position()) {
+    rewritten_count += co_await scrubber_.scrub_batches(batches, deadline) ? 1 : 0;
+    co_await scrubber_.rewrite_unreadable_sectors();
+  }
+  reply.set_batch_position(batches.is_empty() ? request.end_position() : batches.begin);
+  reply.set_rewritten_structure_count(rewritten_count);
+  co_return reply;
 }
 
 // The cleaner verifies each entry that it moves beyond positions.end meanwhile.
@@ -91,7 +131,7 @@ Task<proto::ScrubMetadataReply> AdminService::scrub_entries(Range positions, Tim
 Task<> AdminService::run_background_scrubs() {
   while (true) {
     co_await environment_.runtime.sleep_for(std::max(environment_.config.scrub_interval, kMinScrubInterval));
-    co_await scrub_entries({0, store_.get_log().get_end()}, TimePoint::max());
+    co_await run_scrub_step({}, TimePoint::max());
   }
 }
 

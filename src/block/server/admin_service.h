@@ -1,7 +1,7 @@
 #pragma once
 
-#include "block/server/monitored_disk.h"
 #include "block/server/replica.h"
+#include "block/server/structure_scrubber.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs::block {
@@ -11,7 +11,7 @@ namespace gyrefs::block {
 class AdminService {
  public:
   AdminService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
-               MetadataStore& store, ReplicaTable& replicas, uint64_t boot_id,
+               MetadataStore& store, StructureScrubber& scrubber, ReplicaTable& replicas, uint64_t boot_id,
                std::function<bool()> is_caught_up);
 
  private:
@@ -22,6 +22,12 @@ class AdminService {
   Task<Result<proto::AcknowledgeMetadataLossReply>> acknowledge_loss(
       const proto::AcknowledgeMetadataLossRequest& request, rpc::CallContext& context);
   bool has_loss() const;
+  Task<Result<proto::AdvanceWriteCounterReply>> advance_write_counter(
+      const proto::AdvanceWriteCounterRequest& request, rpc::CallContext& context);
+  uint64_t count_unreadable_sectors() const {
+    return disk_.get_unreadable_ranges().get_total_length() / kSectorSize;
+  }
+  Task<proto::ScrubMetadataReply> run_scrub_step(proto::ScrubMetadataRequest request, TimePoint deadline);
   // Verifies the entries at the log `positions`, one at a time, until `deadline`.
   Task<proto::ScrubMetadataReply> scrub_entries(Range positions, TimePoint deadline);
   Task<> run_background_scrubs();
@@ -29,6 +35,7 @@ class AdminService {
   Environment environment_;
   MonitoredDisk& disk_;
   MetadataStore& store_;
+  StructureScrubber& scrubber_;
   ReplicaTable& replicas_;
   uint64_t boot_id_;
   std::function<bool()> is_caught_up_;

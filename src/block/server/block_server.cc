@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/timeouts.h"
 #include "block/disk_peer.h"
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
@@ -14,11 +15,12 @@
 namespace gyrefs::block {
 
 struct BlockServer::Components {
-  Components(const Environment& parent, Disk& raw_disk, const DiskLayout& layout)
+  Components(const Environment& parent, Disk& raw_disk, const DiskIdentity& identity)
       : tasks(parent.tasks),
         environment(parent.with_tasks(tasks)),
         disk(environment, raw_disk),
-        store(environment, disk, layout, std::bind_front(&Components::handle_lost_entry, this)),
+        store(environment, disk, identity.layout, std::bind_front(&Components::handle_lost_entry, this)),
+        scrubber(environment, disk, store, identity),
         access(environment, store),
         rpc(environment, kNoIncarnation),
         boot_id(environment.runtime.get_random_number()) {}
@@ -28,7 +30,8 @@ struct BlockServer::Components {
   // Never returns if the disk fails.
   Task<Status> store_boot_records();
   void start_services(rpc::RpcServer& server, const DiskLayout& layout);
-  void handle_lost_entry(const StoreKey& key);
+  void handle_lost_entry(const StoreKey& key, Version version);
+  Task<> run_disk_probes();
   bool is_caught_up() const {
     return std::ranges::all_of(replicas, [](const auto& replica) { return replica.second.is_caught_up(); });
   }
@@ -37,6 +40,7 @@ struct BlockServer::Components {
   Environment environment;
   MonitoredDisk disk;
   MetadataStore store;
+  StructureScrubber scrubber;
   AccessControl access;
   rpc::RpcClient rpc;
   uint64_t boot_id;
@@ -65,11 +69,16 @@ Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_i
   }
   is_state_loaded = true;
 
-  if (log.get_damage_end() != 0) {
+  if (store.has_lost_records()) {
     environment.count_event("probe_metadata_log_corrupt");
     environment.logger.error("the metadata log is corrupt before position {}", log.get_damage_end());
     for (auto& [replica_set, replica] : replicas) replica.store_state();
+  } else if (log.get_damage_end() != 0) {
+    environment.count_event("probe_obsolete_batch_corrupt");
+    environment.logger.warn("the metadata log is corrupt before position {}, but has all live records",
+                            log.get_damage_end());
   }
+  co_await scrubber.rewrite_unreadable_sectors();
   store.start_cleaner();
   co_return Status();
 }
@@ -88,27 +97,37 @@ void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskL
   data_service.emplace(environment, server, disk, layout, store, access);
   peer_service.emplace(environment, server, store, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
-  admin_service.emplace(environment, server, disk, store, replicas, boot_id,
+  admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id,
                         [this] { return is_caught_up(); });
 }
 
-void BlockServer::Components::handle_lost_entry(const StoreKey& key) {
+// A disk that is out of service gets no requests, which could show that it has recovered.
+Task<> BlockServer::Components::run_disk_probes() {
+  while (true) {
+    co_await environment.runtime.sleep_for(kDiskProbeInterval);
+    disk.start_latency_window();
+    if (!(co_await disk.read(DiskLayout::kSuperblockOffset, kSectorSize)).ok()) co_return;
+    if (disk.get_latency() >= kSlowDiskLatency && !(co_await store.get_log().write_anchors(0)).ok())
+      co_return;
+    co_await scrubber.rewrite_unreadable_sectors();
+  }
+}
+
+void BlockServer::Components::handle_lost_entry(const StoreKey& key, Version version) {
   if (!is_state_loaded) return;
   if (key == AccessControl::kFenceTableKey) {
     access.store_fence_table();
   } else if (key.replica_set == MetadataStore::kLocalSet) {
     replicas.at(key.index).store_state();
   } else {
-    Replica& replica = replicas.at(key.replica_set);
-    replica.mark_damaged();
-    replica.start_boot();
+    replicas.at(key.replica_set).record_lost_entry(key, version);
   }
 }
 
 Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environment, rpc::RpcServer& server,
                                                              Disk& disk, DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await load_superblock(environment, disk, disk_id));
-  auto components = std::make_unique<Components>(environment, disk, identity.layout);
+  auto components = std::make_unique<Components>(environment, disk, identity);
   CO_RETURN_IF_ERROR(co_await components->recover(disk_id, identity.cluster_id));
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
                                               components->disk.wait_for_failure()));
@@ -128,6 +147,14 @@ Task<> BlockServer::apply_fence_table(FenceTable table) {
 Epoch BlockServer::get_fence_epoch() const { return components_->access.get_fence_epoch(); }
 
 void BlockServer::extend_lease(TimePoint deadline) { components_->access.extend_lease(deadline); }
+
+void BlockServer::start_disk_probes() { components_->tasks.spawn(components_->run_disk_probes()); }
+
+Duration BlockServer::get_disk_latency() const { return components_->disk.get_latency(); }
+
+std::set<Incarnation> BlockServer::list_waiting_writers() const { return components_->access.list_writers(); }
+
+uint64_t BlockServer::get_write_counter() const { return components_->store.get_log().get_write_counter(); }
 
 uint64_t BlockServer::get_boot_id() const { return components_->boot_id; }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "block/fence_table.h"
 #include "rpc/rpc_server.h"
 #include "runtime/disk.h"
@@ -30,6 +32,15 @@ class BlockServer {
   Epoch get_fence_epoch() const;
   // Serves nodes until `deadline`. The caller has applied the current fence table.
   void extend_lease(TimePoint deadline);
+
+  // Keeps get_disk_latency current while the disk is idle, and rewrites unreadable sectors that need no peer.
+  void start_disk_probes();
+  // The longest time that a disk operation has taken recently, or has been outstanding.
+  Duration get_disk_latency() const;
+  // The incarnations whose writes to the data area are in progress.
+  std::set<Incarnation> list_waiting_writers() const;
+  // The disk has every write that it acknowledged before the AdvanceWriteCounterRequest for this value.
+  uint64_t get_write_counter() const;
 
   // A random number that differs at each start.
   uint64_t get_boot_id() const;

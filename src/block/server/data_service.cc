@@ -19,7 +19,6 @@ DataService::DataService(const Environment& environment, rpc::RpcServer& server,
       service_(environment, server) {
   service_.add_method(this, &DataService::write_sectors);
   service_.add_method(this, &DataService::read_sectors);
-  service_.add_method(this, &DataService::probe_disk);
 }
 
 Result<Range> DataService::get_byte_range(uint64_t first_sector, uint64_t sector_count) const {
@@ -84,13 +83,6 @@ Task<Result<proto::SectorsReply>> DataService::read_sectors(const proto::ReadSec
   served_read_bytes_ += range.get_length();
   read_latency_.record(environment_.runtime.get_time() - start_time);
   co_return proto::SectorsReply();
-}
-
-Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,
-                                                            rpc::CallContext& /*context*/) {
-  proto::ProbeDiskReply reply;
-  reply.set_is_hung(disk_.is_hung());
-  co_return reply;
 }
 
 Task<Result<Buffer>> DataService::read_from_disk(Range range) {

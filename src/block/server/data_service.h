@@ -26,8 +26,6 @@ class DataService {
                                                   rpc::CallContext& context);
   Task<Result<proto::SectorsReply>> read_sectors(const proto::ReadSectorsRequest& request,
                                                  rpc::CallContext& context);
-  Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
-                                                 rpc::CallContext& context);
   Result<Range> get_byte_range(uint64_t first_sector, uint64_t sector_count) const;
   Task<Result<Buffer>> read_from_disk(Range range);
   Task<Status> sync_disk(std::monostate, const Batcher<>::Batch& writes);

@@ -25,6 +25,7 @@ void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) 
     case MetadataRecord::Type::kDiscard:
       return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
     case MetadataRecord::Type::kSectors:
+    case MetadataRecord::Type::kIndexDigest:
       return;
     case MetadataRecord::Type::kPut:
       break;
@@ -74,12 +75,14 @@ void MetadataIndex::insert_entry(const StoreKey& key, const Entry& entry) {
   entries_.emplace(key, entry);
   keys_by_position_.emplace_hint(keys_by_position_.end(), entry.location.get_position(), key);
   digests_[key.replica_set][key.bucket] += hash_entry(key, entry.version);
+  content_digest_ += mix_bits(entry.location.get_position());
   live_bytes_ += MetadataRecord::kHeaderSize + entry.location.size;
 }
 
 MetadataIndex::Entries::iterator MetadataIndex::remove_entry(Entries::iterator entry) {
   keys_by_position_.erase(entry->second.location.get_position());
   digests_[entry->first.replica_set][entry->first.bucket] -= hash_entry(entry->first, entry->second.version);
+  content_digest_ -= mix_bits(entry->second.location.get_position());
   live_bytes_ -= MetadataRecord::kHeaderSize + entry->second.location.size;
   return entries_.erase(entry);
 }

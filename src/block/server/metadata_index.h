@@ -37,6 +37,8 @@ class MetadataIndex {
   const BucketDigests& get_digests(ReplicaSetId replica_set) { return digests_[replica_set]; }
   const absl::btree_map<uint64_t, StoreKey>& get_keys_by_position() const { return keys_by_position_; }
   uint64_t get_live_bytes() const { return live_bytes_; }
+  // The sum of the hashes of the positions of all entries. It identifies the set of live records.
+  uint64_t get_content_digest() const { return content_digest_; }
 
  private:
   void insert_entry(const StoreKey& key, const Entry& entry);
@@ -49,6 +51,7 @@ class MetadataIndex {
   absl::btree_map<uint64_t, StoreKey> keys_by_position_;
   std::map<ReplicaSetId, BucketDigests> digests_;
   uint64_t live_bytes_ = 0;
+  uint64_t content_digest_ = 0;
 };
 
 }  // namespace gyrefs::block

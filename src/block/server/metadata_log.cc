@@ -28,6 +28,13 @@ uint64_t get_padded_size(uint64_t contents_size) {
   return round_up_to_sector(contents_size + kBlockChecksumSize);
 }
 
+// Damage to the padding alone loses nothing.
+bool has_valid_contents(std::string_view block, uint64_t contents_size) {
+  return has_valid_block_checksum(block) || make_checksummed_block(block.substr(0, contents_size))
+                                                .get_view()
+                                                .ends_with(block.substr(block.size() - kBlockChecksumSize));
+}
+
 // Returns whether an anchor's tail and durable end are whole sectors, fit in the log, and cannot overflow.
 bool are_valid_positions(Range positions, uint64_t capacity) {
   return positions.begin % kSectorSize == 0 && positions.end % kSectorSize == 0 &&
@@ -40,7 +47,8 @@ Status visit_records(std::string_view contents, uint64_t position, const Metadat
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
     const auto type = static_cast<MetadataRecord::Type>(header.type);
     const uint32_t value_offset = offset + sizeof header;
-    if (type < MetadataRecord::Type::kPut || type > MetadataRecord::Type::kSectors) break;
+    const bool is_known = type >= MetadataRecord::Type::kPut && type <= MetadataRecord::Type::kSectors;
+    if (!is_known && type != MetadataRecord::Type::kIndexDigest) break;
     if (header.value_size > contents.size() - value_offset) break;
     visit({type,
            StoreKey::make(header.replica_set, header.space, header.owner, header.index),
@@ -65,7 +73,7 @@ Task<Status> MetadataLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first
 }
 
 Task<Status> MetadataLog::format(Runtime& runtime, Disk& disk, Integrity initial_integrity) {
-  return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity, 0}, 0);
+  return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity, 0, 0, 0}, 0);
 }
 
 MetadataLog::MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
@@ -98,10 +106,15 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
   CO_ASSIGN_OR_RETURN(const bool has_anchor, co_await load_anchor());
   if (!has_anchor) {
     environment_.count_event("probe_log_anchors_lost");
-    anchor_ = {environment_.runtime.get_random_number() | 1, 0, 0, proto::ReplicaState::DAMAGED, 0};
+    anchor_ = {environment_.runtime.get_random_number() | 1, 0, 0, proto::ReplicaState::DAMAGED, 0, 0, 0};
   }
 
+  durable_index_digest_ = anchor_.index_digest;
   const RecordVisitor visit_current = [&](const MetadataRecord& record, ValueLocation location) {
+    if (record.type == MetadataRecord::Type::kIndexDigest) {
+      if (location.batch_position >= anchor_.durable_end) durable_index_digest_ = record.key.index;
+      return;
+    }
     const bool is_written_back = record.type == MetadataRecord::Type::kSectors &&
                                  location.get_position() < anchor_.sector_replay_position;
     if (!is_written_back || !GYREFS_GUARD(sector_replay_position)) visit(record, location);
@@ -121,6 +134,8 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
     end_ = position += size;
   }
   if (end_ < anchor_.durable_end) damage_end_ = end_ = anchor_.durable_end;
+  // The damage may include logged sectors.
+  if (damage_end_ != 0) anchor_.write_counter = 0;
   durable_end_ = end_;
   CO_RETURN_IF_ERROR(co_await write_anchors(anchor_.tail));
   tasks_.spawn(run_commits());
@@ -135,21 +150,53 @@ Task<Result<std::string_view>> MetadataLog::read_ahead(ScanWindow& window, uint6
   co_return window.bytes.get_view().substr(position - window.position, size);
 }
 
-Task<Result<uint64_t>> MetadataLog::replay_batch(ScanWindow& window, uint64_t position,
-                                                 const RecordVisitor& visit) {
+Task<Result<std::string_view>> MetadataLog::read_batch(ScanWindow& window, uint64_t position) {
   CO_ASSIGN_OR_RETURN(const std::string_view sector, co_await read_ahead(window, position, kSectorSize));
   const auto header = load_structure<BatchHeader>(sector);
   const uint64_t size = get_padded_size(header.size);
   if (header.log_id != anchor_.log_id || header.position != position || size > get_max_batch_size()) {
-    co_return 0;
+    co_return std::string_view();
   }
-  CO_ASSIGN_OR_RETURN(const std::string_view block, co_await read_ahead(window, position, size));
-  if (!has_valid_block_checksum(block)) {
+  co_return co_await read_ahead(window, position, size);
+}
+
+Task<Result<uint64_t>> MetadataLog::replay_batch(ScanWindow& window, uint64_t position,
+                                                 const RecordVisitor& visit) {
+  CO_ASSIGN_OR_RETURN(const std::string_view block, co_await read_batch(window, position));
+  if (block.empty()) co_return 0;
+  const uint64_t contents_size = load_structure<BatchHeader>(block).size;
+  if (!has_valid_contents(block, contents_size)) {
     environment_.count_event("probe_log_batch_invalid");
     co_return 0;
   }
-  CO_RETURN_IF_ERROR(visit_records(block.substr(0, header.size), position, visit));
-  co_return size;
+  CO_RETURN_IF_ERROR(visit_records(block.substr(0, contents_size), position, visit));
+  co_return block.size();
+}
+
+Task<uint64_t> MetadataLog::skip_valid_batches(Range positions) {
+  ScanWindow window;
+  while (!positions.is_empty()) {
+    const Result<std::string_view> block = co_await read_batch(window, positions.begin);
+    if (!block.ok() || block->empty() || !has_valid_block_checksum(*block)) break;
+    positions.begin += block->size();
+  }
+  co_return positions.begin;
+}
+
+Task<> MetadataLog::clear_free_sectors(Range offsets) {
+  for (uint64_t offset = offsets.begin; offset < offsets.end; offset += kSectorSize) {
+    const Mutex::Permit lock = co_await write_mutex_.acquire();
+    const uint64_t tail_distance =
+        (offset - DiskLayout::kLogOffset + capacity_ - tail_ % capacity_) % capacity_;
+    if (tail_ + tail_distance < durable_end_) continue;
+    environment_.count_event("probe_free_log_sector_cleared");
+    if (!(co_await disk_.write_durably(offset, Buffer::allocate_zeroed(kSectorSize))).ok()) co_return;
+  }
+}
+
+void MetadataLog::set_index_digest(uint64_t digest) {
+  index_digest_ = digest;
+  if (!queued_batches_.empty()) queued_batches_.back().index_digest = digest;
 }
 
 ValueLocation MetadataLog::append(const MetadataRecord& record) {
@@ -157,7 +204,8 @@ ValueLocation MetadataLog::append(const MetadataRecord& record) {
   const uint64_t record_size = sizeof(RecordHeader) + record.value.size();
   if (queued_batches_.empty() ||
       get_padded_size(queued_batches_.back().contents.size() + record_size) > get_max_batch_size()) {
-    queued_batches_.push_back({end_, std::string(sizeof(BatchHeader), '\0')});
+    queued_batches_.push_back(
+        {end_, std::string(sizeof(BatchHeader) + sizeof(RecordHeader), '\0'), index_digest_});
     batch_queued_.notify_all();
   }
   Batch& batch = queued_batches_.back();
@@ -199,8 +247,11 @@ Task<Status> MetadataLog::write_anchors(uint64_t tail) {
   const Mutex::Permit lock = co_await anchor_mutex_.acquire();
   anchor_.tail = std::max<uint64_t>(anchor_.tail, tail);
   anchor_.durable_end = durable_end_;
-  CO_RETURN_IF_ERROR(co_await store_anchor(disk_, anchor_, spare_anchor_slot_));
-  tail_ = anchor_.tail;
+  anchor_.index_digest = durable_index_digest_;
+  const Anchor anchor = anchor_;
+  CO_RETURN_IF_ERROR(co_await store_anchor(disk_, anchor, spare_anchor_slot_));
+  tail_ = anchor.tail;
+  write_counter_ = anchor.write_counter;
   progress_.notify_all();
   co_return Status();
 }
@@ -212,9 +263,30 @@ Task<Status> MetadataLog::advance_sector_replay_position(uint64_t position) {
   co_return co_await write_anchors(tail_);
 }
 
+Task<Status> MetadataLog::advance_write_counter(uint64_t minimum) {
+  anchor_.write_counter = std::max<uint64_t>(anchor_.write_counter + 1, minimum);
+  co_return co_await write_anchors(tail_);
+}
+
+Task<uint32_t> MetadataLog::scrub_anchors() {
+  uint32_t invalid_count = 0;
+  for (const uint64_t slot : {0, 1}) {
+    const Mutex::Permit lock = co_await anchor_mutex_.acquire();
+    const Result<Buffer> sector =
+        co_await disk_.read(DiskLayout::kAnchorOffset + slot * kSectorSize, kSectorSize);
+    if (!sector.ok() || has_valid_block_checksum(sector->get_view())) continue;
+    spare_anchor_slot_ = slot;
+    ++invalid_count;
+  }
+  co_return invalid_count > 0 && (co_await write_anchors(tail_)).ok() ? invalid_count : 0;
+}
+
 Task<Status> MetadataLog::commit_batch(Batch batch) {
   const BatchHeader header{anchor_.log_id, batch.position, batch.contents.size()};
   batch.contents.replace(0, sizeof header, get_structure_bytes(header));
+  const RecordHeader digest{
+      static_cast<uint8_t>(MetadataRecord::Type::kIndexDigest), 0, 0, 0, batch.index_digest, 0, 0, 0};
+  batch.contents.replace(sizeof header, sizeof digest, get_structure_bytes(digest));
   const Buffer block = make_checksummed_block(batch.contents);
   GYREFS_CHECK(batch.position + block.size() <= tail_ + capacity_);
   for (uint64_t written_size = 0; written_size < block.size();) {
@@ -225,6 +297,7 @@ Task<Status> MetadataLog::commit_batch(Batch batch) {
     written_size += part.size();
   }
   durable_end_ = batch.position + block.size();
+  durable_index_digest_ = batch.index_digest;
   environment_.count_event("metadata_commit_count");
   progress_.notify_all();
   co_return Status();
@@ -233,6 +306,7 @@ Task<Status> MetadataLog::commit_batch(Batch batch) {
 Task<> MetadataLog::run_commits() {
   while (true) {
     while (queued_batches_.empty()) co_await batch_queued_.wait();
+    const Mutex::Permit lock = co_await write_mutex_.acquire();
     Batch batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     if (!(co_await commit_batch(std::move(batch))).ok()) co_return;

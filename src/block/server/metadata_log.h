@@ -21,6 +21,8 @@ struct MetadataRecord {
     kDiscard = 3,
     // Sectors of the data area, for the disk offset key.index.
     kSectors = 4,
+    // The first record of a batch. key.index identifies the live records at the end of the batch.
+    kIndexDigest = 15,
   };
   static constexpr uint64_t kHeaderSize = 42;
 
@@ -58,6 +60,10 @@ class MetadataLog {
   Integrity get_initial_integrity() const;
   // The end of the last acknowledged batch that recover could not read, or 0.
   uint64_t get_damage_end() const { return damage_end_; }
+  // The digest that was set for the last durable batch, or 0. It shows whether the damage hit a live record.
+  uint64_t get_durable_index_digest() const { return durable_index_digest_; }
+  // Sets the digest of the live records after the last appended one.
+  void set_index_digest(uint64_t digest);
 
   // Queues `record`. The caller ensures that get_end() stays within get_capacity() of get_tail().
   ValueLocation append(const MetadataRecord& record);
@@ -68,6 +74,18 @@ class MetadataLog {
   Task<Status> write_anchors(uint64_t tail);
   // Durably excludes the kSectors records before `position` from recovery. Needs no space in the log.
   Task<Status> advance_sector_replay_position(uint64_t position);
+
+  // A number in the anchors, which recover resets to 0 if it finds damage.
+  uint64_t get_write_counter() const { return write_counter_; }
+  // Durably raises the write counter, to at least `minimum`.
+  Task<Status> advance_write_counter(uint64_t minimum);
+
+  // Rewrites the anchors if one is invalid, and returns the number of invalid ones.
+  Task<uint32_t> scrub_anchors();
+  // Returns the end of the run of valid batches that begin in `positions`, which are durable.
+  Task<uint64_t> skip_valid_batches(Range positions);
+  // Writes zeros to the sectors at the disk `offsets` that hold no batch.
+  Task<> clear_free_sectors(Range offsets);
 
   uint64_t get_capacity() const { return capacity_; }
   uint64_t get_max_batch_size() const { return std::min(4 * kMiB, round_up_to_sector(capacity_ / 7)); }
@@ -86,10 +104,14 @@ class MetadataLog {
     DiskUint64 durable_end;
     DiskUint32 initial_integrity;
     DiskUint64 sector_replay_position;
+    // At durable_end.
+    DiskUint64 index_digest;
+    DiskUint64 write_counter;
   };
   struct Batch {
     uint64_t position = 0;
     std::string contents;
+    uint64_t index_digest = 0;
   };
   // The part of the log that recover has read ahead.
   struct ScanWindow {
@@ -100,6 +122,8 @@ class MetadataLog {
   static Task<Status> store_anchor(Disk& disk, Anchor anchor, uint64_t first_slot);
   Task<Result<bool>> load_anchor();
   Task<Result<std::string_view>> read_ahead(ScanWindow& window, uint64_t position, uint64_t size);
+  // Returns the block whose header claims `position`, without verification, or an empty one.
+  Task<Result<std::string_view>> read_batch(ScanWindow& window, uint64_t position);
   // Returns the size of the batch at `position` after visiting its records, or 0 if there is no valid one.
   Task<Result<uint64_t>> replay_batch(ScanWindow& window, uint64_t position, const RecordVisitor& visit);
   Task<Status> commit_batch(Batch batch);
@@ -116,6 +140,11 @@ class MetadataLog {
   uint64_t end_ = 0;
   uint64_t durable_end_ = 0;
   uint64_t damage_end_ = 0;
+  uint64_t index_digest_ = 0;
+  uint64_t durable_index_digest_ = 0;
+  uint64_t write_counter_ = 0;
+  // Held during each write to the log.
+  Mutex write_mutex_;
   std::deque<Batch> queued_batches_;
   Condition batch_queued_;
   Condition progress_;

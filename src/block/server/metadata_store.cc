@@ -6,13 +6,14 @@ namespace gyrefs::block {
 namespace {
 
 constexpr int kMaxPageEntries = 1024;
+constexpr Duration kCorruptValueRetryDelay = 100ms;
 // For the local entries, purges and discards that are appended without wait_for_space.
 constexpr uint64_t kUnreservedSpace = 32 * kSectorSize;
 
 }  // namespace
 
 MetadataStore::MetadataStore(const Environment& environment, Disk& disk, const DiskLayout& layout,
-                             std::function<void(const StoreKey&)> on_entry_lost)
+                             std::function<void(const StoreKey&, Version)> on_entry_lost)
     : environment_(environment),
       on_entry_lost_(std::move(on_entry_lost)),
       log_(environment, disk, layout),
@@ -26,7 +27,21 @@ Task<Status> MetadataStore::recover() {
   }));
   sector_log_.start_write_back();
   damage_end_ = log_.get_damage_end();
+  const uint64_t digest = index_.get_content_digest();
+  has_lost_records_ = damage_end_ != 0 && GYREFS_GUARD(index_digest) &&
+                      (digest == 0 || digest != log_.get_durable_index_digest());
+  log_.set_index_digest(digest);
   co_return Status();
+}
+
+void MetadataStore::append(const MetadataRecord& record) {
+  index_.apply(record, log_.append(record));
+  log_.set_index_digest(index_.get_content_digest());
+}
+
+void MetadataStore::discard_damage_before(uint64_t position) {
+  damage_end_ = std::max(damage_end_, position);
+  log_.get_progress_condition().notify_all();
 }
 
 // Leaves space for one batch of a client and one of the cleaner.
@@ -117,25 +132,38 @@ std::optional<std::string_view> MetadataStore::verify_value(const LiveRecord& re
         bytes->get_view().substr(location.get_position() - position, location.size);
     if (compute_crc32c(value.data(), value.size()) == record.entry.value_checksum) return value;
   }
-  // The space of a superseded record may have been reused during the read.
-  if (is_current(record)) {
-    environment_.count_event("probe_metadata_entry_corrupt");
-    environment_.logger.error("corrupt metadata record at log position {}", location.get_position());
-    damage_end_ = std::max(damage_end_, location.get_position());
-    index_.remove(record.key);
-    on_entry_lost_(record.key);
-  }
   return std::nullopt;
 }
 
+void MetadataStore::remove_corrupt_record(const LiveRecord& record) {
+  const uint64_t position = record.entry.location.get_position();
+  environment_.count_event("probe_metadata_entry_corrupt");
+  environment_.logger.error("corrupt metadata record at log position {}", position);
+  discard_damage_before(position);
+  index_.remove(record.key);
+  on_entry_lost_(record.key, record.entry.version);
+}
+
 Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
+  // The removal of a record cannot be undone, so a transient fault must not cause it.
+  constexpr int kMaxFailureCount = 3;
+  int failure_count = 0;
   while (const MetadataIndex::Entry* entry = index_.find(key)) {
     const LiveRecord record{key, *entry};
     const uint64_t position = record.entry.location.get_position();
     co_await log_.wait_until_durable(position);
     const Result<Buffer> bytes = co_await log_.read({position, position + record.entry.location.size});
     const std::optional<std::string_view> value = verify_value(record, bytes, position);
-    if (!value) continue;
+    if (!value) {
+      // The space of a superseded record may have been reused during the read.
+      if (!is_current(record)) continue;
+      if (++failure_count >= kMaxFailureCount) {
+        remove_corrupt_record(record);
+      } else {
+        co_await environment_.runtime.sleep_for(kCorruptValueRetryDelay);
+      }
+      continue;
+    }
     proto::StoreEntry result;
     key.encode(result);
     encode_version(record.entry.version, result);
@@ -180,7 +208,7 @@ bool MetadataStore::needs_cleaning() const {
 bool MetadataStore::needs_anchors() const {
   const uint64_t step = std::min(log_.get_capacity() / 8, 32 * kMiB);
   const uint64_t dead_size = get_first_live_position() - log_.get_tail();
-  const bool is_urgent = log_.get_end() - log_.get_tail() > get_used_limit() || log_.get_tail() < damage_end_;
+  const bool is_urgent = log_.get_end() - log_.get_tail() > get_used_limit() || is_discarding_damage();
   return dead_size >= (is_urgent ? 1 : step) || log_.get_durable_end() - log_.get_anchored_end() >= 2 * step;
 }
 
@@ -219,6 +247,8 @@ Task<> MetadataStore::relocate_oldest_batches() {
         log_.read({records.front().entry.location.get_position(), last.get_position() + last.size}));
   }
   const std::vector<Result<Buffer>> contents = co_await collect_all(environment_.runtime, std::move(reads));
+  // Each of these removes a corrupt record, or leaves an intact one for the next round.
+  std::vector<Task<std::optional<proto::StoreEntry>>> retries;
   for (size_t index = 0; index < batches.size(); ++index) {
     const uint64_t position = batches[index].front().entry.location.get_position();
     for (const LiveRecord& record : batches[index]) {
@@ -226,9 +256,12 @@ Task<> MetadataStore::relocate_oldest_batches() {
       if (const std::optional<std::string_view> value = verify_value(record, contents[index], position)) {
         append({.key = record.key, .version = record.entry.version, .value = *value});
         environment_.metrics.get_counter("metadata_relocated_bytes") += value->size();
+      } else {
+        retries.push_back(read(record.key));
       }
     }
   }
+  co_await collect_all(environment_.runtime, std::move(retries));
   co_await flush();
 }
 

@@ -14,12 +14,17 @@ class MetadataStore {
 
   // `on_entry_lost` is called after a corrupt entry has been removed from the index.
   MetadataStore(const Environment& environment, Disk& disk, const DiskLayout& layout,
-                std::function<void(const StoreKey&)> on_entry_lost);
+                std::function<void(const StoreKey&, Version)> on_entry_lost);
 
   Task<Status> recover();
+  // True if the damage that recover found has lost a live record, or has uncovered a superseded one.
+  bool has_lost_records() const { return has_lost_records_; }
   // Called once the damage that recover found is recorded, because the cleaner removes the evidence.
   void start_cleaner() { tasks_.spawn(run_cleaner()); }
-  const MetadataLog& get_log() const { return log_; }
+  // Makes the cleaner move the tail to `position` or beyond.
+  void discard_damage_before(uint64_t position);
+  bool is_discarding_damage() const { return log_.get_tail() < damage_end_; }
+  MetadataLog& get_log() { return log_; }
   MetadataIndex& get_index() { return index_; }
   SectorLog& get_sector_log() { return sector_log_; }
   // True if the caller may pass `size` bytes to SectorLog::write before its next suspension.
@@ -50,11 +55,12 @@ class MetadataStore {
     MetadataIndex::Entry entry;
   };
 
-  void append(const MetadataRecord& record) { index_.apply(record, log_.append(record)); }
+  void append(const MetadataRecord& record);
   bool is_current(const LiveRecord& record) const;
-  // Returns the value of `record` from `bytes`, which were read at `position`. Removes it if it is corrupt.
-  std::optional<std::string_view> verify_value(const LiveRecord& record, const Result<Buffer>& bytes,
-                                               uint64_t position);
+  // Returns the value of `record` from `bytes`, which were read at `position`, unless it is corrupt.
+  static std::optional<std::string_view> verify_value(const LiveRecord& record, const Result<Buffer>& bytes,
+                                                      uint64_t position);
+  void remove_corrupt_record(const LiveRecord& record);
 
   uint64_t get_live_limit() const;
   uint64_t get_used_limit() const;
@@ -66,12 +72,13 @@ class MetadataStore {
   Task<> run_cleaner();
 
   Environment environment_;
-  std::function<void(const StoreKey&)> on_entry_lost_;
+  std::function<void(const StoreKey&, Version)> on_entry_lost_;
   MetadataLog log_;
   MetadataIndex index_;
   SectorLog sector_log_;
   // The tail must pass this position, so that the next recovery does not find the same damage again.
   uint64_t damage_end_ = 0;
+  bool has_lost_records_ = false;
   TaskGroup tasks_;
 };
 

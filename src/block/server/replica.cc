@@ -20,9 +20,9 @@ Task<> Replica::load_state(uint64_t cluster_id) {
     state_.set_cluster_id(cluster_id);
     state_.set_integrity(store_.get_log().get_initial_integrity());
   }
-  if (is_stored != is_loaded || store_.get_log().get_damage_end() != 0) {
+  if (is_stored != is_loaded || store_.has_lost_records()) {
     // Lost tombstones may have uncovered deleted values, so the generation no longer holds.
-    mark_damaged();
+    set_integrity(proto::ReplicaState::DAMAGED);
     state_.set_generation(0);
   }
   state_.mutable_boot_numbers()->Resize(disks_.size(), 0);
@@ -39,8 +39,40 @@ void Replica::start_boot() {
   changed_.notify_all();
 }
 
+void Replica::set_integrity(Integrity integrity) {
+  state_.set_integrity(integrity);
+  state_.clear_lost_entries();
+}
+
+void Replica::record_lost_entry(const StoreKey& key, Version version) {
+  // The state is stored without a reservation of space.
+  constexpr int kMaxLostEntryCount = 32;
+  const bool is_loss_known =
+      state_.integrity() == proto::ReplicaState::COMPLETE || !state_.lost_entries().empty();
+  if (is_loss_known && state_.lost_entries_size() < kMaxLostEntryCount) {
+    state_.set_integrity(proto::ReplicaState::DAMAGED);
+    proto::StoreEntry& entry = *state_.add_lost_entries();
+    key.encode(entry);
+    encode_version(version, entry);
+  } else {
+    set_integrity(proto::ReplicaState::DAMAGED);
+  }
+  start_boot();
+}
+
+void Replica::check_lost_entries() {
+  const auto is_missing = [this](const proto::StoreEntry& entry) {
+    return store_.is_newer(StoreKey::decode(replica_set_, entry), decode_version(entry));
+  };
+  if (state_.lost_entries().empty() || std::ranges::any_of(state_.lost_entries(), is_missing)) return;
+  environment_.count_event("probe_lost_entries_restored");
+  set_integrity(proto::ReplicaState::COMPLETE);
+  // The peers that are catching up compare again only with a new boot.
+  start_boot();
+}
+
 void Replica::finish_catch_up() {
-  state_.set_integrity(proto::ReplicaState::COMPLETE);
+  set_integrity(proto::ReplicaState::COMPLETE);
   store_state();
   is_caught_up_ = true;
   changed_.notify_all();
@@ -111,6 +143,9 @@ void Replica::discard_entries() {
     environment_.logger.warn("replica set {}: this disk was rolled back to generation {}", replica_set_,
                              state_.generation());
     state_.set_integrity(proto::ReplicaState::EMPTY);
+    store_state();
+  } else if (!state_.lost_entries().empty()) {
+    set_integrity(proto::ReplicaState::DAMAGED);
     store_state();
   }
   store_.discard_set(replica_set_);

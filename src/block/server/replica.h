@@ -23,8 +23,11 @@ class Replica {
   void store_state();
   // Stops counting toward majorities, and takes a boot number above all known ones, which starts a catch-up.
   void start_boot();
-  // Records that acknowledged entries are lost. Followed by start_boot.
-  void mark_damaged() { state_.set_integrity(proto::ReplicaState::DAMAGED); }
+  // Records that an entry, which may have been acknowledged, is lost, and starts a boot.
+  void record_lost_entry(const StoreKey& key, Version version);
+  // If all lost entries are known, and peers have supplied them, makes the replica complete and starts a
+  // boot.
+  void check_lost_entries();
   void finish_catch_up();
   // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
   void record_loss();
@@ -61,6 +64,7 @@ class Replica {
   Condition& get_condition() { return changed_; }
 
  private:
+  void set_integrity(Integrity integrity);
   StoreKey get_state_key() const { return StoreKey::make(MetadataStore::kLocalSet, 0, 1, replica_set_); }
 
   Environment environment_;

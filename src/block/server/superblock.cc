@@ -6,6 +6,7 @@
 #include "block/placement.h"
 #include "block/server/block_server.h"
 #include "block/server/metadata_log.h"
+#include "block/server/monitored_disk.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -129,8 +130,12 @@ Task<Status> write_durably(Disk& disk, uint64_t offset, Buffer sector) {
   co_return co_await disk.sync();
 }
 
+Buffer encode_superblock(const Superblock& superblock) {
+  return make_checksummed_block(get_structure_bytes(superblock));
+}
+
 Task<Status> write_format(Runtime& runtime, Disk& disk, Superblock superblock, Integrity integrity) {
-  const Buffer sector = make_checksummed_block(get_structure_bytes(superblock));
+  const Buffer sector = encode_superblock(superblock);
   CO_RETURN_IF_ERROR(co_await write_durably(disk, DiskLayout::kBackupSuperblockOffset, sector));
   CO_RETURN_IF_ERROR(co_await MetadataLog::format(runtime, disk, integrity));
   co_return co_await write_durably(disk, DiskLayout::kSuperblockOffset, sector);
@@ -158,7 +163,10 @@ struct SuperblockCopies {
 };
 
 // Fails unless the disk is zeroed, or has a supported format version and the layout of `expected`.
-Task<Result<SuperblockCopies>> read_superblock(Runtime& runtime, Disk& disk, const Superblock& expected) {
+Task<Result<SuperblockCopies>> read_superblock(const Environment& environment, Disk& raw_disk,
+                                               const Superblock& expected) {
+  // An unreadable copy reads as zeros, so it is restored like a torn one.
+  MonitoredDisk disk(environment, raw_disk);
   CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await disk.read(0, DiskLayout::kLogOffset));
   SuperblockCopies copies{sectors.get_slice(DiskLayout::kSuperblockOffset, kSectorSize),
                           sectors.get_slice(DiskLayout::kBackupSuperblockOffset, kSectorSize)};
@@ -171,7 +179,7 @@ Task<Result<SuperblockCopies>> read_superblock(Runtime& runtime, Disk& disk, con
   copies.is_primary_valid = is_valid_superblock(copies.primary);
   if (!copies.is_primary_valid &&
       !(is_valid_superblock(copies.backup) && is_damaged_copy(copies.primary, copies.backup))) {
-    CO_ASSIGN_OR_RETURN(const bool is_zeroed, co_await is_disk_zeroed(runtime, disk));
+    CO_ASSIGN_OR_RETURN(const bool is_zeroed, co_await is_disk_zeroed(environment.runtime, disk));
     if (!is_zeroed) co_return make_error(EINVAL, "the disk holds foreign data: it has no GyreFS superblock");
     co_return copies;
   }
@@ -216,22 +224,20 @@ Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk
 Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk,
                                                   DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const Superblock expected, make_superblock(environment.config, disk, disk_id));
-  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies,
-                      co_await read_superblock(environment.runtime, disk, expected));
+  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies, co_await read_superblock(environment, disk, expected));
   co_return Duration(copies.stored ? copies.stored->lease_duration.value() : 0);
 }
 
 Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(Superblock superblock, make_superblock(environment.config, disk, disk_id));
   const DiskLayout layout(superblock.disk_size);
-  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies,
-                      co_await read_superblock(environment.runtime, disk, superblock));
+  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies, co_await read_superblock(environment, disk, superblock));
   if (!copies.stored) {
     environment.count_event("probe_disk_replaced");
     environment.logger.warn("disk {} is zeroed; formatting it as a replacement", disk_id);
     CO_RETURN_IF_ERROR(
         co_await write_format(environment.runtime, disk, superblock, proto::ReplicaState::EMPTY));
-    co_return DiskIdentity{0, layout};
+    co_return DiskIdentity{0, layout, encode_superblock(superblock)};
   }
 
   const Superblock& stored = *copies.stored;
@@ -246,9 +252,8 @@ Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk&
     environment.count_event("probe_superblock_restored");
   }
   superblock.cluster_id = stored.cluster_id;
-  CO_RETURN_IF_ERROR(
-      co_await update_superblock(disk, copies, make_checksummed_block(get_structure_bytes(superblock))));
-  co_return DiskIdentity{stored.cluster_id, layout};
+  CO_RETURN_IF_ERROR(co_await update_superblock(disk, copies, encode_superblock(superblock)));
+  co_return DiskIdentity{stored.cluster_id, layout, encode_superblock(superblock)};
 }
 
 }  // namespace gyrefs::block

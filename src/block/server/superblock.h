@@ -10,6 +10,8 @@ struct DiskIdentity {
   // Zero on a replacement disk.
   uint64_t cluster_id = 0;
   DiskLayout layout;
+  // The contents of both copies.
+  Buffer superblock;
 };
 
 // Checks the superblock against the configuration, except for lease_duration, and writes nothing. Returns 0

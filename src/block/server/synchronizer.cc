@@ -105,6 +105,7 @@ Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& rep
   }
   CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
   replica_.raise_generation(report.state().generation());
+  replica_.check_lost_entries();
   co_return Status();
 }
 
@@ -177,7 +178,7 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
 template <typename Reply, typename Request>
 Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request, Lane lane) {
   const rpc::Peer peer = get_disk_peer(environment_, replica_.get_disks()[slot]);
-  return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = kHangTimeout});
+  return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = kMaxDiskLatency});
 }
 
 Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t slot) {

@@ -20,7 +20,7 @@ constexpr size_t kMaxPendingReportCount = 4096;
 }  // namespace
 
 ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
-                           DiskHealth& health, LayoutCache& layouts)
+                           DiskObserver& health, LayoutCache& layouts)
     : environment_(environment),
       manager_(manager),
       blocks_(blocks),

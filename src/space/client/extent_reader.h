@@ -2,7 +2,7 @@
 
 #include "runtime/rate_limited_log.h"
 #include "space/client/layout_cache.h"
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 
 namespace gyrefs::space {
 
@@ -12,7 +12,7 @@ class ExtentReader {
   static constexpr uint64_t kMaxReadSize = 512 * kSectorPayloadSize;
 
   ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
-               DiskHealth& health, LayoutCache& layouts);
+               DiskObserver& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
   Task<Result<Buffer>> read_sectors(Extent extent);
@@ -28,7 +28,7 @@ class ExtentReader {
   Environment environment_;
   SpaceClient& manager_;
   block::BlockClient& blocks_;
-  DiskHealth& health_;
+  DiskObserver& health_;
   LayoutCache& layouts_;
   Semaphore bytes_in_flight_{64 * kMiB};
   std::set<Extent> pending_reports_;

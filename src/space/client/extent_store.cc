@@ -63,7 +63,7 @@ struct ExtentStore::Components {
   Environment environment;
   SpaceClient manager;
   block::BlockClient blocks;
-  DiskHealth health;
+  DiskObserver health;
   LayoutCache layouts;
   RegionPool pool;
   RegionReserver reserver;

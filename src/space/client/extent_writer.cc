@@ -36,7 +36,7 @@ std::vector<Extent> detach_extents(Pieces& pieces) {
 
 }  // namespace
 
-ExtentWriter::ExtentWriter(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
+ExtentWriter::ExtentWriter(const Environment& environment, block::BlockClient& blocks, DiskObserver& health,
                            RegionPool& pool, RegionReserver& reserver)
     : environment_(environment), blocks_(blocks), health_(health), pool_(pool), reserver_(reserver) {}
 

@@ -8,7 +8,7 @@ namespace gyrefs::space {
 // Splits a write into pieces, and encodes and sends them concurrently.
 class ExtentWriter {
  public:
-  ExtentWriter(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
+  ExtentWriter(const Environment& environment, block::BlockClient& blocks, DiskObserver& health,
                RegionPool& pool, RegionReserver& reserver);
 
   // See ExtentStore::write.
@@ -33,7 +33,7 @@ class ExtentWriter {
 
   Environment environment_;
   block::BlockClient& blocks_;
-  DiskHealth& health_;
+  DiskObserver& health_;
   RegionPool& pool_;
   RegionReserver& reserver_;
   Semaphore bytes_in_flight_{64 * kMiB};

@@ -4,7 +4,7 @@
 
 namespace gyrefs::space {
 
-HedgedRead::HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
+HedgedRead::HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskObserver& health,
                        RegionLayout layout, Range bytes, bool use_server_cache)
     : environment_(environment),
       blocks_(blocks),
@@ -62,8 +62,8 @@ void HedgedRead::order_shards() {
   for (const size_t index : candidates_)
     healthy[index] = !health_.should_avoid_reading(layout.shards[index].disk);
   std::ranges::sort(candidates_, {}, [&](size_t index) {
-    return std::tuple(healthy.test(index), !is_replicated && needed_.test(index),
-                      (index + rotation) % layout.shards.size());
+    return std::tuple(healthy.test(index), health_.get_health(layout.shards[index].disk) <= DiskHealth::kSlow,
+                      !is_replicated && needed_.test(index), (index + rotation) % layout.shards.size());
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 #include "space/row_codec.h"
 
 namespace gyrefs::space {
@@ -10,7 +10,7 @@ namespace gyrefs::space {
 class HedgedRead {
  public:
   // The bounds of `bytes` are multiples of kSectorPayloadSize.
-  HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskHealth& health,
+  HedgedRead(const Environment& environment, block::BlockClient& blocks, DiskObserver& health,
              RegionLayout layout, Range bytes, bool use_server_cache);
 
   Task<DecodedBytes> run();
@@ -25,7 +25,7 @@ class HedgedRead {
 
   Environment environment_;
   block::BlockClient& blocks_;
-  DiskHealth& health_;
+  DiskObserver& health_;
   RowBatch batch_;
   Range bytes_;
   bool use_server_cache_;

@@ -18,7 +18,7 @@ constexpr Duration kRefusalRetryDelay = 250ms;
 }  // namespace
 
 RegionReserver::RegionReserver(const Environment& environment, cluster::Membership& membership,
-                               SpaceClient& manager, DiskHealth& health, RegionPool& pool,
+                               SpaceClient& manager, DiskObserver& health, RegionPool& pool,
                                LayoutCache& layouts)
     : environment_(environment),
       membership_(membership),
@@ -133,10 +133,12 @@ Task<bool> RegionReserver::is_full_after_reclamation(uint64_t required_bytes) {
 
 Task<> RegionReserver::retire_regions_on_down_disks() {
   for (;;) {
+    const std::vector<cluster::DiskState> previous = membership_.get_view().disks;
     co_await membership_.get_view_condition().wait();
     const std::vector<cluster::DiskState>& disks = membership_.get_view().disks;
     for (DiskId disk = 0; disk < disks.size(); ++disk) {
-      if (!disks[disk].is_up) pool_.retire_regions_on(disk);
+      const bool has_degraded = disk < previous.size() && disks[disk].health > previous[disk].health;
+      if (has_degraded || !disks[disk].is_up()) pool_.retire_regions_on(disk);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 #include "space/client/layout_cache.h"
 #include "space/client/region_pool.h"
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 
 namespace gyrefs::space {
 
@@ -10,7 +10,7 @@ namespace gyrefs::space {
 class RegionReserver {
  public:
   RegionReserver(const Environment& environment, cluster::Membership& membership, SpaceClient& manager,
-                 DiskHealth& health, RegionPool& pool, LayoutCache& layouts);
+                 DiskObserver& health, RegionPool& pool, LayoutCache& layouts);
 
   // Succeeds once the pool has `minimum_bytes`; a reservation that this needs asks for `expected_bytes`.
   // Fails with ENOSPC as ExtentStore::write does.
@@ -41,7 +41,7 @@ class RegionReserver {
   Environment environment_;
   cluster::Membership& membership_;
   SpaceClient& manager_;
-  DiskHealth& health_;
+  DiskObserver& health_;
   RegionPool& pool_;
   LayoutCache& layouts_;
   std::shared_ptr<Reservation> reservation_;

@@ -8,7 +8,7 @@
 namespace gyrefs::space {
 
 RegionCopier::RegionCopier(const Environment& environment, const RegionTable& table,
-                           block::BlockClient& blocks, DiskHealth& health)
+                           block::BlockClient& blocks, DiskObserver& health)
     : environment_(environment), table_(table), blocks_(blocks), health_(health) {}
 
 Range RegionCopier::find_next_batch(const RegionLayout& target, uint64_t first_row) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 #include "space/server/region_table.h"
 
 namespace gyrefs::space {
@@ -9,7 +9,7 @@ namespace gyrefs::space {
 class RegionCopier {
  public:
   RegionCopier(const Environment& environment, const RegionTable& table, block::BlockClient& blocks,
-               DiskHealth& health);
+               DiskObserver& health);
 
   // Returns the first rows of `target` from `first_row` on that hold live bytes: one batch, or none.
   Range find_next_batch(const RegionLayout& target, uint64_t first_row) const;
@@ -28,7 +28,7 @@ class RegionCopier {
   Environment environment_;
   const RegionTable& table_;
   block::BlockClient& blocks_;
-  DiskHealth& health_;
+  DiskObserver& health_;
 };
 
 }  // namespace gyrefs::space

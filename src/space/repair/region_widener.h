@@ -53,7 +53,7 @@ class RegionWidener {
   RegionTable& table_;
   const RegionPlacement& placement_;
   block::BlockClient blocks_;
-  DiskHealth health_;
+  DiskObserver health_;
   RegionCopier copier_;
   // Only run_passes erases entries.
   std::map<RegionId, Candidate> candidates_;

@@ -5,8 +5,6 @@
 namespace gyrefs::space {
 namespace {
 
-// A disk that is down for less than this is probably restarting with its data.
-constexpr Duration kMoveDelay = 60s;
 constexpr Duration kMinPassInterval = 500ms;
 constexpr Duration kMaxPassInterval = 16s;
 constexpr Duration kCommitInterval = 1s;
@@ -83,7 +81,7 @@ Task<Result<proto::SpaceInspectDiskReply>> RepairService::handle_inspect_disk(
     const uint64_t size = region.get_live_rows().get_total_length() * kSectorSize;
     reply.set_is_drained(false);
     reply.set_used_bytes(reply.used_bytes() + size);
-    if (shard->verified_boot_id != view.disks[disk].boot_id)
+    if (!view.disks[disk].is_verified(shard->verified_boot_id))
       reply.set_unverified_bytes(reply.unverified_bytes() + size);
     if (!region.lost_bytes.is_empty()) reply.set_unrecoverable_bytes(reply.unrecoverable_bytes() + size);
     if (!region.is_open() && !placement_.place_shard(region.layout, shard - shards.begin(),
@@ -218,7 +216,7 @@ Task<> RepairService::repair_extent(Extent extent) {
 bool RepairService::is_degraded(const Region& region) const {
   return std::ranges::any_of(region.layout.shards, [&](const Shard& shard) {
     const cluster::DiskState& disk = membership_.get_view().disks[shard.disk];
-    return !disk.is_up || disk.boot_id != shard.verified_boot_id;
+    return !disk.is_up() || disk.needs_rebuild || !disk.is_verified(shard.verified_boot_id);
   });
 }
 
@@ -231,14 +229,14 @@ bool RepairService::uses_draining_disk(const RegionLayout& layout) const {
 }
 
 bool RepairService::should_move_shards_of(DiskId disk) const {
-  return is_draining(disk) || disk_watcher_.is_down_for(disk, kMoveDelay);
+  return is_draining(disk) || membership_.get_view().disks[disk].needs_rebuild;
 }
 
 ShardSet RepairService::get_restarted_shards(const RegionLayout& layout) const {
   ShardSet shards;
   for (size_t index = 0; const Shard& shard : layout.shards) {
     const cluster::DiskState& disk = membership_.get_view().disks[shard.disk];
-    shards[index++] = disk.is_up && disk.boot_id != shard.verified_boot_id;
+    shards[index++] = disk.is_up() && !disk.is_verified(shard.verified_boot_id);
   }
   return shards;
 }

@@ -64,7 +64,7 @@ Task<RepairResult> RowRepairer::repair_rows(RegionId id, Range rows, ShardSet su
 }
 
 Task<> RowRepairer::copy_rows(Shard source, Shard target, Range rows) {
-  if (!membership_.get_view().disks[source.disk].is_up) co_return;
+  if (!membership_.get_view().disks[source.disk].is_up()) co_return;
   Result<Buffer> data =
       co_await blocks_.read_sectors(source.disk, source.get_sectors(rows).begin, rows.get_length(), false);
   if (!data.ok()) co_return;
@@ -79,8 +79,10 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   const RegionLayout& layout = batch.layout;
   const uint64_t size = batch.rows.get_length() * kSectorSize * layout.shards.size();
   ShardSet up_shards;
+  ShardSet healthy_shards;
   for (size_t index = 0; const Shard& shard : layout.shards) {
-    up_shards[index++] = membership_.get_view().disks[shard.disk].is_up;
+    healthy_shards[index] = membership_.get_view().disks[shard.disk].health == DiskHealth::kHealthy;
+    up_shards[index++] = membership_.get_view().disks[shard.disk].is_up();
     if (GYREFS_GUARD(repair_pin)) table_.get_disk_space(shard.disk).pin(shard.get_sectors(batch.rows));
   }
   co_await read_shards(runtime, blocks_, batch, suspects & up_shards);
@@ -93,8 +95,12 @@ Task<> RowRepairer::repair_batch(RowBatch batch, ShardSet suspects, RepairResult
   ShardSet failed_shards;
   bool has_loss_changed = false;
   if (!std::ranges::all_of(invalid_rows, &RangeSet::is_empty) || has_lost_rows) {
-    co_await read_shards(runtime, blocks_, batch, ~suspects & up_shards);
-    const RebuiltRows rebuilt = co_await run_codec(runtime, size, [batch] { return rebuild_rows(batch); });
+    RebuiltRows rebuilt;
+    for (const ShardSet sources : {healthy_shards, up_shards & ~healthy_shards}) {
+      co_await read_shards(runtime, blocks_, batch, ~suspects & sources);
+      rebuilt = co_await run_codec(runtime, size, [batch] { return rebuild_rows(batch); });
+      if (rebuilt.unrecovered_rows.is_empty() || up_shards == healthy_shards) break;
+    }
     failed_shards = co_await write_rebuilt_rows(batch, rebuilt, result);
     result.unfinished_shards |= suspects & (rebuilt.unrecovered_rows.is_empty() ? failed_shards : suspects);
     has_loss_changed = update_lost_bytes(batch, rebuilt);

@@ -31,13 +31,12 @@ std::map<RegionId, RangeSet> group_by_region(
 
 ReservationService::ReservationService(const Environment& environment, cluster::Membership& membership,
                                        rpc::RpcServer& server, RegionTable& table,
-                                       const RegionPlacement& placement, const DiskWatcher& disk_watcher,
-                                       RegionWidener& widener)
+                                       const RegionPlacement& placement, RegionWidener& widener)
     : environment_(environment),
       membership_(membership),
       table_(table),
       placement_(placement),
-      disk_watcher_(disk_watcher),
+
       widener_(widener),
       reclamation_(environment, [this] { return reclaim_from_members(); }),
       service_(environment, server) {
@@ -66,7 +65,7 @@ proto::SpaceUsageReply ReservationService::compute_usage() const {
   // The space of a disk that stays down cannot be used, so it must not keep a writer from ENOSPC.
   if (placement_.has_enough_groups(placement_.get_usable_disks({}))) {
     for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
-      if (disk_watcher_.is_down_for(disk, 2 * environment_.config.lease_duration)) sector_counts[disk] = 0;
+      if (membership_.get_view().disks[disk].is_long_outage) sector_counts[disk] = 0;
     }
   }
   proto::SpaceUsageReply usage;

@@ -2,7 +2,6 @@
 
 #include "runtime/batcher.h"
 #include "space/repair/region_widener.h"
-#include "space/server/disk_watcher.h"
 
 namespace gyrefs::space {
 
@@ -10,8 +9,7 @@ namespace gyrefs::space {
 class ReservationService {
  public:
   ReservationService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
-                     RegionTable& table, const RegionPlacement& placement, const DiskWatcher& disk_watcher,
-                     RegionWidener& widener);
+                     RegionTable& table, const RegionPlacement& placement, RegionWidener& widener);
 
   proto::SpaceUsageReply compute_usage() const;
 
@@ -49,7 +47,7 @@ class ReservationService {
   cluster::Membership& membership_;
   RegionTable& table_;
   const RegionPlacement& placement_;
-  const DiskWatcher& disk_watcher_;
+
   RegionWidener& widener_;
   // Not durable: a request names the leader's incarnation, so no attempt reaches a successor.
   std::map<Incarnation, uint64_t> last_attempts_;

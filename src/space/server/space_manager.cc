@@ -15,7 +15,7 @@ struct SpaceManager::Components {
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
         widener(environment, membership, *table, placement),
-        reservations(environment, membership, server, *table, placement, disk_watcher, widener),
+        reservations(environment, membership, server, *table, placement, widener),
         repairs(environment, membership, server, *table, placement, disk_watcher),
         service(environment, server) {
     service.add_method(this, &Components::handle_lookup);
@@ -54,7 +54,7 @@ struct SpaceManager::Components {
     for (DiskId disk = 0; disk < membership.get_view().disks.size(); ++disk) {
       const DiskSpace& space = table->get_disk_space(disk);
       proto::SpaceDiskStatus& disk_status = *status.add_disks();
-      disk_status.set_is_up(membership.get_view().disks[disk].is_up);
+      disk_status.set_is_up(membership.get_view().disks[disk].is_up());
       disk_status.set_capacity_bytes(space.get_sector_count() * kSectorSize);
       disk_status.set_used_bytes((space.get_sector_count() - space.get_unoccupied_count()) * kSectorSize);
     }
@@ -74,10 +74,16 @@ struct SpaceManager::Components {
     if (!membership.has_lease()) return;
     const proto::SpaceStatusReply status = make_status();
     for (DiskId disk = 0; const proto::SpaceDiskStatus& disk_status : status.disks()) {
+      const cluster::DiskState& state = membership.get_view().disks[disk];
       const DiskEntry& entry = membership.get_view().disk_table.entries[disk++];
       if (entry.phase == DiskPhase::kRemoved) continue;
       const std::map<std::string, std::string> labels{{"disk", entry.name}};
       gauges.add("disk_up", disk_status.is_up(), labels);
+      for (size_t health = 0; health < kDiskHealthNames.size(); ++health) {
+        gauges.add("disk_state", health == static_cast<size_t>(state.health),
+                   {{"disk", entry.name}, {"state", kDiskHealthNames[health]}});
+      }
+      gauges.add("disk_needs_rebuild", state.needs_rebuild, labels);
       gauges.add("disk_capacity_bytes", disk_status.capacity_bytes(), labels);
       gauges.add("disk_used_bytes", disk_status.used_bytes(), labels);
     }

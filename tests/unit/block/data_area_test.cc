@@ -110,17 +110,21 @@ TEST_P(DataAreaTest, SmallCacheIsCoherentWithWrites) {
 }
 
 TEST_P(DataAreaTest, ReadErrorIsNotCached) {
+  ASSERT_OK(write(0, make_sectors('a')));
+  simulator_.run_for(1s);
   server_.disk.get_options().read_error_probability = 1;
-  EXPECT_ERROR(EIO, read(0));
-  server_.disk.get_options() = {};
-  EXPECT_OK(read(0));
+  simulator_.schedule_after(1s, [this] { server_.disk.get_options() = {}; });
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(read(0).value().data()[0], 'a');
 }
 
-TEST_P(DataAreaTest, FailsOnPausedServerAndHungDiskButNotOnSlowDisk) {
+TEST_P(DataAreaTest, FailsOnPausedServerAndUnavailableDiskButNotOnSlowDisk) {
   server_.disk.get_options() = {.minimum_latency = 15s, .maximum_latency = 15s};
   EXPECT_OK(write(0, make_sectors('a')));
-  server_.disk.get_options() = {.minimum_latency = 10min, .maximum_latency = 10min};
+  server_.disk.set_hung(true);
+  DiskDirectory& directory = simulator_.get_environment().disk_directory;
+  simulator_.schedule_after(5s, [&] { directory.set_unavailable_disks({0}); });
   EXPECT_ERROR(ETIMEDOUT, write(0, make_sectors('a')));
+  directory.set_unavailable_disks({});
   server_.process.pause();
   EXPECT_ERROR(ClusterError::kUnreachable, read(0));
 }

@@ -37,9 +37,10 @@ class StoreWorkload {
 
   Task<> run_boot(Environment environment) {
     MetadataStore store(environment, disk_, DiskLayout(disk_.get_size()),
-                        [](const StoreKey&) { ADD_FAILURE() << "an entry was lost"; });
+                        [](const StoreKey&, Version) { ADD_FAILURE() << "an entry was lost"; });
     CO_ASSERT_OK(co_await store.recover());
     EXPECT_EQ(store.get_log().get_damage_end(), 0);
+    EXPECT_EQ(store.get_log().get_durable_index_digest(), store.get_index().get_content_digest());
     store.start_cleaner();
     for (const uint64_t index : deleted_) EXPECT_TRUE(store.get_index().is_deleted(make_key(index)));
     for (const auto& [index, counter] : acknowledged_) {

@@ -73,7 +73,7 @@ class DiskTableTest : public ClusterScenario {
       if (process->get_host() == "node-0" || process->get_host() == "block-server-2") continue;
       get_network().partition(process->get_host(), "block-server-2");
     }
-    checker_.run_until([&] { return !checker_.get_view().disks[2].is_up; }, 10s);
+    checker_.run_until([&] { return !checker_.get_view().disks[2].is_up(); }, 10s);
     ASSERT_EQ(request_change(Change::REPLACE, make_moved_entry(2)), "");
   }
 
@@ -98,7 +98,7 @@ TEST_P(DiskTableTest, AddedDiskServesUntilItsRemoval) {
   const DiskEntry entry = make_added_entry();
   ASSERT_EQ(request_change(Change::ADD, entry), "");
   start_server(entry, kDiskCount);
-  EXPECT_TRUE(checker_.get_view().disks.at(kDiskCount).is_up);
+  EXPECT_TRUE(checker_.get_view().disks.at(kDiskCount).is_up());
   EXPECT_EQ(request_change(Change::DRAIN, entry), "");
   EXPECT_EQ(request_change(Change::REMOVE, entry, fetch_view().epoch), "");
   checker_.run_for(3s);
@@ -148,7 +148,7 @@ TEST_P(DiskTableTest, ReplacementStartsAfterTheLeaseOfAnIsolatedServer) {
   get_network().heal_all();
   checker_.run_for(20s);
   EXPECT_EQ(get_exit_message(), "running");
-  EXPECT_TRUE(checker_.get_view().disks[2].is_up);
+  EXPECT_TRUE(checker_.get_view().disks[2].is_up());
   EXPECT_EQ(get_error_code(read_with_config(simulator_.get_config(), 2)), ClusterError::kUnreachable);
 
   // The record and the votes now depend on the replacement.

@@ -53,8 +53,8 @@ TEST_F(LeaseTableTest, MemberThatNeverAppliesTheViewDoesNotBlockTheFence) {
 }
 
 TEST_F(LeaseTableTest, BlockServerGetsNoLeaseBeforeItHasAppliedTheFence) {
-  EXPECT_EQ(table_->renew_disk(0, 1, previous_epoch_), 0s);
-  EXPECT_GT(table_->renew_disk(0, 1, view_.epoch), 0s);
+  EXPECT_EQ(table_->renew_disk(0, {.boot_id = 1}, previous_epoch_), 0s);
+  EXPECT_GT(table_->renew_disk(0, {.boot_id = 1}, view_.epoch), 0s);
 }
 
 }  // namespace

@@ -35,10 +35,10 @@ TEST_P(MembershipTest, DeadBlockServerIsMarkedDownAndDoesNotDelayFencing) {
   const uint64_t boot_id = checker_.get_view().disks[1].boot_id;
   cluster_.get_node(0).get_process().crash();
   cluster_.get_block_server(1).crash(CrashKind::kPowerLoss);
-  EXPECT_LT(checker_.run_until([&] { return !checker_.get_view().disks[1].is_up; }, 60s), 3500ms);
+  EXPECT_LT(checker_.run_until([&] { return !checker_.get_view().disks[1].is_up(); }, 60s), 3500ms);
   EXPECT_LT(measure_time_to_fence(incarnation), 9s);
   cluster_.get_block_server(1).restart();
-  EXPECT_LT(checker_.run_until([&] { return checker_.get_view().disks[1].is_up; }, 60s), 1s);
+  EXPECT_LT(checker_.run_until([&] { return checker_.get_view().disks[1].is_up(); }, 60s), 1s);
   EXPECT_NE(checker_.get_view().disks[1].boot_id, boot_id);
 }
 

@@ -7,7 +7,10 @@ namespace gyrefs::cluster {
 namespace {
 
 ClusterView make_view() {
-  ClusterView view{.epoch = 7, .leader = 1, .next_incarnation = 5, .disks = {{true, 11}, {false, 12}}};
+  ClusterView view{.epoch = 7,
+                   .leader = 1,
+                   .next_incarnation = 5,
+                   .disks = {{DiskHealth::kSlow, 11, false, true, 5, 21}, {DiskHealth::kHung, 12, true}}};
   view.members[1] = {"manager-0", MemberRole::kManager, {"a", 1}, MemberState::kActive, 21};
   view.members[2] = {"manager-1", MemberRole::kManager, {"b", 2}, MemberState::kActive, 22};
   view.members[4] = {"node-0", MemberRole::kNode, {"c", 3}, MemberState::kRecovered, 23};

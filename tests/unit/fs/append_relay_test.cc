@@ -41,7 +41,12 @@ TEST_F(AppendRelayTest, RelayedAppendReturnsItsOffset) {
 TEST_F(AppendRelayTest, BitFlipsChangeNoRelayedAppend) {
   std::string expected = contents_;
   simulator_.get_network().get_options().bit_flip_probability = 0.02;
-  for (int index = 0; index < 200; ++index) {
+  // How many appends take the relay depends on when it fails.
+  const auto has_coverage = [&] {
+    return simulator_.get_counter_total("relayed_append_count") > 20 &&
+           simulator_.get_counter_total("probe_append_relay_failed") > 0;
+  };
+  for (int index = 0; index < 200 || (index < 1000 && !has_coverage()); ++index) {
     const std::string record = std::to_string(index) + std::string(1000, 'r');
     const auto offset = start_append(sender_, record);
     wait_until([&] { return offset->has_value(); });
@@ -51,8 +56,7 @@ TEST_F(AppendRelayTest, BitFlipsChangeNoRelayedAppend) {
     simulator_.run_for(200ms);
   }
   simulator_.get_network().get_options() = {};
-  EXPECT_GT(simulator_.get_counter_total("relayed_append_count"), 20);
-  EXPECT_GT(simulator_.get_counter_total("probe_append_relay_failed"), 0);
+  EXPECT_TRUE(has_coverage());
   EXPECT_TRUE(relay_.read_file(inode_) == expected);
 }
 

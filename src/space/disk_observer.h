@@ -7,10 +7,13 @@
 
 namespace gyrefs::space {
 
-// This node's own observations of the disks, which precede those in the cluster view.
-class DiskHealth {
+// The health of the disks for this node: the state in the view, lowered for a few seconds by what the node's
+// own calls show. They show it sooner, and they include the network path.
+class DiskObserver {
  public:
-  DiskHealth(const Environment& environment, cluster::Membership& membership, block::BlockClient& blocks);
+  DiskObserver(const Environment& environment, cluster::Membership& membership, block::BlockClient& blocks);
+
+  DiskHealth get_health(DiskId disk) const;
 
   // The disk counts as failed until shortly after this node's writes to it have drained.
   void record_write_failure(DiskId disk);
@@ -21,6 +24,7 @@ class DiskHealth {
   // Returns false if `disk` is slow already.
   bool mark_slow(DiskId disk);
   std::vector<DiskId> get_failed_disks() const;
+  // The disks in service that new regions should not use.
   std::vector<DiskId> get_slow_disks() const;
 
   // A read of `disk` failed, or reconstruction overtook it.

@@ -1,4 +1,4 @@
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 
 namespace gyrefs::space {
 namespace {
@@ -13,15 +13,24 @@ constexpr Duration kMaxHedgeDelay = 1s;
 
 }  // namespace
 
-DiskHealth::DiskHealth(const Environment& environment, cluster::Membership& membership,
-                       block::BlockClient& blocks)
+DiskObserver::DiskObserver(const Environment& environment, cluster::Membership& membership,
+                           block::BlockClient& blocks)
     : environment_(environment), membership_(membership), blocks_(blocks), tasks_(environment.tasks) {}
 
-void DiskHealth::record_write_failure(DiskId disk) {
+DiskHealth DiskObserver::get_health(DiskId disk) const {
+  const std::vector<cluster::DiskState>& states = membership_.get_view().disks;
+  const Observations observations = get_observations(disk);
+  if (disk >= states.size() || observations.has_failed) return DiskHealth::kDown;
+  const bool is_slow =
+      states[disk].needs_rebuild || environment_.runtime.get_time() < observations.slow_until;
+  return std::max(states[disk].health, is_slow ? DiskHealth::kSlow : DiskHealth::kHealthy);
+}
+
+void DiskObserver::record_write_failure(DiskId disk) {
   if (!std::exchange(disks_[disk].has_failed, true)) tasks_.spawn(clear_failure_after_drain(disk));
 }
 
-bool DiskHealth::record_write_latency(DiskId disk, bool is_outlier) {
+bool DiskObserver::record_write_latency(DiskId disk, bool is_outlier) {
   uint32_t& score = disks_[disk].outlier_score;
   if (!is_outlier) {
     if (score > 0) --score;
@@ -32,7 +41,7 @@ bool DiskHealth::record_write_latency(DiskId disk, bool is_outlier) {
   return mark_slow(disk);
 }
 
-bool DiskHealth::mark_slow(DiskId disk) {
+bool DiskObserver::mark_slow(DiskId disk) {
   const TimePoint now = environment_.runtime.get_time();
   if (now < disks_[disk].slow_until) return false;
   disks_[disk].slow_until = now + kSlowDiskDuration;
@@ -40,7 +49,7 @@ bool DiskHealth::mark_slow(DiskId disk) {
   return true;
 }
 
-std::vector<DiskId> DiskHealth::get_failed_disks() const {
+std::vector<DiskId> DiskObserver::get_failed_disks() const {
   std::vector<DiskId> disks;
   for (const auto& [disk, observations] : disks_) {
     if (observations.has_failed) disks.push_back(disk);
@@ -48,39 +57,37 @@ std::vector<DiskId> DiskHealth::get_failed_disks() const {
   return disks;
 }
 
-std::vector<DiskId> DiskHealth::get_slow_disks() const {
+std::vector<DiskId> DiskObserver::get_slow_disks() const {
   std::vector<DiskId> disks;
-  for (const auto& [disk, observations] : disks_) {
-    if (environment_.runtime.get_time() < observations.slow_until) disks.push_back(disk);
+  for (DiskId disk = 0; disk < membership_.get_view().disks.size(); ++disk) {
+    if (get_health(disk) == DiskHealth::kSlow) disks.push_back(disk);
   }
   return disks;
 }
 
-void DiskHealth::record_read_failure(DiskId disk) {
+void DiskObserver::record_read_failure(DiskId disk) {
   disks_[disk].unreadable_until = environment_.runtime.get_time() + kReadAvoidanceDuration;
 }
 
-void DiskHealth::record_read_latency(Duration latency) {
+void DiskObserver::record_read_latency(Duration latency) {
   mean_read_latency_ += (latency - mean_read_latency_) / 16;
 }
 
-bool DiskHealth::should_avoid_reading(DiskId disk) const {
-  const std::vector<cluster::DiskState>& states = membership_.get_view().disks;
-  const Observations observations = get_observations(disk);
-  return disk >= states.size() || !states[disk].is_up || observations.has_failed ||
-         environment_.runtime.get_time() < std::max(observations.unreadable_until, observations.slow_until);
+bool DiskObserver::should_avoid_reading(DiskId disk) const {
+  return get_health(disk) != DiskHealth::kHealthy ||
+         environment_.runtime.get_time() < get_observations(disk).unreadable_until;
 }
 
-Duration DiskHealth::get_hedge_delay() const {
+Duration DiskObserver::get_hedge_delay() const {
   return std::clamp(4 * mean_read_latency_, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
-DiskHealth::Observations DiskHealth::get_observations(DiskId disk) const {
+DiskObserver::Observations DiskObserver::get_observations(DiskId disk) const {
   const auto entry = disks_.find(disk);
   return entry == disks_.end() ? Observations() : entry->second;
 }
 
-Task<> DiskHealth::clear_failure_after_drain(DiskId disk) {
+Task<> DiskObserver::clear_failure_after_drain(DiskId disk) {
   co_await blocks_.drain_writes(disk);
   co_await environment_.runtime.sleep_for(kWriteRetryDelay);
   disks_[disk].has_failed = false;

@@ -1,0 +1,87 @@
+// Mounts a FUSE file over a disk file, and passes its I/O through with the faults in a shared control file.
+// Usage: faulty_disk DISK_PATH CONTROL_PATH
+#define FUSE_USE_VERSION 35
+#include <errno.h>
+#include <fcntl.h>
+#include <fuse.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { kSectorSize = 4096, kMaxUnreadableSectorCount = 64, kPollIntervalMs = 10 };
+
+// faulty_disk.py declares the same structure.
+static struct Faults {
+  // A reduction also ends the waits that are in progress.
+  _Atomic int64_t latency_ms;
+  _Atomic int64_t fails_all_reads;
+  _Atomic int64_t failed_read_count;
+  // Reads of these sectors fail until they are written. An unused element is negative.
+  _Atomic int64_t unreadable_sectors[kMaxUnreadableSectorCount];
+}* faults;
+
+static int disk_file;
+
+static void wait_for_latency(void) {
+  for (int64_t waited_ms = 0; waited_ms < faults->latency_ms; waited_ms += kPollIntervalMs)
+    usleep(kPollIntervalMs * 1000);
+}
+
+static bool contains_sector(off_t offset, size_t size, int64_t sector) {
+  return sector * kSectorSize >= offset && sector * kSectorSize < offset + (off_t)size;
+}
+
+static int convert_result(ssize_t result) { return result < 0 ? -errno : (int)result; }
+
+static int get_attributes(const char* path, struct stat* attributes, struct fuse_file_info* file) {
+  return convert_result(fstat(disk_file, attributes));
+}
+
+static int open_disk(const char* path, struct fuse_file_info* file) {
+  file->direct_io = 1;
+  return 0;
+}
+
+static int read_disk(const char* path, char* data, size_t size, off_t offset, struct fuse_file_info* file) {
+  wait_for_latency();
+  bool has_failed = faults->fails_all_reads;
+  for (int index = 0; index < kMaxUnreadableSectorCount; ++index)
+    has_failed |= contains_sector(offset, size, faults->unreadable_sectors[index]);
+  if (!has_failed) return convert_result(pread(disk_file, data, size, offset));
+  ++faults->failed_read_count;
+  return -EIO;
+}
+
+static int write_disk(const char* path, const char* data, size_t size, off_t offset,
+                      struct fuse_file_info* file) {
+  wait_for_latency();
+  const int result = convert_result(pwrite(disk_file, data, size, offset));
+  for (int index = 0; index < kMaxUnreadableSectorCount; ++index) {
+    if (contains_sector(offset, size, faults->unreadable_sectors[index])) faults->unreadable_sectors[index] = -1;
+  }
+  return result;
+}
+
+static int sync_disk(const char* path, int is_data_only, struct fuse_file_info* file) {
+  wait_for_latency();
+  return 0;
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    fputs("Usage: faulty_disk DISK_PATH CONTROL_PATH\n", stderr);
+    return 2;
+  }
+  disk_file = open(arguments[1], O_RDWR);
+  faults = mmap(NULL, sizeof *faults, PROT_READ | PROT_WRITE, MAP_SHARED, open(arguments[2], O_RDWR), 0);
+  if (disk_file < 0 || faults == MAP_FAILED) {
+    perror("cannot open DISK_PATH or CONTROL_PATH");
+    return 1;
+  }
+  const struct fuse_operations operations = {
+      .getattr = get_attributes, .open = open_disk, .read = read_disk, .write = write_disk, .fsync = sync_disk};
+  char* fuse_arguments[] = {arguments[0], "-f", "-omax_threads=256", arguments[1]};
+  return fuse_main(4, fuse_arguments, &operations, NULL);
+}
