@@ -4,9 +4,11 @@
 
 namespace gyrefs::space {
 
-ShardTotals RegionCounters::get_unverified_totals(DiskId disk, uint64_t boot_id) const {
+ShardTotals RegionCounters::get_unverified_totals(DiskId disk, const std::set<uint64_t>& verified_ids) const {
   ShardTotals totals = disk_totals_[disk];
-  if (const auto verified = boot_totals_.find({disk, boot_id}); verified != boot_totals_.end()) {
+  for (const uint64_t id : verified_ids) {
+    const auto verified = boot_totals_.find({disk, id});
+    if (verified == boot_totals_.end()) continue;
     totals.shard_count -= verified->second.shard_count;
     totals.sector_count -= verified->second.sector_count;
   }

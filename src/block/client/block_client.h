@@ -76,7 +76,7 @@ class BlockClient {
   Task<Status> change_shards(DiskId disk, uint64_t sequence, std::vector<ShardRows> shards);
   template <typename Reply>
   Task<Result<Reply>> fail_when_hung(DiskId disk);
-  // Returns an error once the block server reports that its disk hangs.
+  // Returns an error once the DiskDirectory shows `disk` out of service.
   Task<Status> wait_until_hung(DiskId disk);
 
   Environment environment_;

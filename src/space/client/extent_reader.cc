@@ -40,7 +40,7 @@ bool stores_extent(const RegionLayout& layout, const Extent& extent) {
 }  // namespace
 
 ExtentReader::ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
-                           DiskHealth& health, LayoutCache& layouts)
+                           DiskObserver& health, LayoutCache& layouts)
     : environment_(environment),
       manager_(manager),
       blocks_(blocks),

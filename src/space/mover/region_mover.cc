@@ -37,6 +37,7 @@ Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_n
   for (size_t index = 0; index < step.target.shards.size(); ++index) {
     step.shards[index] = move->is_new_shard(step.target.shards[index]);
   }
+  environment_.count_event("probe_space_move_started");
   bool is_copied = (co_await allocator_.allocate_target(*move)).ok();
   if (is_copied) {
     const RepairResult result = co_await run_job({region, step, move->get_rows(), 0, true});
@@ -96,7 +97,7 @@ Task<> RegionMover::run_step(Job& job, Range rows) {
     // Another executor cannot read a disk that is down either, or recover a lost row.
     ShardSet failed_shards = outcome->failed_shards & step.shards;
     for (size_t index = 0; const Shard& shard : step.target.shards) {
-      if (!membership_.get_view().disks[shard.disk].is_up) failed_shards.reset(index);
+      if (!membership_.get_view().disks[shard.disk].is_up()) failed_shards.reset(index);
       ++index;
     }
     if (failed_shards.none() && outcome->unrecovered_rows == outcome->lost_rows) break;
@@ -143,7 +144,7 @@ bool RegionMover::is_target_intact(const RegionLayout& target, ShardSet shards) 
   for (size_t index = 0; const Shard& shard : target.shards) {
     if (!shards[index++]) continue;
     const cluster::DiskState& state = view.disks[shard.disk];
-    if (!state.is_up || state.boot_id != shard.verified_boot_id ||
+    if (!state.is_up() || state.boot_id != shard.verified_boot_id ||
         view.disk_table.entries[shard.disk].phase != DiskPhase::kActive) {
       return false;
     }

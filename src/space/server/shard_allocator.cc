@@ -70,7 +70,7 @@ Task<> ShardAllocator::allocate_queued_regions(DiskId disk) {
       for (size_t index = 0; index < count; ++index) add_live_shard(*queue[index], disk, shards);
       return shards;
     };
-    if (view_.disks[disk].is_up && (co_await allocate_on_disk(disk, std::move(list_shards))).ok()) {
+    if (view_.disks[disk].is_up() && (co_await allocate_on_disk(disk, std::move(list_shards))).ok()) {
       queue.erase(queue.begin(), queue.begin() + count);
       backoff.reset();
     } else {

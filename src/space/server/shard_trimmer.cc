@@ -48,7 +48,7 @@ Task<> ShardTrimmer::run_background_flushes() {
     for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
       if (!may_have_trims(disk)) continue;
       has_trims = true;
-      if (disks_[disk].mutex.is_idle() && (view_.disks[disk].is_up || is_removed(disk))) {
+      if (disks_[disk].mutex.is_idle() && (view_.disks[disk].is_up() || is_removed(disk))) {
         tasks_.spawn(flush_in_background(disk));
       }
     }

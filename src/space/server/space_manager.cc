@@ -17,7 +17,7 @@ struct SpaceManager::Components {
         disk_watcher(environment, membership),
         allocator(environment, membership, *table),
         mover(environment, membership, server, *table, placement, allocator, disk_watcher),
-        usage(environment, membership, server, *table, placement, disk_watcher),
+        usage(environment, membership, server, *table, placement),
         reservations(environment, membership, server, *table, placement, allocator, mover),
         releases(environment, membership, server, *table, usage),
         reclamation(environment, membership, server, *table, placement, usage, releases),
@@ -38,7 +38,7 @@ struct SpaceManager::Components {
     proto::SpaceStatusReply status;
     for (DiskId disk = 0; disk < membership.get_view().disks.size(); ++disk) {
       proto::SpaceDiskStatus& disk_status = *status.add_disks();
-      disk_status.set_is_up(membership.get_view().disks[disk].is_up);
+      disk_status.set_is_up(membership.get_view().disks[disk].is_up());
       disk_status.set_capacity_bytes(table->get_capacity_sectors(disk) * kSectorSize);
       disk_status.set_used_bytes(table->get_disk_totals(disk).sector_count * kSectorSize);
     }
@@ -54,10 +54,16 @@ struct SpaceManager::Components {
     if (!membership.has_lease()) return;
     const proto::SpaceStatusReply status = make_status();
     for (DiskId disk = 0; const proto::SpaceDiskStatus& disk_status : status.disks()) {
+      const cluster::DiskState& state = membership.get_view().disks[disk];
       const DiskEntry& entry = membership.get_view().disk_table.entries[disk++];
       if (entry.phase == DiskPhase::kRemoved) continue;
       const std::map<std::string, std::string> labels{{"disk", entry.name}};
       gauges.add("disk_up", disk_status.is_up(), labels);
+      for (size_t health = 0; health < kDiskHealthNames.size(); ++health) {
+        gauges.add("disk_state", health == static_cast<size_t>(state.health),
+                   {{"disk", entry.name}, {"state", kDiskHealthNames[health]}});
+      }
+      gauges.add("disk_needs_rebuild", state.needs_rebuild, labels);
       gauges.add("disk_capacity_bytes", disk_status.capacity_bytes(), labels);
       gauges.add("disk_used_bytes", disk_status.used_bytes(), labels);
     }

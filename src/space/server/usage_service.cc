@@ -3,13 +3,11 @@
 namespace gyrefs::space {
 
 UsageService::UsageService(const Environment& environment, cluster::Membership& membership,
-                           rpc::RpcServer& server, RegionTable& table, const RegionPlacement& placement,
-                           const DiskWatcher& disk_watcher)
+                           rpc::RpcServer& server, RegionTable& table, const RegionPlacement& placement)
     : environment_(environment),
       view_(membership.get_view()),
       table_(table),
       placement_(placement),
-      disk_watcher_(disk_watcher),
       service_(environment, server) {
   service_.add_method(this, &UsageService::handle_progress);
   service_.add_method(this, &UsageService::handle_usage);
@@ -29,7 +27,7 @@ proto::SpaceUsageReply UsageService::compute_usage() const {
   // The space of a disk that stays down cannot be used, so it must not keep a writer from ENOSPC.
   if (placement_.has_enough_groups(placement_.get_usable_disks({}))) {
     for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
-      if (disk_watcher_.is_down_for(disk, 2 * environment_.config.lease_duration)) sector_counts[disk] = 0;
+      if (view_.disks[disk].is_long_outage) sector_counts[disk] = 0;
     }
   }
   proto::SpaceUsageReply usage;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "space/region_placement.h"
-#include "space/server/disk_watcher.h"
 
 namespace gyrefs::space {
 
@@ -9,7 +8,7 @@ namespace gyrefs::space {
 class UsageService {
  public:
   UsageService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
-               RegionTable& table, const RegionPlacement& placement, const DiskWatcher& disk_watcher);
+               RegionTable& table, const RegionPlacement& placement);
 
   proto::SpaceUsageReply compute_usage() const;
   // The owner of `region` has returned its unused rows, and may have closed it.
@@ -26,7 +25,6 @@ class UsageService {
   const cluster::ClusterView& view_;
   RegionTable& table_;
   const RegionPlacement& placement_;
-  const DiskWatcher& disk_watcher_;
   // The rows of each open region that its owner last reported as allocated.
   std::map<RegionId, uint64_t> used_row_counts_;
   rpc::RpcService service_;

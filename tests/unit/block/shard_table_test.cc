@@ -53,6 +53,15 @@ class ShardTableTest : public testing::TestWithParam<uint64_t> {
     }
     return shards;
   }
+  Task<> allocate_behind_other_commits(ShardId id) {
+    co_await simulator_.sleep_for(10ms);
+    TaskGroup writes(simulator_.get_driver());
+    for (uint64_t index = 0; index < 2; ++index) {
+      writes.spawn(cluster_.clients.blocks.write(make_object_key(1, index), {1, id.region}, std::string(kKiB, 'v')));
+    }
+    const std::vector shards{make_shard_rows(id, {{0, 1}})};
+    (co_await client_.allocate_shards(0, id.region, shards)).IgnoreError();
+  }
   void restart_server() {
     cluster_.restart_all();
     simulator_.run(cluster_.wait_until_caught_up());
@@ -112,23 +121,12 @@ TEST_P(ShardTableTest, RefusesAWriteToRowsThatAreNotAllocated) {
 }
 
 TEST_P(ShardTableTest, WriteWaitsForItsAllocationAndForItsDurability) {
-  for (uint64_t region = 1; region <= 40; ++region) {
+  server_.disk.get_options().maximum_latency = 20ms;
+  for (uint64_t region = 1; region <= 100; ++region) {
     const ShardId id{region, 1};
-    simulator_.run([&]() -> Task<> {
-      std::optional<Status> allocation;
-      TaskGroup group(simulator_.get_driver());
-      // The large value makes the commit of the allocation wait for earlier ones.
-      group.spawn([](ShardTableTest& test, ShardId id, std::optional<Status>& status) -> Task<> {
-        co_await test.simulator_.sleep_for(10ms);
-        TaskGroup writes(test.simulator_.get_driver());
-        for (uint64_t index = 0; index < 4; ++index) {
-          writes.spawn(test.cluster_.clients.blocks.write(make_object_key(1, index), {1, id.region}, std::string(300 * kKiB, 'v')));
-        }
-        status = co_await test.client_.allocate_shards(0, id.region, {make_shard_rows(id, {{0, 1}})});
-      }(*this, id, allocation));
-      EXPECT_OK(co_await client_.write_rows(0, id, 0, make_filled_rows("a")));
-      server_.process.crash(CrashKind::kPowerLoss);
-    });
+    TaskGroup group(simulator_.get_driver());
+    group.spawn(allocate_behind_other_commits(id));
+    ASSERT_OK(write_rows(id, 0, "a"));
     restart_server();
     ASSERT_EQ(read_fills(id, {0, 1}), "a");
   }
