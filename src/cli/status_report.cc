@@ -39,7 +39,7 @@ class StatusCollector {
                {"members", Json::array()},
                {"capacity", nullptr},
                {"repair", nullptr},
-{"rebalance", nullptr}};
+               {"rebalance", nullptr}};
     if (membership_.ok()) {
       add_members();
       add_space();

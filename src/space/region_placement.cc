@@ -127,7 +127,8 @@ std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, si
   }
   const std::vector<DiskId> candidates = rank_disks(disks);
   if (candidates.empty()) return std::nullopt;
-  return make_shard(std::ranges::min(candidates, {}, [this](DiskId disk) { return view_.disks[disk].health; }));
+  return make_shard(
+      std::ranges::min(candidates, {}, [this](DiskId disk) { return view_.disks[disk].health; }));
 }
 
 std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {

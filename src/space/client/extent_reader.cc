@@ -19,7 +19,8 @@ constexpr size_t kMaxPendingReportCount = 4096;
 
 // Returns the packed offsets of the payloads `bytes`, within the rows of `extent`. Other rows may be freed.
 Range get_packed_bytes(const RegionLayout& layout, const Extent& extent, Range bytes) {
-  const Range rows = GYREFS_GUARD(packed_rows) ? layout.get_rows(get_byte_range(extent)) : Range{0, layout.row_count};
+  const Range rows =
+      GYREFS_GUARD(packed_rows) ? layout.get_rows(get_byte_range(extent)) : Range{0, layout.row_count};
   return layout.packing->pack(bytes).intersect(layout.remove_packing().get_bytes(rows));
 }
 
@@ -62,7 +63,8 @@ Task<DecodedBytes> ExtentReader::read_layout(const RegionLayout& layout, const E
   result.data = result.data.get_slice(packed_bytes.begin - stored_bytes.begin, packed_bytes.get_length());
   if (result.data.size() == bytes.get_length()) co_return result;
   const Buffer unpacked = Buffer::allocate_zeroed(bytes.get_length());
-  for (const uint8_t* input = result.data.data(); const Range& range : layout.packing->get_ranges(layout.packing->unpack(packed_bytes))) {
+  for (const uint8_t* input = result.data.data();
+       const Range& range : layout.packing->get_ranges(layout.packing->unpack(packed_bytes))) {
     std::copy_n(input, range.get_length(), unpacked.data() + (range.begin - bytes.begin));
     input += range.get_length();
   }

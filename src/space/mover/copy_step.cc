@@ -18,7 +18,8 @@ proto::SpaceCopyRequest encode_copy_step(const CopyStep& step) {
 Result<CopyStep> decode_copy_step(const proto::SpaceCopyRequest& request) {
   CopyStep step{.shards = request.shards(),
                 .rows = block::decode_ranges(request.row_bounds()),
-                .readable_shards = request.readable_shards(), .slow_shards = request.slow_shards()};
+                .readable_shards = request.readable_shards(),
+                .slow_shards = request.slow_shards()};
   ASSIGN_OR_RETURN(step.source, decode_layout(request.source()));
   ASSIGN_OR_RETURN(step.target, decode_layout(request.target()));
   const bool are_layouts_compatible = step.changes_encoding()

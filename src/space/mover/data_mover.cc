@@ -40,8 +40,10 @@ void DataMover::fill_status(proto::SpaceStatusReply& status) const {
   const TableTotals& totals = context_.table.get_totals();
   status.set_degraded_region_count(std::min(shard_count, totals.region_count));
   const uint64_t parity_count = context_.environment.config.fault_tolerance;
-  const uint64_t data_shard_count = std::max<uint64_t>(context_.placement.get_full_stripe_width(), parity_count + 1) - parity_count;
-  status.set_repair_backlog_bytes(std::min(degraded_bytes * data_shard_count, totals.live_bytes) + scrubber_.count_reported_bytes());
+  const uint64_t data_shard_count =
+      std::max<uint64_t>(context_.placement.get_full_stripe_width(), parity_count + 1) - parity_count;
+  status.set_repair_backlog_bytes(std::min(degraded_bytes * data_shard_count, totals.live_bytes) +
+                                  scrubber_.count_reported_bytes());
   status.set_repair_remaining_seconds(rebuilds_.estimate_remaining_seconds(degraded_bytes));
   const uint64_t imbalance_bytes = rebalancer_.count_backlog_bytes();
   status.set_rebalance_backlog_bytes(draining_bytes + imbalance_bytes);
@@ -74,8 +76,7 @@ Task<Result<proto::SpaceInspectDiskReply>> DataMover::handle_inspect_disk(
   reply.set_view_epoch(view.epoch);
   reply.set_is_drained(context_.is_draining(disk) && totals.shard_count == 0);
   reply.set_used_bytes(totals.sector_count * kSectorSize);
-  reply.set_unverified_bytes(table.get_unverified_totals(disk).sector_count *
-                             kSectorSize);
+  reply.set_unverified_bytes(table.get_unverified_totals(disk).sector_count * kSectorSize);
   reply.set_unrecoverable_bytes(unrecoverable_count * kSectorSize);
   reply.set_unmovable_bytes(unmovable_count * kSectorSize);
   CO_RETURN_IF_ERROR(co_await table.commit());

@@ -23,7 +23,8 @@ Task<RegionHandle> MoverContext::find_region(RegionId id) const {
 Task<bool> MoverContext::move_shard(RegionHandle region, size_t shard_index, DiskMask disks) const {
   if (region->is_deleted || region->is_open() || region->is_moving) co_return false;
   RegionLayout target = region->layout;
-  const std::optional<Shard> shard = placement.place_shard(target, shard_index, region->live_row_count, disks);
+  const std::optional<Shard> shard =
+      placement.place_shard(target, shard_index, region->live_row_count, disks);
   if (!shard) co_return false;
   target.shards[shard_index] = *shard;
   const bool is_moved =

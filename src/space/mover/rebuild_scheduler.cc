@@ -25,7 +25,7 @@ RebuildScheduler::RebuildScheduler(const MoverContext& context)
 ShardTotals RebuildScheduler::get_degraded_totals(DiskId disk) const {
   const cluster::DiskState& state = context_.get_view().disks[disk];
   return state.is_up() && !state.needs_rebuild ? context_.table.get_unverified_totals(disk)
-                     : context_.table.get_disk_totals(disk);
+                                               : context_.table.get_disk_totals(disk);
 }
 
 Task<> RebuildScheduler::run_passes() {

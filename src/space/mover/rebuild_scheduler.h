@@ -13,7 +13,8 @@ class RebuildScheduler {
   explicit RebuildScheduler(const MoverContext& context);
 
   bool has_jobs() const { return jobs_.get_count() > 0; }
-  // Returns the shards on `disk` that cannot be relied on: all while it is down or needs a rebuild, or else the unverified ones.
+  // Returns the shards on `disk` that cannot be relied on: all while it is down or needs a rebuild, or else
+  // the unverified ones.
   ShardTotals get_degraded_totals(DiskId disk) const;
   uint64_t estimate_remaining_seconds(uint64_t backlog_bytes) const {
     return rate_.estimate_remaining_seconds(backlog_bytes);

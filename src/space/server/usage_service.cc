@@ -4,11 +4,7 @@ namespace gyrefs::space {
 
 UsageService::UsageService(const Environment& environment, cluster::Membership& membership,
                            rpc::RpcServer& server, RegionTable& table, const RegionPlacement& placement)
-    : environment_(environment),
-      view_(membership.get_view()),
-      table_(table),
-      placement_(placement),
-      service_(environment, server) {
+    : view_(membership.get_view()), table_(table), placement_(placement), service_(environment, server) {
   service_.add_method(this, &UsageService::handle_progress);
   service_.add_method(this, &UsageService::handle_usage);
 }

@@ -21,7 +21,6 @@ class UsageService {
                                                     rpc::CallContext& context);
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
 
-  Environment environment_;
   const cluster::ClusterView& view_;
   RegionTable& table_;
   const RegionPlacement& placement_;

@@ -57,7 +57,8 @@ class ShardTableTest : public testing::TestWithParam<uint64_t> {
     co_await simulator_.sleep_for(10ms);
     TaskGroup writes(simulator_.get_driver());
     for (uint64_t index = 0; index < 2; ++index) {
-      writes.spawn(cluster_.clients.blocks.write(make_object_key(1, index), {1, id.region}, std::string(kKiB, 'v')));
+      writes.spawn(
+          cluster_.clients.blocks.write(make_object_key(1, index), {1, id.region}, std::string(kKiB, 'v')));
     }
     const std::vector shards{make_shard_rows(id, {{0, 1}})};
     (co_await client_.allocate_shards(0, id.region, shards)).IgnoreError();
@@ -79,7 +80,8 @@ class ShardTableTest : public testing::TestWithParam<uint64_t> {
   // Inverts a bit in each batch that the log has written since `snapshot`.
   void corrupt_batches_since(const SimulatedDisk::Snapshot& snapshot, const SimulatedDisk::Snapshot& later) {
     for (const auto& [sector, data] : later) {
-      if (!snapshot.contains(sector) && sector * kSectorSize < layout_.data_offset) server_.disk.corrupt_sector(sector);
+      if (!snapshot.contains(sector) && sector * kSectorSize < layout_.data_offset)
+        server_.disk.corrupt_sector(sector);
     }
   }
 
@@ -102,7 +104,8 @@ TEST_P(ShardTableTest, ShardFitsIntoScatteredSectors) {
   ASSERT_OK(trim_rows(kFirstShard, odd_rows));
   EXPECT_ERROR(ENOSPC, allocate_rows(kSecondShard, {{0, sector_count_ / 2 + 1}}));
   ASSERT_OK(allocate_rows(kSecondShard, {{0, sector_count_ / 2}}));
-  for (uint64_t row = 0; row < sector_count_ / 2; row += 8) ASSERT_OK(write_rows(kSecondShard, row, "ABCDEFGH"));
+  for (uint64_t row = 0; row < sector_count_ / 2; row += 8)
+    ASSERT_OK(write_rows(kSecondShard, row, "ABCDEFGH"));
   for (const bool use_cache : {true, false}) {
     EXPECT_EQ(read_fills(kFirstShard, {0, 8}, use_cache), "a0c0e0g0");
     EXPECT_EQ(read_fills(kSecondShard, {6, 12}, use_cache), "GHABCD");
@@ -136,8 +139,8 @@ TEST_P(ShardTableTest, TrimmedSectorsAreReusedOnlyAfterTheirWrites) {
   ASSERT_OK(allocate_rows(kFirstShard, {{0, sector_count_}}));
   server_.disk.get_options() = {.minimum_latency = 5s, .maximum_latency = 5s};
   const std::string old_fills(16, 'o');
-  EXPECT_FALSE(simulator_.run(run_with_timeout(simulator_.get_driver(), 100ms,
-                                               client_.write_rows(0, kFirstShard, 0, make_filled_rows(old_fills)))));
+  EXPECT_FALSE(simulator_.run(run_with_timeout(
+      simulator_.get_driver(), 100ms, client_.write_rows(0, kFirstShard, 0, make_filled_rows(old_fills)))));
   server_.disk.get_options() = {};
   ASSERT_OK(trim_rows(kFirstShard));
   ASSERT_OK(allocate_rows(kSecondShard, {{0, sector_count_}}));
@@ -152,7 +155,8 @@ TEST_P(ShardTableTest, DelayedAllocationDoesNotFollowItsTrim) {
                simulator_.run(client_.allocate_shards(0, 7, {make_shard_rows(kFirstShard, {{0, 1}})})));
   EXPECT_EQ(list_shards().free_sector_count, sector_count_);
   BlockClients next_leader(simulator_.get_environment(), 2);
-  EXPECT_OK(simulator_.run(next_leader.sectors.allocate_shards(0, 1, {make_shard_rows(kFirstShard, {{0, 1}})})));
+  EXPECT_OK(
+      simulator_.run(next_leader.sectors.allocate_shards(0, 1, {make_shard_rows(kFirstShard, {{0, 1}})})));
 }
 
 TEST_P(ShardTableTest, MatchesAModelAcrossPowerLosses) {
@@ -189,13 +193,15 @@ TEST_P(ShardTableTest, MatchesAModelAcrossPowerLosses) {
 TEST_P(ShardTableTest, FitsIntoAFullMetadataArea) {
   // The first block of a log may use the last space that versioned blocks get.
   for (uint64_t owner = 1; cluster_.get_counter("probe_metadata_area_full") == 0; ++owner) {
-    simulator_.run(run_with_timeout(simulator_.get_driver(), 1s, [](VersionedClient& blocks, uint64_t owner) -> Task<bool> {
-      co_await blocks.write({KeySpace::kWriteLog, owner, 0}, {1, 1}, std::string(8 * kKiB, 'v'));
-      co_return true;
-    }(cluster_.clients.blocks, owner)));
+    simulator_.run(run_with_timeout(
+        simulator_.get_driver(), 1s, [](VersionedClient& blocks, uint64_t owner) -> Task<bool> {
+          co_await blocks.write({KeySpace::kWriteLog, owner, 0}, {1, 1}, std::string(8 * kKiB, 'v'));
+          co_return true;
+        }(cluster_.clients.blocks, owner)));
   }
   for (int round = 0; round < 3; ++round) {
-    for (uint64_t region = 0; region < sector_count_; ++region) ASSERT_OK(allocate_rows({region, 1}, {{0, 1}}));
+    for (uint64_t region = 0; region < sector_count_; ++region)
+      ASSERT_OK(allocate_rows({region, 1}, {{0, 1}}));
     restart_server();
     EXPECT_EQ(list_all_shards().size(), sector_count_);
     for (uint64_t region = 0; region < sector_count_; ++region) ASSERT_OK(trim_rows({region, 1}));
@@ -235,7 +241,8 @@ TEST_P(ShardTableTest, ServesNothingUntilItHasAdoptedTheRunsOfFormat1) {
   ASSERT_OK(simulator_.run(client_.adopt_shards(0, {shard, shard})));
   const ShardList list = list_shards();
   EXPECT_FALSE(list.is_complete);
-  EXPECT_ERROR(ClusterError::kSuperseded, simulator_.run(client_.complete_shard_table(0, list.table_instance + 1, 5)));
+  EXPECT_ERROR(ClusterError::kSuperseded,
+               simulator_.run(client_.complete_shard_table(0, list.table_instance + 1, 5)));
   ASSERT_OK(simulator_.run(client_.complete_shard_table(0, list.table_instance, 5)));
   EXPECT_EQ(read_fills(id, {9, 15}), "0a0cd0");
   EXPECT_EQ(list_shards().reconciled_boot_id, 5);

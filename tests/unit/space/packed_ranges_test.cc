@@ -25,11 +25,14 @@ TEST(PackedRangesTest, MatchesAListOfOffsets) {
     ASSERT_EQ(packing.get_packed_size(), offsets.size());
     for (uint64_t begin = 0; begin < 60; ++begin) {
       const Range range{begin, begin + 1 + random() % 20};
-      const auto count_below = [&](uint64_t offset) -> uint64_t { return std::ranges::lower_bound(offsets, offset) - offsets.begin(); };
+      const auto count_below = [&](uint64_t offset) -> uint64_t {
+        return std::ranges::lower_bound(offsets, offset) - offsets.begin();
+      };
       const Range packed{count_below(range.begin), count_below(range.end)};
       ASSERT_EQ(packing.pack(range), packed);
       ASSERT_EQ(packing.get_ranges(range), bytes.get_ranges(range));
-      const Range expected_span = packed.is_empty() ? Range() : Range{offsets[packed.begin], offsets[packed.end - 1] + 1};
+      const Range expected_span =
+          packed.is_empty() ? Range() : Range{offsets[packed.begin], offsets[packed.end - 1] + 1};
       ASSERT_EQ(packing.unpack(packed), expected_span);
     }
   }

@@ -75,7 +75,8 @@ TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
   cluster_.get_store(0).commit(stored.extents);
   const StoredData freed = get_part(stored, 0, kSectorPayloadSize);
   cluster_.free(0, {freed});
-  EXPECT_ERROR(ClusterError::kExtentFreed, cluster_.get_process(0).run(cluster_.get_store(0).read(freed.extents[0])));
+  EXPECT_ERROR(ClusterError::kExtentFreed,
+               cluster_.get_process(0).run(cluster_.get_store(0).read(freed.extents[0])));
 }
 
 TEST_F(WideningTest, ReturnsFileDataThatLooksLikeFiller) {
@@ -92,7 +93,8 @@ TEST_F(WideningTest, SectorOfTheNarrowLayoutIsInvalidInTheWideOne) {
   const StoredData stored = cluster_.write(0, 12 * kNarrowRowSize);
   const auto locate_second_sector = [&] {
     const RegionLayout layout = cluster_.load_table().regions.at(stored.extents[0].region).layout;
-    return std::pair(&cluster_.get_fixture().get_disk(layout.shards[0].disk), cluster_.find_sector(layout, 1, 0) * kSectorSize);
+    return std::pair(&cluster_.get_fixture().get_disk(layout.shards[0].disk),
+                     cluster_.find_sector(layout, 1, 0) * kSectorSize);
   };
   const auto [narrow_disk, narrow_offset] = locate_second_sector();
   const Buffer narrow_sector = narrow_disk->read_now(narrow_offset, kSectorSize);
