@@ -203,17 +203,18 @@ class DataMediaErrorTest : public MediaErrorTest {
  protected:
   DataMediaErrorTest() {
     simulator_.get_config().logged_shard_limit = 0;
+    cluster_.allocate_data_area(0);
     write_sectors();
     get_disk(0).make_unreadable(DiskLayout(get_disk(0).get_size()).data_offset / kSectorSize + 2);
   }
 
   void write_sectors() {
     ASSERT_OK(simulator_.run(
-        cluster_.clients.sectors.write_sectors(0, 0, Buffer::copy_from(std::string(4 * kSectorSize, 'x')))));
+        cluster_.clients.sectors.write_rows(0, kTestShard, 0, Buffer::copy_from(std::string(4 * kSectorSize, 'x')))));
   }
   // Returns the first byte of each sector, with '0' for zero.
   std::string read_sectors() {
-    const Buffer sectors = simulator_.run(cluster_.clients.sectors.read_sectors(0, 0, 4, false)).value();
+    const Buffer sectors = simulator_.run(cluster_.clients.sectors.read_rows(0, kTestShard, {0, 4}, false)).value();
     std::string bytes;
     for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize)
       bytes += sectors.data()[offset] == 0 ? '0' : sectors.get_view()[offset];

@@ -77,11 +77,11 @@ class ShardTableTest : public testing::TestWithParam<uint64_t> {
     simulator_.run_for(1s);
     simulator_.run(client_.drain_writes(0));
   }
-  // Inverts a bit in each batch that the log has written since `snapshot`.
+  // Overwrites the header of each batch that `later` has and `snapshot` lacks.
   void corrupt_batches_since(const SimulatedDisk::Snapshot& snapshot, const SimulatedDisk::Snapshot& later) {
     for (const auto& [sector, data] : later) {
       if (!snapshot.contains(sector) && sector * kSectorSize < layout_.data_offset)
-        server_.disk.corrupt_sector(sector);
+        server_.disk.write_now(sector * kSectorSize, "corrupt");
     }
   }
 
