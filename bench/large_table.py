@@ -32,7 +32,7 @@ class SparseCluster:
 
     def start(self) -> None:
         os.environ["TURN_TIMER_PATH"] = str(self.turn_path)
-        os.environ["LD_PRELOAD"] = str(self.options.build_directory / "libturn_timer.so")
+        os.environ["LD_PRELOAD"] = str((self.options.build_directory / "libturn_timer.so").resolve(strict=True))
         (self.directory / "disk").mkdir()
         disk_size = self.options.disk_tebibytes * TIB
         for index in range(self.options.block_servers):
@@ -89,9 +89,11 @@ def measure_deletion(cluster: SparseCluster) -> None:
     """The file interleaves the 1 MB extents of 700 ranks."""
     path = cluster.mount / "checkpoint"
     path.touch()
+    expected_free_bytes = shutil.disk_usage(cluster.mount).free
     cluster.fill_table(cluster.options.file_terabytes, 1, f"--inode={path.stat().st_ino}",
                        "--min-write-size=1000003", "--max-write-size=1000003")
-    expected_free_bytes = shutil.disk_usage(cluster.mount).free + path.stat().st_size
+    if shutil.disk_usage(cluster.mount).free > expected_free_bytes - cluster.options.file_terabytes * 1e12:
+        raise BenchmarkError(f"{path} takes less space than its extents")
     start_time = time.monotonic()
     path.unlink()
     wait_until(lambda: shutil.disk_usage(cluster.mount).free >= expected_free_bytes, "the free space", 600)

@@ -9,3 +9,4 @@ add_executable(space_benchmark space_benchmark.cc)
 target_link_libraries(space_benchmark PRIVATE gyrefs_cli)
 
 add_library(turn_timer MODULE turn_timer.cc)
+set_target_properties(turn_timer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
