@@ -5,6 +5,7 @@
 
 #include "block/client/versioned_client.h"
 #include "block/disk_layout.h"
+#include "space/row_codec.h"
 #include "space/server/space_manager.h"
 #include "space/space_checker.h"
 #include "space/table_checker.h"
@@ -311,12 +312,22 @@ void SpaceCluster::replace_disk(DiskId disk, SimulatedDisk::Snapshot contents) {
   fixture_.get_block_server(disk).restart();
 }
 
-void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard) {
-  // A later write-back of the block server's logged sectors would replace the corrupt one.
+uint64_t SpaceCluster::find_sector(const RegionLayout& layout, uint64_t row, size_t shard) {
+  // The block server writes its logged sectors back within this time.
   simulator_.run_for(200ms);
-  const Range sectors = layout.shards[shard].get_sectors(layout.get_rows(get_byte_range(extent)));
+  const SimulatedDisk::Snapshot sectors = fixture_.get_disk(layout.shards[shard].disk).take_snapshot();
+  RowBatch batch{layout, {row, row + 1}, BufferList(layout.shards.size())};
+  const uint64_t first_sector = block::DiskLayout(options_.disk_size).data_offset / kSectorSize;
+  for (auto sector = sectors.lower_bound(first_sector); sector != sectors.end(); ++sector) {
+    batch.shards[shard] = sector->second;
+    if (find_invalid_rows(batch)[shard].is_empty()) return sector->first;
+  }
+  throw std::runtime_error("the disk has no valid sector for the row");
+}
+
+void SpaceCluster::corrupt_sector(const RegionLayout& layout, const Extent& extent, size_t shard) {
   fixture_.get_disk(layout.shards[shard].disk)
-      .corrupt_sector(block::DiskLayout(options_.disk_size).data_offset / kSectorSize + sectors.begin);
+      .corrupt_sector(find_sector(layout, layout.get_rows(get_byte_range(extent)).begin, shard));
 }
 
 }  // namespace gyrefs::space
