@@ -12,21 +12,23 @@ Buffer make_sectors(char fill, uint64_t sector_count = 1) {
 class DataAreaTest : public testing::TestWithParam<uint64_t> {
  protected:
   DataAreaTest() {
- simulator_.get_config().logged_shard_limit = GetParam();
- cluster_.allocate_data_area(0);
-}
+    simulator_.get_config().logged_shard_limit = GetParam();
+    cluster_.allocate_data_area(0);
+  }
 
   Status write(uint64_t first_sector, Buffer data) {
     return simulator_.run(client_.write_rows(0, kTestShard, first_sector, std::move(data)));
   }
   Result<Buffer> read(uint64_t first_sector, uint64_t sector_count = 1, bool use_cache = true) {
-    return simulator_.run(client_.read_rows(0, kTestShard, {first_sector, first_sector + sector_count}, use_cache));
+    return simulator_.run(
+        client_.read_rows(0, kTestShard, {first_sector, first_sector + sector_count}, use_cache));
   }
   // Returns once the server has submitted a write that takes `latency`.
   void start_slow_write(Duration latency, uint64_t sector_count = 1) {
     server_.disk.get_options() = {.minimum_latency = latency, .maximum_latency = latency};
-    EXPECT_FALSE(simulator_.run(run_with_timeout(
-        simulator_.get_driver(), 100ms, client_.write_rows(0, kTestShard, 0, make_sectors('s', sector_count)))));
+    EXPECT_FALSE(simulator_.run(
+        run_with_timeout(simulator_.get_driver(), 100ms,
+                         client_.write_rows(0, kTestShard, 0, make_sectors('s', sector_count)))));
     server_.disk.get_options() = {};
   }
   void restart_server() {
@@ -80,7 +82,8 @@ TEST_P(DataAreaTest, ConcurrentWritesShareSyncs) {
 TEST_P(DataAreaTest, ConcurrentReadersCostOneDiskRead) {
   std::vector<Task<Result<Buffer>>> reads;
   reads.reserve(700);
-  for (uint64_t reader = 0; reader < 700; ++reader) reads.push_back(client_.read_rows(0, kTestShard, {reader % 9, reader % 9 + 8}));
+  for (uint64_t reader = 0; reader < 700; ++reader)
+    reads.push_back(client_.read_rows(0, kTestShard, {reader % 9, reader % 9 + 8}));
   simulator_.run(collect_all(simulator_.get_driver(), std::move(reads)));
   EXPECT_EQ(cluster_.get_counter("data_area_read_bytes"), 16 * kSectorSize);
   EXPECT_OK(read(0, 1, false));
@@ -100,7 +103,8 @@ TEST_P(DataAreaTest, SmallCacheIsCoherentWithWrites) {
       simulator_.run([&]() -> Task<> {
         std::optional<Result<Buffer>> overlapping_read;
         TaskGroup group(simulator_.get_driver());
-        group.spawn(internal::store_result(client_.read_rows(0, kTestShard, {first, first + count}), overlapping_read));
+        group.spawn(internal::store_result(client_.read_rows(0, kTestShard, {first, first + count}),
+                                           overlapping_read));
         EXPECT_OK(co_await client_.write_rows(0, kTestShard, first, data));
       });
       expected.replace(first * kSectorSize, data.size(), data.get_view());

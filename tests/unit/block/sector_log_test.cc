@@ -44,13 +44,15 @@ class SectorWorkload {
       const uint64_t count = simulator_.get_random_bool(direct_probability_) ? 6 : 1 + write_count_ % 4;
       const uint64_t first = simulator_.get_random_below(kWriterSectorCount - count + 1);
       const std::string data(count * kSectorSize, static_cast<char>(++write_count_));
-      while (!(co_await client.write_rows(0, kTestShard, base_sector + first, Buffer::copy_from(data))).ok()) {
+      while (
+          !(co_await client.write_rows(0, kTestShard, base_sector + first, Buffer::copy_from(data))).ok()) {
         co_await client.drain_writes(0);
       }
       expected.replace(first * kSectorSize, data.size(), data);
       const uint64_t read_sector = simulator_.get_random_below(kWriterSectorCount - 7);
       const Result<Buffer> sectors =
-          co_await client.read_rows(0, kTestShard, {base_sector + read_sector, base_sector + read_sector + 8}, simulator_.get_random_bool(0.5));
+          co_await client.read_rows(0, kTestShard, {base_sector + read_sector, base_sector + read_sector + 8},
+                                    simulator_.get_random_bool(0.5));
       if (!sectors.ok()) continue;
       for (uint64_t offset = 0; offset < sectors->size(); offset += kSectorSize) {
         wrong_sector_count_ += sectors->get_view().substr(offset, kSectorSize) !=
@@ -104,10 +106,12 @@ class SectorLogTest : public testing::Test {
   SectorLogTest() { cluster_.allocate_data_area(0); }
 
   Task<Status> write_sectors(uint64_t first_sector, uint64_t sector_count, char fill) {
-    return cluster_.clients.sectors.write_rows(0, kTestShard, first_sector, Buffer::copy_from(std::string(sector_count * kSectorSize, fill)));
+    return cluster_.clients.sectors.write_rows(
+        0, kTestShard, first_sector, Buffer::copy_from(std::string(sector_count * kSectorSize, fill)));
   }
   char read_sector(uint64_t sector) {
-    return simulator_.run(cluster_.clients.sectors.read_rows(0, kTestShard, {sector, sector + 1}))->get_view()[0];
+    return simulator_.run(cluster_.clients.sectors.read_rows(0, kTestShard, {sector, sector + 1}))
+        ->get_view()[0];
   }
   char read_data_area(uint64_t sector) const {
     return server_.disk.read_now(DiskLayout(kDiskSize).data_offset + sector * kSectorSize, 1).get_view()[0];

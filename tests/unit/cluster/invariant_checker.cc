@@ -81,7 +81,8 @@ Task<> InvariantChecker::check_block_server_refusal(Incarnation incarnation, Dis
   block::BlockClient client(environment, rpc, block::TrafficClass::kBackground);
   const Status status = co_await client.write_rows(disk, {}, 0, Buffer::allocate_zeroed(kSectorSize));
   // The server looks for the shard only if it has admitted the caller.
-  require(!status.ok() && !has_error(status, ENXIO), "a block server accepts a fenced incarnation", incarnation);
+  require(!status.ok() && !has_error(status, ENXIO), "a block server accepts a fenced incarnation",
+          incarnation);
 }
 
 }  // namespace gyrefs::cluster

@@ -9,6 +9,8 @@ using testing::Contains;
 using testing::HasSubstr;
 
 constexpr uint64_t kFileSize = 100'000;
+// With the padding: 13 rows of two payloads.
+constexpr uint64_t kPaddedFileSize = 106'080;
 
 // Two files with one extent each. Their node has left, so that no metanode has their objects open.
 class FsckTest : public FileSystemFixture {
@@ -75,7 +77,7 @@ TEST_F(FsckTest, DetectsLeakedExtent) {
     contents.entries.clear();
     contents.record.set_allocated_bytes(0);
   });
-  expect_problem("100000 bytes are leaked");
+  expect_problem(fmt::format("{} bytes are leaked", kPaddedFileSize));
 }
 
 TEST_F(FsckTest, DetectsExtentThatIsOwnedTwice) {
@@ -87,7 +89,7 @@ TEST_F(FsckTest, DetectsExtentThatIsOwnedTwice) {
 
 TEST_F(FsckTest, DetectsReferenceToUnallocatedSpace) {
   edit_mapping(first_, [](proto::FileMapping& mapping) { mapping.set_region_offset(kGiB); });
-  expect_problem("100000 bytes are in a block map, but not allocated");
+  expect_problem(fmt::format("{} bytes are in a block map, but not allocated", kPaddedFileSize));
 }
 
 TEST_F(FsckTest, DetectsWrongChecksum) {

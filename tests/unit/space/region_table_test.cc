@@ -230,27 +230,24 @@ TEST(RegionTableTest, TrimsNoRowOfAMovingRegion) {
   EXPECT_TRUE(cluster.check_table().regions.at(id).layout.uses_disk(6));
 }
 
-// The flush has read the pending trim of the target, which the move then removes.
+// The flush reads the pending trim of the target after the move has removed it from memory only.
 TEST(RegionTableTest, DoesNotTrimTheTargetOfAMoveThatFinishesDuringAFlush) {
   TableCluster cluster;
   const RegionId id = cluster.create_closed_region();
-  for (int yield_count = 0; yield_count < 8; ++yield_count) {
-    const DiskId disk = 6 + yield_count % 2;
-    cluster.run([&](RegionTable& table) -> Task<> {
-      auto move = co_await begin_shard_move(cluster, id, disk);
-      table.get_trims().add_trim({disk, {id + 1, 1}, kWholeRange});
-      SimulatedProcess& leader = cluster.get_cluster().get_fixture().find_leader()->get_process();
-      const auto flush_trims = [&]() -> Task<> {
-        EXPECT_OK(co_await cluster.get_allocator().get_trimmer().flush_trims(disk));
-      };
-      TaskGroup flush(leader);
-      flush.spawn(flush_trims());
-      for (int count = 0; count < yield_count; ++count) co_await leader.yield();
-      table.finish_move(std::move(move), false);
-      co_await flush.join();
-    });
-    cluster.check_table();
-  }
+  cluster.run([&](RegionTable& table) -> Task<> {
+    auto move = co_await begin_shard_move(cluster, id, 6);
+    const auto flush_trims = [&]() -> Task<> {
+      EXPECT_OK(co_await cluster.get_allocator().get_trimmer().flush_trims(6));
+    };
+    TaskGroup flush(cluster.get_cluster().get_fixture().find_leader()->get_process());
+    flush.spawn(flush_trims());
+    table.get_trims().add_trim({6, {id + 1, kFirstShardVersion}, kWholeRange});
+    // This scan and that of the flush wait for the same transaction, and this one resumes first.
+    EXPECT_OK(co_await table.list_regions(RegionIndex::kOpen, 0, 1));
+    table.finish_move(std::move(move), false);
+    co_await flush.join();
+  });
+  cluster.check_table();
 }
 
 TEST(RegionTableTest, KeepsTheTrimsOfADiskThatIsDown) {

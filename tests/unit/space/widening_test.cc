@@ -74,7 +74,8 @@ TEST_F(WideningTest, SectorOfTheNarrowLayoutIsInvalidInTheWideOne) {
   const StoredData stored = cluster_.write(0, 12 * kNarrowRowSize);
   const auto locate_second_sector = [&] {
     const RegionLayout layout = cluster_.load_table().regions.at(stored.extents[0].region).layout;
-    return std::pair(&cluster_.get_fixture().get_disk(layout.shards[0].disk), cluster_.find_sector(layout, 1, 0) * kSectorSize);
+    return std::pair(&cluster_.get_fixture().get_disk(layout.shards[0].disk),
+                     cluster_.find_sector(layout, 1, 0) * kSectorSize);
   };
   const auto [narrow_disk, narrow_offset] = locate_second_sector();
   const Buffer narrow_sector = narrow_disk->read_now(narrow_offset, kSectorSize);
