@@ -28,7 +28,7 @@ class RegionCounters {
   const TableTotals& get_totals() const { return totals_; }
   ShardTotals get_disk_totals(DiskId disk) const { return disk_totals_[disk]; }
   // Returns the totals of the shards of `disk` whose verified_boot_id is not `boot_id`.
-  ShardTotals get_unverified_totals(DiskId disk, uint64_t boot_id) const;
+  ShardTotals get_unverified_totals(DiskId disk, const std::set<uint64_t>& verified_ids) const;
 
   // Both ignore a deleted region.
   void add_region(const Region& region) { add_multiple(region, 1); }

@@ -29,7 +29,7 @@ const std::vector<std::vector<DiskId>>& RegionPlacement::get_groups() const {
 DiskMask RegionPlacement::get_usable_disks(const std::vector<DiskId>& excluded_disks) const {
   DiskMask disks(view_.disks.size());
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    disks[disk] = is_active(disk) && view_.disks[disk].is_up &&
+    disks[disk] = is_active(disk) && view_.disks[disk].is_up() &&
                   std::ranges::find(excluded_disks, disk) == excluded_disks.end();
   }
   return disks;
@@ -127,7 +127,8 @@ std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, si
   }
   const std::vector<DiskId> candidates = rank_disks(disks);
   if (candidates.empty()) return std::nullopt;
-  return make_shard(candidates.front());
+  return make_shard(
+      std::ranges::min(candidates, {}, [this](DiskId disk) { return view_.disks[disk].health; }));
 }
 
 std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {

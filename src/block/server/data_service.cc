@@ -23,7 +23,6 @@ DataService::DataService(const Environment& environment, rpc::RpcServer& server,
       service_(environment, server) {
   service_.add_method(this, &DataService::write_rows);
   service_.add_method(this, &DataService::read_rows);
-  service_.add_method(this, &DataService::probe_disk);
 }
 
 Range DataService::get_byte_range(const ShardRun& run) const {
@@ -145,13 +144,6 @@ Task<Result<BufferList>> DataService::read_run(ShardRun run, bool use_cache) {
   if (use_cache) co_return co_await cache_.read(0, get_byte_range(run));
   CO_ASSIGN_OR_RETURN(RangeCache::Blocks sectors, co_await read_from_disk(get_byte_range(run)));
   co_return BufferList{std::move(sectors.data)};
-}
-
-Task<Result<proto::ProbeDiskReply>> DataService::probe_disk(const proto::ProbeDiskRequest& /*request*/,
-                                                            rpc::CallContext& /*context*/) {
-  proto::ProbeDiskReply reply;
-  reply.set_is_hung(disk_.is_hung());
-  co_return reply;
 }
 
 Task<Result<RangeCache::Blocks>> DataService::read_from_disk(Range range) {

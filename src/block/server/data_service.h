@@ -28,8 +28,6 @@ class DataService {
                                                rpc::CallContext& context);
   Task<Result<proto::SectorsReply>> read_rows(const proto::ReadRowsRequest& request,
                                               rpc::CallContext& context);
-  Task<Result<proto::ProbeDiskReply>> probe_disk(const proto::ProbeDiskRequest& request,
-                                                 rpc::CallContext& context);
   // Validates the rows of a request, and waits for its turn and for the lease.
   Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
                                     Incarnation caller);

@@ -3,7 +3,7 @@
 #include "runtime/range_cache.h"
 #include "runtime/rate_limited_log.h"
 #include "space/client/layout_cache.h"
-#include "space/disk_health.h"
+#include "space/disk_observer.h"
 #include "space/row_codec.h"
 
 namespace gyrefs::space {
@@ -14,10 +14,10 @@ class ExtentReader {
   static constexpr uint64_t kMaxReadSize = 512 * kSectorPayloadSize;
 
   ExtentReader(const Environment& environment, SpaceClient& manager, block::BlockClient& blocks,
-               DiskHealth& health, LayoutCache& layouts);
+               DiskObserver& health, LayoutCache& layouts);
 
   // Returns the bytes round_to_sectors(extent), which are at most kMaxReadSize. Fails as ExtentStore::read.
-  // The holes are freed bytes that a compacted layout does not store.
+  // The holes are bytes beside `extent` that a compacted layout stores in other rows, or not at all.
   Task<Result<RangeCache::Blocks>> read_sectors(Extent extent);
 
  private:
@@ -34,7 +34,7 @@ class ExtentReader {
   Environment environment_;
   SpaceClient& manager_;
   block::BlockClient& blocks_;
-  DiskHealth& health_;
+  DiskObserver& health_;
   LayoutCache& layouts_;
   Semaphore bytes_in_flight_{64 * kMiB};
   std::set<Extent> pending_reports_;

@@ -78,7 +78,7 @@ Task<Status> DiskReconciler::adopt_format_1_shards(DiskId disk) {
 bool DiskReconciler::needs_reconciliation(DiskId disk) const {
   const cluster::DiskState& state = context_.get_view().disks[disk];
   const auto reconciled = reconciled_boot_ids_.find(disk);
-  return state.is_up && (reconciled == reconciled_boot_ids_.end() || reconciled->second != state.boot_id);
+  return state.is_up() && (reconciled == reconciled_boot_ids_.end() || reconciled->second != state.boot_id);
 }
 
 }  // namespace gyrefs::space

@@ -24,8 +24,8 @@ RebuildScheduler::RebuildScheduler(const MoverContext& context)
 
 ShardTotals RebuildScheduler::get_degraded_totals(DiskId disk) const {
   const cluster::DiskState& state = context_.get_view().disks[disk];
-  return state.is_up ? context_.table.get_unverified_totals(disk, state.boot_id)
-                     : context_.table.get_disk_totals(disk);
+  return state.is_up() && !state.needs_rebuild ? context_.table.get_unverified_totals(disk)
+                                               : context_.table.get_disk_totals(disk);
 }
 
 Task<> RebuildScheduler::run_passes() {
@@ -154,7 +154,7 @@ std::vector<DiskId> RebuildScheduler::list_affected_disks() const {
 
 bool RebuildScheduler::has_work(DiskId disk) const {
   if (must_evacuate(disk)) return context_.table.get_disk_totals(disk).shard_count > 0;
-  return context_.get_view().disks[disk].is_up && get_degraded_totals(disk).shard_count > 0;
+  return context_.get_view().disks[disk].is_up() && get_degraded_totals(disk).shard_count > 0;
 }
 
 bool RebuildScheduler::has_work() const {
@@ -165,14 +165,14 @@ bool RebuildScheduler::has_work() const {
 }
 
 bool RebuildScheduler::must_evacuate(DiskId disk) const {
-  return context_.is_draining(disk) || context_.disk_watcher.is_down_for(disk, 60s);
+  return context_.is_draining(disk) || context_.get_view().disks[disk].needs_rebuild;
 }
 
 ShardSet RebuildScheduler::get_restarted_shards(const RegionLayout& layout) const {
   ShardSet shards;
   for (size_t index = 0; const Shard& shard : layout.shards) {
     const cluster::DiskState& disk = context_.get_view().disks[shard.disk];
-    shards[index++] = disk.is_up && disk.boot_id != shard.verified_boot_id;
+    shards[index++] = disk.is_up() && !disk.is_verified(shard.verified_boot_id);
   }
   return shards;
 }

@@ -57,9 +57,12 @@ ShardSet StepExecutor::select_further_shards(const SourceBatch& source, size_t c
   const size_t rotation =
       step_.changes_encoding() ? 0 : source.batch.rows.begin / kRowsPerBatch + step_.source.id;
   ShardSet shards;
-  for (size_t offset = 0; offset < shard_count && shards.count() < count; ++offset) {
-    const size_t index = (rotation + offset) % shard_count;
-    shards[index] = step_.readable_shards[index] && !source.requested_shards[index];
+  const ShardSet candidates = step_.readable_shards & ~source.requested_shards;
+  for (const ShardSet choices : {candidates & ~step_.slow_shards, candidates}) {
+    for (size_t offset = 0; offset < shard_count && shards.count() < count; ++offset) {
+      const size_t index = (rotation + offset) % shard_count;
+      if (choices[index]) shards.set(index);
+    }
   }
   return shards;
 }

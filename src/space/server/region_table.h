@@ -74,8 +74,8 @@ class RegionTable {
 
   const TableTotals& get_totals() const { return counters_.get_totals(); }
   ShardTotals get_disk_totals(DiskId disk) const { return counters_.get_disk_totals(disk); }
-  ShardTotals get_unverified_totals(DiskId disk, uint64_t boot_id) const {
-    return counters_.get_unverified_totals(disk, boot_id);
+  ShardTotals get_unverified_totals(DiskId disk) const {
+    return counters_.get_unverified_totals(disk, {view_.disks[disk].boot_id, view_.disks[disk].content_id});
   }
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }

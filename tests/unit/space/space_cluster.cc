@@ -195,7 +195,7 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   EXPECT_EQ(get_status().lost_bytes(), 0);
   const TimePoint deadline = simulator_.get_time() + 300s;
   const auto is_disk_up = [&](const PendingTrim& trim) {
-    return fixture_.get_node(0).get_membership().get_view().disks[trim.disk].is_up;
+    return fixture_.get_node(0).get_membership().get_view().disks[trim.disk].is_up();
   };
   RegionTableContents table;
   std::vector<std::string> data_problems;
@@ -258,13 +258,13 @@ std::vector<AllocatedRows> SpaceCluster::list_allocation_differences(const Regio
   for (const auto& [id, region] : table.regions) {
     for (const Range& rows : region.get_live_rows().get_ranges()) {
       for (const Shard& shard : region.layout.shards) {
-        if (disks[shard.disk].is_up) expected.insert({shard.disk, id, shard.version, rows.begin, rows.end});
+        if (disks[shard.disk].is_up()) expected.insert({shard.disk, id, shard.version, rows.begin, rows.end});
       }
     }
   }
   std::set<AllocatedRows> actual;
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (!disks[disk].is_up) continue;
+    if (!disks[disk].is_up()) continue;
     for (const auto& [id, row_set] : list_shards(disk)) {
       for (const Range& rows : row_set.get_ranges())
         actual.insert({disk, id.region, id.version, rows.begin, rows.end});

@@ -7,6 +7,14 @@ namespace {
 
 constexpr uint64_t kNarrowRowSize = 3 * kSectorPayloadSize;
 
+Buffer make_filler(uint64_t size) {
+  Buffer payloads = Buffer::allocate_zeroed(size);
+  for (uint64_t offset = 0; offset < size; offset += kSectorPayloadSize) {
+    std::ranges::copy(kFillerPrefix, payloads.data() + offset);
+  }
+  return payloads;
+}
+
 size_t count_narrow_regions(SpaceCluster& cluster) {
   return std::ranges::count_if(cluster.load_table().regions,
                                [](const auto& entry) { return entry.second.layout.shards.size() < 6; });
@@ -49,7 +57,7 @@ TEST_F(WideningTest, RestoresTheCapacityUnderANewLeader) {
   cluster_.expect_readable(1, writes);
 }
 
-TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
+TEST_F(WideningTest, NeverReturnsOtherBytesForAFreedExtent) {
   const StoredData kept = cluster_.write(0, 9 * kNarrowRowSize);
   const StoredData freed = cluster_.write(0, kNarrowRowSize);
   cluster_.free(0, {freed});
@@ -58,6 +66,17 @@ TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
   const Extent shared_payload{freed.extents[0].region, freed.extents[0].offset, kSectorPayloadSize};
   EXPECT_ERROR(ClusterError::kExtentFreed,
                cluster_.get_process(1).run(cluster_.get_store(1).read(shared_payload)));
+}
+
+// The state in which the widening of disk format 1 leaves a row: one payload is dead, and holds filler.
+TEST_F(WideningTest, NeverReturnsFillerForAFreedExtent) {
+  StoredData stored{{}, make_filler(9 * kNarrowRowSize)};
+  stored.extents = cluster_.get_process(0).run(cluster_.get_store(0).write(stored.data)).value();
+  cluster_.get_store(0).commit(stored.extents);
+  const StoredData freed = get_part(stored, 0, kSectorPayloadSize);
+  cluster_.free(0, {freed});
+  EXPECT_ERROR(ClusterError::kExtentFreed,
+               cluster_.get_process(0).run(cluster_.get_store(0).read(freed.extents[0])));
 }
 
 TEST_F(WideningTest, ReturnsFileDataThatLooksLikeFiller) {
