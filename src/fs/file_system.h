@@ -23,7 +23,7 @@ class KernelCacheListener {
   virtual ~KernelCacheListener() = default;
 
   // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
-  // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
+  // Meanwhile FileSystem::read of an overlapping range may wait.
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
   // The incarnation has ended, with its directory watches.
   virtual void end_incarnation() = 0;
@@ -37,7 +37,7 @@ class KernelCacheListener {
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
   // A file that this node has open for reading has had `size` in `generation`. Returns once the kernel has
-  // that size or a newer one. Waits for no operation other than read_without_token.
+  // that size or a newer one. Waits for no operation of the file system.
   virtual Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
 };
 
@@ -90,9 +90,6 @@ class FileSystem {
   virtual Task<Status> close(FileHandle file) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;
-  // Like read, and sees every write that has returned, but never waits for a data token. It is not atomic
-  // with respect to concurrent writes, and no invalidate_pages call follows when the bytes change.
-  virtual Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) = 0;
   // Atomic, and durable on return.
   virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data,
                              WriteMode mode = WriteMode::kOverwrite) = 0;

@@ -174,11 +174,6 @@ Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, ui
   co_return data;
 }
 
-Task<Result<BufferList>> NodeInstance::read_without_token(FileHandle file, uint64_t offset, uint64_t size) {
-  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await reader_.read_without_token(open_file.inode, make_read_range(offset, size));
-}
-
 Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   co_return co_await writer_.write(open_file.inode, offset, std::move(data), mode);

@@ -47,7 +47,6 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Result<FileHandle>> open(InodeId inode, OpenMode mode) override;
   Task<Status> close(FileHandle file) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
-  Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) override;
   Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
   Task<Status> clear_privileges(FileHandle file, Credentials caller) override;

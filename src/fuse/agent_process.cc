@@ -95,7 +95,9 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
     return renameat(node, name, target, command.target.name.data()) == 0 ? Status() : make_error(errno);
   }
   struct stat ignored{};
-  if (fstatat(node, name, &ignored, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) != 0) return make_error(errno);
+  if (command.operation == AgentOperation::kStat &&
+      fstatat(node, name, &ignored, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) != 0)
+    return make_error(errno);
   ASSIGN_OR_RETURN(const struct statx status, get_cached_status(node));
   result = {.mode = status.stx_mode,
             .user_id = status.stx_uid,

@@ -17,7 +17,7 @@ struct AgentEntry {
   std::array<char, 256> name{};
 };
 
-enum class AgentOperation : uint8_t { kStat, kRename, kDrop };
+enum class AgentOperation : uint8_t { kStat, kReadCachedAttributes, kRename, kDrop };
 
 struct AgentCommand {
   uint64_t sequence = 0;

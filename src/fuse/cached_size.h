@@ -69,6 +69,7 @@ class CachedSize {
   }
 
   IntrusiveList<UnappliedReply> unapplied_replies;
+  uint64_t refresh_failure_count = 0;
 
  private:
   void raise_upper_bound(uint64_t size) {

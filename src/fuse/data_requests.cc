@@ -20,9 +20,8 @@ Task<Reply> DataRequests::read_file(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   // Only reads that fill the page cache lack a lock owner.
   if ((input.read_flags & FUSE_READ_LOCKOWNER) != 0) co_return co_await reader_.read_file(request, file);
-  const auto read = [this, &request, file, input](bool use_token) {
-    return context_.call(request, use_token ? &fs::FileSystem::read : &fs::FileSystem::read_without_token,
-                         file, input.offset, input.size);
+  const auto read = [this, &request, file, input] {
+    return context_.call(request, &fs::FileSystem::read, file, input.offset, input.size);
   };
   co_return co_await context_.cache.read_pages(request.node, {input.offset, input.offset + input.size}, read);
 }

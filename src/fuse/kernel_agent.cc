@@ -21,6 +21,10 @@ Task<Result<AgentResult>> KernelAgent::stat_node(NodeId id) {
   return execute_command({.entry = {.directory_id = id}});
 }
 
+Task<Result<AgentResult>> KernelAgent::read_cached_attributes(NodeId id) {
+  return execute_command({.operation = AgentOperation::kReadCachedAttributes, .entry = {.directory_id = id}});
+}
+
 Task<Status> KernelAgent::stat_entry(Location location) {
   co_return (co_await execute_command({.entry = make_agent_entry(location)})).status();
 }

@@ -30,6 +30,8 @@ class KernelAgent {
   bool is_sender_of(const Request& request) const { return socket_ && request.header.pid == process_id_; }
   // Causes a GETATTR, and returns the attributes that the kernel has afterwards. Takes no inode lock.
   Task<Result<AgentResult>> stat_node(NodeId id);
+  // Returns the attributes that the kernel has. Causes no request for `id`, and waits for no page.
+  Task<Result<AgentResult>> read_cached_attributes(NodeId id);
   // Causes a LOOKUP.
   Task<Status> stat_entry(Location location);
   // Causes a LOOKUP of each location, and a RENAME.

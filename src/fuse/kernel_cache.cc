@@ -12,6 +12,15 @@ namespace gyrefs::fuse {
 namespace {
 
 constexpr Duration kRefreshTimeout = 4s;
+// A correction that takes longer may be blocked by the page of a pending READ.
+constexpr Duration kBlockedCorrectionDelay = 1ms;
+// Without an agent, the READs that block the raise of a size are failed after this time.
+constexpr Duration kBlockedRaiseTimeout = 20ms;
+
+bool has_permissions(const AgentResult& cached, const fs::Attributes& attributes) {
+  return cached.mode == attributes.mode && cached.user_id == attributes.user_id &&
+         cached.group_id == attributes.group_id;
+}
 
 // Returns once `thread`, which has been woken by a reply, has blocked again or has used two clock ticks.
 Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
@@ -42,14 +51,14 @@ Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
 
 KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads,
                          PageCacheTracker& pages, DirectoryTracker& directories, CallerInspector& callers,
-                         MountIdentity mount)
+                         const MountIdentity& mount)
     : environment_(environment),
       nodes_(nodes),
       threads_(threads),
       pages_(pages),
       directories_(directories),
       callers_(callers),
-      agent_(environment, std::move(mount)),
+      agents_(environment, mount),
       tasks_(environment.tasks) {}
 
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
@@ -73,12 +82,44 @@ Task<> KernelCache::synchronize_size(NodeReference node) {
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
   if (size.may_be_too_high()) co_await refresh_attributes(node);
   if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
-  if (!size.may_be_too_low()) co_return;
-  const uint64_t generation = size.get_generation();
-  const uint64_t minimum_size = size.get_size();
-  size.record_extension(generation, minimum_size);
-  co_await pages_.raise_cached_size(node->attributes.inode, node->id, minimum_size);
-  if (generation == size.get_generation()) size.record_lower_bound(minimum_size);
+  if (size.may_be_too_low()) co_await raise_size(node);
+}
+
+// The kernel raises its size, and then locks a page. A READ that holds this page may wait for the
+// announcement of the same size, so the agent confirms the size of a notification that is blocked.
+Task<> KernelCache::raise_size(NodeReference node) {
+  Runtime& runtime = environment_.runtime;
+  const InodeId inode = node->attributes.inode;
+  const uint64_t generation = node->size.get_generation();
+  const Range growth{node->size.get_lower_bound(), node->size.get_size()};
+  node->size.record_extension(generation, growth.end);
+  // The zeros after the old end of the last page would show the new size without a request.
+  if (pages_.may_have_pages(inode, growth)) co_await pages_.invalidate_pages(inode, growth);
+  const std::shared_ptr<Event> raised =
+      pages_.start_notification(inode, {.node_id = node->id, .minimum_size = growth.end});
+  tasks_.spawn(repeat_correction(node, generation, growth.end, raised));
+  const TimePoint deadline = runtime.get_time() + kBlockedRaiseTimeout;
+  // Each blocked notification has a thread, so the delay grows with their number.
+  while (!co_await raised->wait_until(runtime.get_time() +
+                                      kBlockedCorrectionDelay * pages_.count_notifications(inode))) {
+    if (!pages_.has_pending_reads(inode)) continue;
+    const Result<AgentResult> cached = co_await agents_.read_cached_attributes(node->id);
+    if (cached.ok() && cached->size >= growth.end) {
+      environment_.count_event("blocked_size_raise_count");
+      break;
+    }
+    if (!cached.ok() && runtime.get_time() >= deadline) pages_.fail_reads(inode, 0);
+  }
+  if (generation == node->size.get_generation()) node->size.record_lower_bound(growth.end);
+}
+
+// A truncation may overtake the notification that raises the cached size to `size`.
+Task<> KernelCache::repeat_correction(NodeReference node, uint64_t generation, uint64_t size,
+                                      std::shared_ptr<Event> raised) {
+  co_await raised->wait();
+  if (generation == node->size.get_generation()) co_return;
+  node->size.record_extension(generation, size);
+  start_size_correction(node);
 }
 
 void KernelCache::start_size_correction(NodeReference node) {
@@ -104,31 +145,50 @@ Task<> KernelCache::refresh_attributes(NodeReference node) {
          node->pending_change_count == 0) {
     node->size.begin_refresh();
     co_await wait_for_unapplied_replies(*node, true);
-    Result<AgentResult> cached;
-    co_await pages_.run_page_operation(node->attributes.inode,
-                                       stat_through_agent(node->id, deadline, cached));
+    const Result<AgentResult> cached = co_await stat_through_agent(node, deadline);
     if (has_error(cached, ClusterError::kConflict)) continue;
     if (!cached.ok()) {
       // Lookups then give a file a new id, Authorizer repeats the kernel's checks, and read_pages refuses
       // the truncated end.
       environment_.count_event("attribute_refresh_failure_count");
+      ++node->size.refresh_failure_count;
       node->is_superseded |= node->needs_new_id();
       node->has_failed_permission_refresh |= std::exchange(node->has_outdated_permissions, false);
       co_return;
     }
     node->size.finish_refresh(cached->size);
-    const fs::Attributes& attributes = node->attributes;
-    node->has_outdated_permissions = cached->mode != attributes.mode ||
-                                     cached->user_id != attributes.user_id ||
-                                     cached->group_id != attributes.group_id;
+    node->has_outdated_permissions = !has_permissions(*cached, node->attributes);
     node->has_failed_permission_refresh = false;
   }
 }
 
-Task<> KernelCache::stat_through_agent(NodeId id, TimePoint deadline, Result<AgentResult>& result) {
+// The kernel stores the attributes, and drops the file's pages if the size has changed. A READ that holds one
+// of them may wait for this correction, so a second agent reads the attributes while the first is blocked.
+Task<Result<AgentResult>> KernelCache::stat_through_agent(NodeReference node, TimePoint deadline) {
   Runtime& runtime = environment_.runtime;
-  result = (co_await run_with_timeout(runtime, deadline - runtime.get_time(), agent_.stat_node(id)))
-               .value_or(make_error(ETIMEDOUT));
+  const InodeId inode = node->attributes.inode;
+  const bool may_change_size = node->size.may_be_too_high() || node->size.may_be_too_low();
+  const auto stat = std::make_shared<PendingStat>();
+  tasks_.spawn(run_stat(node->id, stat));
+  while (runtime.get_time() < deadline) {
+    if (co_await stat->finished.wait_until(runtime.get_time() + kBlockedCorrectionDelay))
+      co_return stat->result;
+    if (!pages_.has_pending_reads(inode)) continue;
+    const Result<AgentResult> cached = co_await agents_.read_cached_attributes(node->id);
+    if (!cached.ok() || stat->finished.is_set() || cached->size > node->size.get_size() ||
+        !has_permissions(*cached, node->attributes)) {
+      continue;
+    }
+    environment_.count_event("blocked_attribute_refresh_count");
+    if (may_change_size) pages_.record_truncation(inode, node->id, cached->size);
+    co_return cached;
+  }
+  co_return make_error(ETIMEDOUT);
+}
+
+Task<> KernelCache::run_stat(NodeId id, std::shared_ptr<PendingStat> stat) {
+  stat->result = co_await agents_.stat_node(id);
+  stat->finished.set();
 }
 
 // A thread applies its reply when it runs next, and would undo a correction that came before.
@@ -162,6 +222,9 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
 
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
   node.size.record_reply(node.size.get_size());
+  if (request.header.opcode == FUSE_SETATTR &&
+      (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0)
+    pages_.record_truncation(node.attributes.inode, node.id, node.size.get_size());
   threads_.get_state(request).add_unapplied_reply(request, node, true);
   return node.get_attributes();
 }
@@ -174,21 +237,31 @@ Task<Result<BufferList>> KernelCache::read_pages(NodeReference node, Range range
 }
 
 Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
-                                                         PageCacheTracker::ReadFunction read,
-                                                         bool use_token) {
+                                                         PageCacheTracker::ReadFunction read) {
+  Runtime& runtime = environment_.runtime;
+  std::optional<TimePoint> deadline;
   while (true) {
     const uint64_t previous_bound = node->size.get_upper_bound();
-    CO_ASSIGN_OR_RETURN(BufferList data, co_await read(use_token));
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await read());
     const uint64_t end = range.begin + get_total_size(data);
     // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
     if (end < range.end) co_await wait_for_unapplied_replies(*node, false);
     if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;
-    // Otherwise the file has grown during the read.
-    if (end < previous_bound) break;
+    // The file has grown during the read.
+    if (end >= previous_bound) continue;
+
+    const uint64_t failure_count = node->size.refresh_failure_count;
+    const auto corrected = std::make_shared<Event>();
+    tasks_.spawn(set_event_after(synchronize_size(node), corrected));
+    if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
+    co_await corrected->wait();
+    if (end >= node->size.get_upper_bound()) continue;
+    if (node->size.refresh_failure_count != failure_count || runtime.get_time() >= *deadline) break;
+    // The announcement of the truncation, or the reply to it, is still to come.
+    co_await runtime.sleep_for(kBlockedCorrectionDelay);
   }
   environment_.count_event("truncated_page_read_count");
-  start_size_correction(node);
-  co_return make_error(EIO, "the file was truncated by another node");
+  co_return make_error(EIO, "the kernel's size of a truncated file cannot be corrected");
 }
 
 }  // namespace gyrefs::fuse

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/agent_pool.h"
 #include "fuse/caller_inspector.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/page_cache_tracker.h"
@@ -12,7 +13,7 @@ namespace gyrefs::fuse {
 class KernelCache : public fs::KernelCacheListener {
  public:
   KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
-              DirectoryTracker& directories, CallerInspector& callers, MountIdentity mount);
+              DirectoryTracker& directories, CallerInspector& callers, const MountIdentity& mount);
 
   Task<> invalidate_pages(InodeId inode, Range range) override {
     return pages_.invalidate_pages(inode, range);
@@ -43,18 +44,27 @@ class KernelCache : public fs::KernelCacheListener {
   fs::Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
 
   // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
-  bool is_agent_request(const Request& request) const { return agent_.is_sender_of(request); }
+  bool is_agent_request(const Request& request) const { return agents_.is_sender_of(request); }
 
-  // Serves a READ that fills the pages of `range`. Fails with EIO if the file ends in it, and below the size
-  // that the kernel may have: the kernel would take the missing bytes for zeros.
+  // Serves a READ that fills the pages of `range`. If the file ends in it, the kernel's size is corrected
+  // first, because the kernel would take the missing bytes for zeros. Fails with EIO if that is not possible.
   Task<Result<BufferList>> read_pages(NodeReference node, Range range, PageCacheTracker::ReadFunction read);
 
  private:
+  struct PendingStat {
+    Result<AgentResult> result;
+    Event finished;
+  };
+
+  Task<> raise_size(NodeReference node);
+  Task<> repeat_correction(NodeReference node, uint64_t generation, uint64_t size,
+                           std::shared_ptr<Event> raised);
   Task<> refresh_attributes(NodeReference node);
-  Task<> stat_through_agent(NodeId id, TimePoint deadline, Result<AgentResult>& result);
+  Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
+  Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
   Task<> wait_for_unapplied_replies(KernelNode& node, bool includes_extensions);
   Task<Result<BufferList>> read_checked_pages(NodeReference node, Range range,
-                                              PageCacheTracker::ReadFunction read, bool use_token);
+                                              PageCacheTracker::ReadFunction read);
 
   Environment environment_;
   NodeTable& nodes_;
@@ -62,8 +72,8 @@ class KernelCache : public fs::KernelCacheListener {
   PageCacheTracker& pages_;
   DirectoryTracker& directories_;
   CallerInspector& callers_;
-  // Not that of directories_, which waits for inode locks.
-  KernelAgent agent_;
+  // Not the agent of directories_, which waits for inode locks.
+  AgentPool agents_;
   TaskGroup tasks_;
 };
 

@@ -1,37 +1,37 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
+#include <list>
 #include <memory>
-#include <vector>
 
 #include "fuse/page_cache_tracker.h"
-#include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
 
-// Sends notifications to the kernel from a thread of its own, because they wait for locked pages.
+// Sends notifications to the kernel from threads of its own, because they wait for locked pages. A further
+// thread starts when all others are blocked.
 class KernelNotifier {
  public:
   static Result<std::unique_ptr<KernelNotifier>> create(Runtime& runtime, int device_descriptor);
-  // Takes ownership of the eventfd `event_descriptor`.
-  KernelNotifier(Runtime& runtime, int event_descriptor);
+  KernelNotifier(Runtime& runtime, int device_descriptor);
   // Waits for the notifications in progress.
   ~KernelNotifier();
 
+  // Cancelled only together with this object.
   Task<> send_notification(Notification notification);
 
  private:
-  Task<> count_completions();
+  struct Worker;
 
-  // Counts finished notifications. Runtime::post needs descriptors that the thread does not have.
-  Descriptor completions_;
-  uint64_t started_count_ = 0;
-  uint64_t finished_count_ = 0;
-  Condition finished_;
-  // Valid in the thread only.
-  int descriptor_ = -1;
-  boost::asio::thread_pool thread_{1};
-  TaskGroup tasks_;
+  Status add_worker();
+  Task<std::list<Worker>::iterator> acquire_worker();
+
+  Runtime& runtime_;
+  const int device_descriptor_;
+  std::list<Worker> workers_;
+  // The time at which a worker last got a notification.
+  TimePoint last_start_time_;
+  Mutex queue_mutex_;
+  Condition worker_released_;
 };
 
 }  // namespace gyrefs::fuse

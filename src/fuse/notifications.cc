@@ -33,10 +33,15 @@ void write_invalidation(int descriptor, uint64_t node_id, Range range) {
 }
 
 void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size) {
-  // The kernel raises its cached size before it copies the data, so a store of the last byte from a null
-  // pointer changes the size and no page. See journal/fuse-cached-size.md.
+  // The kernel raises its cached size to the end of a store before it copies the data, so a store from a null
+  // pointer changes the size and no data. It leaves an empty page at its offset, which is therefore the same
+  // for all sizes within kStoreAlignment. See journal/fuse-cached-size.md.
+  constexpr uint64_t kStoreAlignment = kGiB;
+  const uint64_t offset = (size - 1) / kStoreAlignment * kStoreAlignment;
+  const auto length = static_cast<uint32_t>(size - offset);
   write_notification(descriptor, FUSE_NOTIFY_STORE,
-                     fuse_notify_store_out{.nodeid = node_id, .offset = size - 1, .size = 1}, {nullptr, 1});
+                     fuse_notify_store_out{.nodeid = node_id, .offset = offset, .size = length},
+                     {nullptr, length});
 }
 
 Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors) {

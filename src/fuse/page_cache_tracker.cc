@@ -1,25 +1,40 @@
 #include "fuse/page_cache_tracker.h"
 
 #include <absl/cleanup/cleanup.h>
-
-#include "runtime/combinators.h"
+#include <unistd.h>
 
 namespace gyrefs::fuse {
 namespace {
 
-// A notification that takes longer is assumed to wait for a pending READ.
-constexpr Duration kSettleDelay = 2ms;
+// An invalidation waits this long for a running READ. The time doubles with each restart of that READ, so a
+// range that is overwritten continuously can be read.
+constexpr Duration kReadGracePeriod = 1ms;
+constexpr int kMaxGraceDoublingCount = 10;
+// An invalidation that takes longer may wait for a page that read-ahead has locked for a later READ.
+constexpr Duration kReadAheadTimeout = 50ms;
 constexpr size_t kMaxCachedRangeCount = 64;
 
 }  // namespace
 
-void PageCacheTracker::InodeState::settle_reads(Range range) {
-  for (PendingRead& read : reads) {
-    if (read.is_settling || !read.range.overlaps(range)) continue;
-    read.is_settling = true;
-    outdated.insert(read.range);
-    changed.notify_all();
+bool PageCacheTracker::InodeState::is_invalidating(Range range) const {
+  return std::ranges::any_of(invalidations,
+                             [&](const Invalidation& other) { return other.range.overlaps(range); });
+}
+
+void PageCacheTracker::InodeState::finish_read(PendingRead& read, Result<BufferList> result) {
+  read.unlink();
+  read.is_running = false;
+  read.result = std::move(result);
+  changed.notify_all();
+}
+
+std::vector<Range> PageCacheTracker::InodeState::list_valid_ranges(NodeId node_id, Range range) const {
+  RangeSet valid;
+  for (const Range part : cached.get_ranges(range)) valid.insert(part);
+  for (const PendingRead& read : reads) {
+    if (read.node_id == node_id) valid.erase(read.range);
   }
+  return valid.get_ranges();
 }
 
 void PageCacheTracker::ReferenceReleaser::operator()(InodeState* state) const {
@@ -33,62 +48,143 @@ PageCacheTracker::PageCacheTracker(const Environment& environment, NotifyFunctio
 Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   if (!states_.contains(inode)) co_return;
   const StateReference state = acquire_state(inode);
-  mark_outdated(inode, *state, range);
-  if (!state->has_outdated_pages()) co_return;
+  // No READ may start under the old token before the return to the caller.
+  Invalidation invalidation;
+  invalidation.range = range;
+  state->invalidations.push_back(invalidation);
+  const absl::Cleanup resume_reads = [&state] { state->changed.notify_all(); };
+  co_await stop_reads(*state, range);
+  if (!state->cached.overlaps(range)) co_return;
+  environment_.count_event("page_invalidation_count");
+  for (const NodeId node_id : std::set(state->node_ids))
+    co_await invalidate_node(inode, *state, node_id, range);
+  state->cached.erase(range);
+}
 
-  // No READ may start under the old token between the last notification and the return to the caller.
-  ++state->invalidation_call_count;
-  const absl::Cleanup end_call = [&state] {
-    --state->invalidation_call_count;
-    state->changed.notify_all();
-  };
-  while (state->has_outdated_pages()) co_await state->changed.wait();
+// Returns once no READ that overlaps `range` is running.
+Task<> PageCacheTracker::stop_reads(InodeState& state, Range range) {
+  const TimePoint start_time = environment_.runtime.get_time();
+  while (true) {
+    const auto read = std::ranges::find_if(state.reads, [&](const PendingRead& other) {
+      return other.is_running && other.range.overlaps(range);
+    });
+    if (read == state.reads.end()) co_return;
+    const TimePoint deadline =
+        start_time + kReadGracePeriod * (1 << std::min(read->restart_count, kMaxGraceDoublingCount));
+    if (environment_.runtime.get_time() < deadline) {
+      co_await state.changed.wait_until(deadline);
+      continue;
+    }
+    environment_.count_event("page_read_restart_count");
+    read->is_running = false;
+    ++read->restart_count;
+    state.changed.notify_all();
+  }
+}
+
+Task<> PageCacheTracker::invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range) {
+  std::vector<Range> sent_ranges;
+  std::shared_ptr<Event> finished;
+  TimePoint deadline = environment_.runtime.get_time() + kReadAheadTimeout;
+  while (finished == nullptr || !finished->is_set()) {
+    std::vector<Range> ranges = state.list_valid_ranges(node_id, range);
+    if (ranges.empty()) co_return;
+    // A READ that has arrived since the last notification may block it for as long as this call lasts.
+    if (ranges != sent_ranges) {
+      sent_ranges = ranges;
+      finished = start_notification(inode, {.node_id = node_id, .outdated_ranges = std::move(ranges)});
+    }
+    if (co_await state.changed.wait_until(deadline)) continue;
+    // The kernel ignores a failed read-ahead, unlocks all its pages, and then reads them one by one.
+    fail_reads(inode, getpagesize());
+    deadline = environment_.runtime.get_time() + kReadAheadTimeout;
+  }
+}
+
+bool PageCacheTracker::may_have_pages(InodeId inode, Range range) const {
+  const auto state = states_.find(inode);
+  return state != states_.end() && state->second.cached.overlaps(range);
 }
 
 Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
                                                       ReadFunction read) {
   const StateReference state = acquire_state(inode);
+  // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
+  for (auto other = state->reads.begin(); other != state->reads.end();) {
+    PendingRead& earlier = *other++;
+    if (earlier.node_id == node_id && earlier.range.overlaps(range))
+      state->finish_read(earlier, make_error(EIO, "the kernel has repeated the READ"));
+  }
   PendingRead pending;
+  pending.node_id = node_id;
   pending.range = range;
   state->reads.push_back(pending);
   state->node_ids.insert(node_id);
-  const absl::Cleanup end_read = [&state] { state->changed.notify_all(); };
+  state->changed.notify_all();
 
-  while (!pending.is_settling && (state->has_outdated_pages() || state->invalidation_call_count > 0)) {
-    co_await state->changed.wait();
-  }
-  std::optional<Result<BufferList>> result;
-  if (!pending.is_settling) {
+  while (!pending.result) {
     TaskGroup attempt(environment_.runtime);
-    attempt.spawn(internal::store_result(read(true), result, &state->changed));
-    while (!result && !pending.is_settling) co_await state->changed.wait();
+    pending.is_running = !state->is_invalidating(range);
+    if (pending.is_running) attempt.spawn(run_read(*state, pending, read));
+    do co_await state->changed.wait();
+    while (pending.is_running);
   }
-  if (!result) {
-    environment_.count_event("probe_page_read_without_token");
-    result = co_await read(false);
-  }
-  if (!pending.is_settling) {
-    state->cached.insert(range);
-    if (state->cached.get_range_count() > kMaxCachedRangeCount) {
-      state->cached.insert({0, state->cached.get_end()});
-    }
-  }
-  co_return *std::move(result);
+  co_return *std::move(pending.result);
 }
 
-Task<> PageCacheTracker::raise_cached_size(InodeId inode, NodeId node_id, uint64_t size) {
-  if (size == 0) co_return;
-  const StateReference state = acquire_state(inode);
-  uint64_t& minimum_size = state->minimum_sizes[node_id];
-  minimum_size = std::max(minimum_size, size);
-  const uint64_t required_count = state->started_notification_count + 1;
-  start_notifications(inode, *state);
-  while (state->finished_notification_count < required_count) co_await state->changed.wait();
+Task<> PageCacheTracker::run_read(InodeState& state, PendingRead& pending, const ReadFunction& read) {
+  Result<BufferList> result = co_await read();
+  if (!pending.is_running) co_return;
+  if (result.ok() && pending.range.begin + get_total_size(*result) > pending.max_end)
+    result = make_error(EIO, "the file was truncated and extended during the READ");
+  if (result.ok()) state.cached.insert(pending.range);
+  if (state.cached.get_range_count() > kMaxCachedRangeCount) state.cached.insert({0, state.cached.get_end()});
+  state.finish_read(pending, std::move(result));
 }
 
-Task<> PageCacheTracker::run_page_operation(InodeId inode, Task<> operation) {
+bool PageCacheTracker::has_pending_reads(InodeId inode) const {
+  const auto state = states_.find(inode);
+  return state != states_.end() && !state->second.reads.empty();
+}
+
+void PageCacheTracker::fail_reads(InodeId inode, uint64_t length) {
   const StateReference state = acquire_state(inode);
-  co_await settle_reads_during(inode, *state, std::move(operation));
+  for (auto entry = state->reads.begin(); entry != state->reads.end();) {
+    PendingRead& read = *entry++;
+    if (read.range.get_length() <= length) continue;
+    environment_.count_event("blocking_page_read_count");
+    state->finish_read(read, make_error(EIO, "the READ blocks a notification"));
+  }
+}
+
+void PageCacheTracker::record_truncation(InodeId inode, NodeId node_id, uint64_t size) {
+  if (size % getpagesize() == 0) return;
+  const StateReference state = acquire_state(inode);
+  for (PendingRead& read : state->reads) {
+    if (read.node_id == node_id && read.range.contains(Range{size, size + 1}))
+      read.max_end = std::min(read.max_end, size);
+  }
+}
+
+std::shared_ptr<Event> PageCacheTracker::start_notification(InodeId inode, Notification notification) {
+  auto finished = std::make_shared<Event>();
+  StateReference state = acquire_state(inode);
+  ++state->notification_count;
+  tasks_.spawn(send_notification(std::move(state), std::move(notification), finished));
+  return finished;
+}
+
+size_t PageCacheTracker::count_notifications(InodeId inode) const {
+  const auto state = states_.find(inode);
+  return state == states_.end() ? 0 : state->second.notification_count;
+}
+
+Task<> PageCacheTracker::send_notification(StateReference state, Notification notification,
+                                           std::shared_ptr<Event> finished) {
+  co_await notify_(std::move(notification));
+  --state->notification_count;
+  finished->set();
+  state->changed.notify_all();
 }
 
 void PageCacheTracker::forget_pages(InodeId inode) {
@@ -104,62 +200,6 @@ PageCacheTracker::StateReference PageCacheTracker::acquire_state(InodeId inode) 
   ++state.reference_count;
   ++reference_count_;
   return {&state, {this, inode}};
-}
-
-void PageCacheTracker::mark_outdated(InodeId inode, InodeState& state, Range range) {
-  for (const Range part : state.cached.get_ranges(range)) state.outdated.insert(part);
-  state.settle_reads(range);
-  if (!state.outdated.is_empty()) start_notifications(inode, state);
-}
-
-void PageCacheTracker::start_notifications(InodeId inode, InodeState& state) {
-  if (state.has_notification_task || tasks_.is_cancelled()) return;
-  state.has_notification_task = true;
-  tasks_.spawn(run_notifications(inode, acquire_state(inode)));
-}
-
-Task<> PageCacheTracker::run_notifications(InodeId inode, StateReference state) {
-  while (!state->outdated.is_empty() || !state->minimum_sizes.empty()) {
-    for (const Range range : state->outdated.get_ranges()) state->settle_reads(range);
-    while (std::ranges::any_of(state->reads, &PendingRead::is_settling)) co_await state->changed.wait();
-
-    const std::vector<Range> ranges = std::exchange(state->outdated, {}).get_ranges();
-    for (const Range range : ranges) state->cached.erase(range);
-    state->is_invalidating = !ranges.empty();
-    std::map<NodeId, Notification> notifications;
-    if (state->is_invalidating) {
-      for (const NodeId node_id : state->node_ids) notifications[node_id].outdated_ranges = ranges;
-    }
-    for (const auto& [node_id, size] : std::exchange(state->minimum_sizes, {})) {
-      notifications[node_id].minimum_size = size;
-    }
-    if (state->is_invalidating) environment_.count_event("page_invalidation_count");
-    ++state->started_notification_count;
-
-    co_await settle_reads_during(inode, *state, send_notifications(std::move(notifications)));
-    state->is_invalidating = false;
-    ++state->finished_notification_count;
-    state->changed.notify_all();
-  }
-  state->has_notification_task = false;
-}
-
-Task<> PageCacheTracker::settle_reads_during(InodeId inode, InodeState& state, Task<> operation) {
-  Event finished;
-  TaskGroup group(environment_.runtime);
-  group.spawn(set_event_after(std::move(operation), &finished));
-  while (!co_await finished.wait_until(environment_.runtime.get_time() + kSettleDelay)) {
-    // Read-ahead locks pages beyond its current READ, so any pending READ may be the obstacle.
-    state.settle_reads(kWholeRange);
-    if (!state.outdated.is_empty()) start_notifications(inode, state);
-  }
-}
-
-Task<> PageCacheTracker::send_notifications(std::map<NodeId, Notification> notifications) {
-  for (auto& [node_id, notification] : notifications) {
-    notification.node_id = node_id;
-    co_await notify_(std::move(notification));
-  }
 }
 
 }  // namespace gyrefs::fuse

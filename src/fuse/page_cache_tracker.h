@@ -22,25 +22,35 @@ struct Notification {
 
 // Keeps the kernel's page cache coherent. Only sendfile, splice, private mappings and exec fill it.
 //
-// A notification waits for the pages that a READ has locked, and that READ may wait for the token whose
-// revocation sent the notification. Such a READ is settled: it is answered without a token, and its pages are
-// invalidated in turn. Other READs of the inode are delayed until the invalidation has ended.
+// A notification blocks on each page that an unanswered READ has locked, and that READ may wait for the token
+// whose revocation sent the notification. Such a page has no data yet. So an invalidation omits it, and the
+// READ starts again when the invalidation has ended.
 class PageCacheTracker {
  public:
+  // A notification that blocks must not delay the others.
   using NotifyFunction = std::function<Task<>(Notification)>;
-  using ReadFunction = std::function<Task<Result<BufferList>>(bool use_token)>;
+  // May be cancelled, and called again.
+  using ReadFunction = std::function<Task<Result<BufferList>>()>;
 
   PageCacheTracker(const Environment& environment, NotifyFunction notify);
 
   // As in KernelCacheListener, for every node id of `inode`.
   Task<> invalidate_pages(InodeId inode, Range range);
+  bool may_have_pages(InodeId inode, Range range) const;
 
-  // Serves a READ that fills the pages of `range`.
+  // Serves a READ that fills the pages of `range`. The caller replies without a suspension.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
-  // Returns once the kernel's cached size is at least `size`.
-  Task<> raise_cached_size(InodeId inode, NodeId node_id, uint64_t size);
-  // Runs `operation`, which may wait for locked pages of `inode` as a notification does.
-  Task<> run_page_operation(InodeId inode, Task<> operation);
+  bool has_pending_reads(InodeId inode) const;
+  // Fails the pending READs of `inode` that are longer than `length` with EIO.
+  void fail_reads(InodeId inode, uint64_t length);
+  // The kernel has set its size of `node_id` to `size`. It zeroes the rest of that page once a pending READ
+  // has filled it, so that READ fails with EIO if it has data beyond `size`.
+  void record_truncation(InodeId inode, NodeId node_id, uint64_t size);
+
+  // Sends `notification`, even if the caller is cancelled. The event is set once the kernel has finished.
+  std::shared_ptr<Event> start_notification(InodeId inode, Notification notification);
+  size_t count_notifications(InodeId inode) const;
+
   // For the last close of `inode`: the next open drops its pages.
   void forget_pages(InodeId inode);
   // Waits until no call and no notification is in progress.
@@ -48,29 +58,34 @@ class PageCacheTracker {
 
  private:
   struct PendingRead : ListHook {
+    NodeId node_id = 0;
     Range range;
-    bool is_settling = false;
+    // Data beyond this offset must not be returned.
+    uint64_t max_end = kInfinity;
+    // Its ReadFunction is in progress, and has not been overtaken by an invalidation.
+    bool is_running = false;
+    int restart_count = 0;
+    std::optional<Result<BufferList>> result;
+  };
+
+  struct Invalidation : ListHook {
+    Range range;
   };
 
   struct InodeState {
-    bool has_outdated_pages() const { return is_invalidating || !outdated.is_empty(); }
-    void settle_reads(Range range);
+    bool is_invalidating(Range range) const;
+    // Ends `read` with `result`.
+    void finish_read(PendingRead& read, Result<BufferList> result);
+    // Returns the parts of `range` in which the kernel may have valid pages for `node_id`.
+    std::vector<Range> list_valid_ranges(NodeId node_id, Range range) const;
 
-    // A superset of the pages that the kernel holds, apart from those of `reads` and `outdated`.
+    // A superset of the pages that have data.
     RangeSet cached;
     // The ids that may have pages.
     std::set<NodeId> node_ids;
-    // What the next notifications will carry.
-    RangeSet outdated;
-    std::map<NodeId, uint64_t> minimum_sizes;
     IntrusiveList<PendingRead> reads;
-
-    bool has_notification_task = false;
-    // The notification in progress has outdated ranges.
-    bool is_invalidating = false;
-    uint64_t started_notification_count = 0;
-    uint64_t finished_notification_count = 0;
-    size_t invalidation_call_count = 0;
+    IntrusiveList<Invalidation> invalidations;
+    size_t notification_count = 0;
     size_t reference_count = 0;
     Condition changed;
   };
@@ -84,11 +99,10 @@ class PageCacheTracker {
   using StateReference = std::unique_ptr<InodeState, ReferenceReleaser>;
 
   StateReference acquire_state(InodeId inode);
-  void mark_outdated(InodeId inode, InodeState& state, Range range);
-  void start_notifications(InodeId inode, InodeState& state);
-  Task<> run_notifications(InodeId inode, StateReference state);
-  Task<> settle_reads_during(InodeId inode, InodeState& state, Task<> operation);
-  Task<> send_notifications(std::map<NodeId, Notification> notifications);
+  static Task<> run_read(InodeState& state, PendingRead& pending, const ReadFunction& read);
+  Task<> stop_reads(InodeState& state, Range range);
+  Task<> invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range);
+  Task<> send_notification(StateReference state, Notification notification, std::shared_ptr<Event> finished);
 
   Environment environment_;
   NotifyFunction notify_;

@@ -84,17 +84,12 @@ def check_sizes(file: str, calls: list[Call], write_ends: list[tuple[Call, int]]
     bounds = [(call, size) for call, size in observations + write_ends
               if call.is_acknowledged or call.kind == "append"]
     lower_bounds = RunningMaximum((call.end, size) for call, size in bounds)
-    # Another node's page cache may show an extension that has not returned before this kernel knows the size.
-    cached_bounds = {node: RunningMaximum((call.end, size) for call, size in bounds
-                                          if call.node == node or call.method not in PAGE_CACHE_METHODS)
-                     for node in {call.node for call in calls}}
     first_starts = {0: -math.inf}
     for write, size in write_ends:
         first_starts[size] = min(write.start, first_starts.get(size, math.inf))
     for call, size in observations:
-        applicable_bounds = cached_bounds[call.node] if call.method in NON_ATOMIC_METHODS else lower_bounds
-        if size < applicable_bounds.get_before(call.start):
-            yield f"P3 {file}: the size was {applicable_bounds.get_before(call.start)} before {call}"
+        if size < lower_bounds.get_before(call.start):
+            yield f"P3 {file}: the size was {lower_bounds.get_before(call.start)} before {call}"
         if first_starts.get(size, math.inf) > call.end:
             yield f"P3 {file}: no earlier write ends at the size of {call}"
         elif size < lower_bounds.get_before(first_starts[size]):
@@ -136,18 +131,11 @@ def check_atomicity(file: str, writes: list[Call], reads: list[Call]) -> Iterato
 
 
 def check_segment(label: str, writes: list[Call], reads: list[tuple[Call, int]]) -> Iterator[str]:
-    """While a write runs, page-cache reads may be torn, and are not ordered with a cached end of the file."""
+    """While a write runs, a page-cache read may be torn, as on a local disk."""
     is_concurrent = make_overlap_test(writes)
-    page_reads, end_reads, other_reads = [], [], []
-    for read, value in reads:
-        if value != INITIAL_VALUE and read.method in PAGE_CACHE_METHODS and is_concurrent(read):
-            page_reads += [(read, value)] if value != CORRUPT_VALUE else []
-        elif value == INITIAL_VALUE and read.method in NON_ATOMIC_METHODS and is_concurrent(read):
-            end_reads.append((read, value))
-        else:
-            other_reads.append((read, value))
-    yield from sorted({*check_register(label, writes, other_reads + page_reads),
-                       *check_register(label, writes, other_reads + end_reads)})
+    yield from check_register(label, writes, [
+        (read, value) for read, value in reads
+        if value != CORRUPT_VALUE or read.method not in PAGE_CACHE_METHODS or not is_concurrent(read)])
 
 
 def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:

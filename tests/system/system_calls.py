@@ -14,6 +14,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 RWF_NOAPPEND = 0x20
 UNPRIVILEGED_ID = 65534
 AT_FDCWD = -100
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
 RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_COLLAPSE_RANGE, FALLOC_FL_ZERO_RANGE = 1, 2, 8, 16
 
@@ -150,6 +151,13 @@ def raise_if_failed(result):
 
 def rename_with_flags(source, target, flags):
     raise_if_failed(LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags))
+
+
+def get_cached_size(descriptor):
+    """Returns the size that the kernel has cached, without a request to the file system."""
+    status = ctypes.create_string_buffer(256)
+    raise_if_failed(LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status))
+    return struct.unpack_from("40xQ", status)[0]
 
 
 def allocate_range(descriptor, mode, offset, length):

@@ -87,7 +87,7 @@ def test_revokes_do_not_deadlock_with_page_reads(cluster, descriptors):
                                  for descriptor in descriptors * 2])
     for index in range(2):
         statistics = cluster.get_stats(index)
-        assert statistics["probe_page_read_without_token"] > 0
+        assert statistics["page_read_restart_count"] > 0
         assert statistics["expulsion_count"] == 0
 
 

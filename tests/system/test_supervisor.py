@@ -3,17 +3,16 @@
 import contextlib
 import fcntl
 import os
-import select
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 from pathlib import Path
 
 import pytest
 from harness import MIB, open_descriptor, run_gyrefs, wait_until
 from namespace_cluster import NamespaceCluster
+from page_readers import PageReader
 from process_control import (Cgroup, get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop,
                              stop_process_group)
 
@@ -23,37 +22,6 @@ FILE_SIZE = 4 * MIB
 SETTINGS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": "3s"}
 # What a read may give once another node has written "new".
 CORRECT_RESULTS = {"new", "EIO", "SIGBUS"}
-
-
-class PageReader:
-    """A process that runs programs/page_reader.py."""
-
-    def __init__(self, path):
-        command = [sys.executable, Path(__file__).parent / "programs/page_reader.py", path]
-        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-        assert self.get_result() == "ready"
-
-    def start(self, operation, offset):
-        """Returns when the operation has finished, or waits for the file system."""
-        self.wait_for_input()
-        idle_call = get_system_call(self.process.pid)[:2]
-        self.process.stdin.write(f"{operation} {offset}\n".encode())
-        wait_until(lambda: self.has_result() or (call := get_system_call(self.process.pid)[:2]) != idle_call
-                   and call != ["running"])
-
-    def wait_for_input(self):
-        wait_until(lambda: get_system_call(self.process.pid)[1:2] == ["0x0"])
-
-    def has_result(self, timeout=0):
-        return bool(select.select([self.process.stdout], [], [], timeout)[0])
-
-    def get_result(self):
-        assert self.has_result(timeout=60)
-        return self.process.stdout.readline().decode().strip() or signal.Signals(-self.process.wait()).name
-
-    def run(self, operation, offset):
-        self.process.stdin.write(f"{operation} {offset}\n".encode())
-        return self.get_result()
 
 
 @pytest.fixture

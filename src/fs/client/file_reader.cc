@@ -64,17 +64,6 @@ Task<Result<BufferList>> FileReader::read(InodeReference inode, Range range,
   co_return make_error(EIO, "the block map refers to a freed extent");
 }
 
-Task<Result<BufferList>> FileReader::read_without_token(InodeReference inode, Range range) {
-  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await flush_writers(inode, range.begin));
-    CO_ASSIGN_OR_RETURN(auto mappings,
-                        co_await fetch_committed_mappings(context_, *inode, range.intersect({0, size})));
-    Result<BufferList> data = co_await read_mappings(std::move(mappings));
-    if (!has_error(data, ClusterError::kExtentFreed)) co_return data;
-  }
-  co_return make_error(EIO, "the block map refers to a freed extent");
-}
-
 Task<Result<uint64_t>> FileReader::seek(InodeReference inode, uint64_t offset, SeekTarget target) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await flush_writers(inode, offset));
   if (offset >= size) co_return make_error(ENXIO);

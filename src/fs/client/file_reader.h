@@ -31,7 +31,6 @@ class FileReader {
 
   Task<Result<BufferList>> read(InodeReference inode, Range range,
                                 std::shared_ptr<ReadAheadState> read_ahead);
-  Task<Result<BufferList>> read_without_token(InodeReference inode, Range range);
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
 
  private:

@@ -30,7 +30,9 @@ class CacheModel {
     co_await sleep_randomly();
     const Result<BufferList> result = co_await tracker.read_pages(kInode, kNodeId, get_page_range(index),
                                                                   std::bind_front(&CacheModel::read, this));
+    if (!result.ok()) co_return;
     page.version = result->front().size();
+    EXPECT_EQ(page.version, version);
   }
 
   // Another node takes the token and writes.
@@ -56,21 +58,22 @@ class CacheModel {
   Simulator simulator;
   std::array<Page, kPageCount> pages;
   size_t version = 1;
+  Duration read_latency{};
   bool is_revoking = false;
   Condition token_returned;
   std::vector<Range> invalidated_ranges;
-  uint64_t cached_size = 0;
   PageCacheTracker tracker{simulator.get_environment(), std::bind_front(&CacheModel::notify, this)};
 
- private:
   // The size of the result is the version of the file.
-  Task<Result<BufferList>> read(bool use_token) {
-    while (use_token && is_revoking) co_await token_returned.wait();
+  Task<Result<BufferList>> read() {
+    while (is_revoking) co_await token_returned.wait();
     const Buffer data = Buffer::allocate(version);
+    co_await simulator.sleep_for(read_latency);
     co_await sleep_randomly();
     co_return BufferList{data};
   }
 
+ private:
   Task<> notify(Notification notification) {
     co_await sleep_randomly();
     for (const Range range : notification.outdated_ranges) {
@@ -80,10 +83,6 @@ class CacheModel {
         const Mutex::Permit lock = co_await pages[index].lock.acquire();
         pages[index].version.reset();
       }
-    }
-    if (notification.minimum_size > 0) {
-      const Mutex::Permit lock = co_await pages[(notification.minimum_size - 1) / kSectorSize].lock.acquire();
-      cached_size = std::max(cached_size, notification.minimum_size);
     }
   }
 };
@@ -112,18 +111,57 @@ TEST(PageCacheTrackerTest, ForgetsPagesOfClosedFile) {
   });
 }
 
-TEST(PageCacheTrackerTest, RaisesSizeWhileReadOfLastPageWaitsForToken) {
+TEST(PageCacheTrackerTest, SlowReadEndsUnderContinuousWrites) {
   CacheModel model;
-  model.simulator.run([&]() -> Task<> {
-    model.is_revoking = true;
-    TaskGroup reader(model.simulator.get_driver());
-    reader.spawn(model.fault_page(0));
-    co_await model.simulator.sleep_for(1s);
-    co_await model.tracker.raise_cached_size(kInode, kNodeId, 100);
-    EXPECT_EQ(model.cached_size, 100);
-    co_await model.tracker.wait_until_idle();
-    EXPECT_EQ(model.pages[0].version, std::nullopt);
-  });
+  model.read_latency = 100ms;
+  model.simulator.run(
+      [&]() -> Task<> {
+        TaskGroup reader(model.simulator.get_driver());
+        reader.spawn(model.fault_page(0));
+        while (!reader.is_empty()) {
+          co_await model.sleep_randomly();
+          co_await model.write_remotely();
+        }
+      },
+      1s);
+  EXPECT_GT(model.simulator.get_counter_total("page_read_restart_count"), 0);
+}
+
+TEST(PageCacheTrackerTest, InvalidationFailsAReadAheadThatHasLockedAFurtherPage) {
+  CacheModel model;
+  const auto read_ahead = [&]() -> Task<> {
+    const Mutex::Permit lock = co_await model.pages[2].lock.acquire();
+    EXPECT_ERROR(EIO, co_await model.tracker.read_pages(kInode, kNodeId, {0, 2 * kSectorSize},
+                                                        std::bind_front(&CacheModel::read, &model)));
+  };
+  model.simulator.run(
+      [&]() -> Task<> {
+        for (const size_t index : {2, 3}) co_await model.fault_page(index);
+        model.pages[2].version.reset();
+        model.is_revoking = true;
+        TaskGroup reader(model.simulator.get_driver());
+        reader.spawn(read_ahead());
+        co_await model.simulator.sleep_for(1ms);
+        co_await model.write_remotely();
+        co_await reader.join();
+      },
+      1s);
+}
+
+TEST(PageCacheTrackerTest, ReadFailsIfTheKernelWouldZeroItsData) {
+  for (const uint64_t truncated_size : {9, 10}) {
+    CacheModel model;
+    model.version = 10;
+    model.read_latency = 1s;
+    model.simulator.run([&]() -> Task<> {
+      TaskGroup reader(model.simulator.get_driver());
+      reader.spawn(model.fault_page(0));
+      co_await model.simulator.sleep_for(1ms);
+      model.tracker.record_truncation(kInode, kNodeId, truncated_size);
+      co_await reader.join();
+    });
+    EXPECT_EQ(model.pages[0].version.has_value(), truncated_size == model.version);
+  }
 }
 
 Task<> fault_pages_continuously(CacheModel& model, size_t& fault_count) {
@@ -134,9 +172,10 @@ Task<> fault_pages_continuously(CacheModel& model, size_t& fault_count) {
 }
 
 TEST(PageCacheTrackerTest, RevocationsEndAndLeaveNoPageUnderContinuousFaults) {
-  uint64_t settled_count = 0;
+  uint64_t restart_count = 0;
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     CacheModel model(seed);
+    model.read_latency = seed % 3 * 1ms;
     size_t fault_count = 0;
     model.simulator.run(
         [&]() -> Task<> {
@@ -149,9 +188,9 @@ TEST(PageCacheTrackerTest, RevocationsEndAndLeaveNoPageUnderContinuousFaults) {
         },
         5s);
     EXPECT_GT(fault_count, 0);
-    settled_count += model.simulator.get_counter_total("probe_page_read_without_token");
+    restart_count += model.simulator.get_counter_total("page_read_restart_count");
   }
-  EXPECT_GT(settled_count, 0);
+  EXPECT_GT(restart_count, 0);
 }
 
 }  // namespace
