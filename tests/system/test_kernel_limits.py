@@ -16,15 +16,19 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
-from harness import make_command, open_descriptor
+from harness import list_mount_points, make_command, open_descriptor
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
 FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_INIT, FUSE_OPENDIR = 1, 3, 14, 26, 27
 FUSE_POSIX_LOCKS, FUSE_FLOCK_LOCKS = 1 << 1, 1 << 10
+FUSE_NOTIFY_INVAL_ENTRY = 3
+FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
+MNT_DETACH = 2
 USER_ID = 1001
 # The errors that come from the kernel's configuration. A faulty program gives EACCES or EINVAL.
-FILTER_REFUSAL = re.compile("may be local to this node: .*(Operation not permitted|lacks bpf|btf/vmlinux.*)")
+FILTER_REFUSAL = re.compile(
+    "directories may be local to this node: .*(Operation not permitted|lacks bpf|btf/vmlinux.*)")
 
 
 @pytest.fixture
@@ -40,40 +44,53 @@ def filtered_cluster(cluster):
 
 
 def encode_attributes(node_id):
-    """A struct fuse_attr. The root is a directory, and any other node is a file."""
-    mode = (stat.S_IFDIR if node_id == 1 else stat.S_IFREG) | 0o755
+    """A struct fuse_attr."""
+    mode = (stat.S_IFREG if node_id == FILE_NODE_ID else stat.S_IFDIR) | 0o755
     return struct.pack("Q52xII20x", node_id, mode, 1)
 
 
-def serve_requests(device, opcodes):
-    """Appends the opcode of each request to `opcodes`, until the unmount."""
-    with device, contextlib.suppress(OSError):
-        while True:
-            _, opcode, unique, node_id = struct.unpack_from("IIQQ", device.read(1 << 20))
-            opcodes.append(opcode)
-            body = {FUSE_INIT: struct.pack("IIII48x", 7, 31, 0, FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS),
-                    FUSE_LOOKUP: struct.pack("Q32x", 2) + encode_attributes(2),
-                    FUSE_GETATTR: bytes(16) + encode_attributes(node_id),
-                    FUSE_OPEN: bytes(16), FUSE_OPENDIR: bytes(16)}.get(opcode, b"")
-            # The kernel refuses a reply to FORGET.
-            with contextlib.suppress(FileNotFoundError):
-                device.write(struct.pack("IiQ", 16 + len(body), 0, unique) + body)
+class RecordingServer:
+    """A minimal FUSE server that asks for all locks. Every name but "file" is a directory."""
+
+    def __init__(self):
+        self.device = open("/dev/fuse", "r+b", buffering=0)
+        self.opcodes = []
+
+    def serve_requests(self):
+        """Returns after the unmount."""
+        with self.device, contextlib.suppress(OSError):
+            while True:
+                request = self.device.read(1 << 20)
+                _, opcode, unique, node_id = struct.unpack_from("IIQQ", request)
+                self.opcodes.append(opcode)
+                child_id = FILE_NODE_ID if request.endswith(b"file\0") else FILE_NODE_ID + node_id
+                body = {FUSE_INIT: struct.pack("IIII48x", 7, 31, 0, FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS),
+                        FUSE_LOOKUP: struct.pack("Q32x", child_id) + encode_attributes(child_id),
+                        FUSE_GETATTR: bytes(16) + encode_attributes(node_id),
+                        FUSE_OPEN: bytes(16), FUSE_OPENDIR: bytes(16)}.get(opcode, b"")
+                # The kernel refuses a reply to FORGET.
+                with contextlib.suppress(FileNotFoundError):
+                    self.send_message(0, unique, body)
+
+    def send_message(self, code, unique, body):
+        self.device.write(struct.pack("IiQ", 16 + len(body), code, unique) + body)
+
+    def invalidate_entry(self, parent_id, name):
+        self.send_message(FUSE_NOTIFY_INVAL_ENTRY, 0, struct.pack("QI4x", parent_id, len(name)) + name + b"\0")
 
 
 @contextlib.contextmanager
 def mount_recording_server(mount_point, subtype):
-    """Mounts a minimal FUSE server that asks for all locks. Yields the opcodes of its requests."""
-    device = open("/dev/fuse", "r+b", buffering=0)
-    options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions"
+    server = RecordingServer()
+    options = f"fd={server.device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions"
     raise_if_failed(LIBC.mount(b"test", bytes(mount_point), f"fuse.{subtype}".encode(), 0, options.encode()))
-    opcodes = []
-    server = threading.Thread(target=serve_requests, args=(device, opcodes))
-    server.start()
+    thread = threading.Thread(target=server.serve_requests)
+    thread.start()
     try:
-        yield opcodes
+        yield server
     finally:
-        raise_if_failed(LIBC.umount(bytes(mount_point)))
-        server.join()
+        raise_if_failed(LIBC.umount2(bytes(mount_point), MNT_DETACH))
+        thread.join()
 
 
 def read_descriptor_information(path):
@@ -102,9 +119,12 @@ def assert_locks_are_refused(descriptor):
     fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
-def acquire_local_locks(directory, file):
+def acquire_local_locks(directory):
     fcntl.flock(directory, fcntl.LOCK_EX)
     call_fcntl_lock(directory, fcntl.F_SETLK, fcntl.F_RDLCK)
+
+
+def acquire_lease(file):
     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
 
@@ -115,11 +135,18 @@ def open_directory_and_file(path):
         yield directory, file
 
 
-def test_leases_are_refused(filtered_cluster):
-    local, remote = filtered_cluster.get_paths("file")
+def test_leases_are_refused_on_every_kernel(cluster):
+    """The refusal outlasts another mount of the machine, and needs no running daemon."""
+    local, remote = cluster.get_paths("file")
     remote.touch()
     with open_descriptor(local, os.O_RDONLY) as descriptor:
         assert_leases_are_refused(descriptor)
+        cluster.terminate("node-1")
+        cluster.pause("node-0")
+        try:
+            assert_leases_are_refused(descriptor)
+        finally:
+            cluster.resume("node-0")
 
 
 @pytest.mark.parametrize("create_inode", [os.mkdir, os.mkfifo])
@@ -151,34 +178,50 @@ def test_mounts_share_one_program_for_each_hook(filtered_cluster):
     assert link_ids[0] == link_ids[1]
 
 
-def test_locks_are_local_to_a_node_if_the_kernel_refuses_the_filter(cluster):
+def test_directory_locks_are_local_to_a_node_if_the_kernel_refuses_the_filter(cluster):
     if not FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
         pytest.skip("the kernel accepts LocalLockFilter")
-    os.mknod(cluster.mounts[0] / "file")
-    with open_directory_and_file(cluster.mounts[0]) as first_descriptors:
-        acquire_local_locks(*first_descriptors)
-        with open_directory_and_file(cluster.mounts[1]) as second_descriptors:
-            acquire_local_locks(*second_descriptors)
+    with (open_descriptor(cluster.mounts[0], os.O_RDONLY) as first,
+          open_descriptor(cluster.mounts[1], os.O_RDONLY) as second):
+        acquire_local_locks(first)
+        acquire_local_locks(second)
 
 
-@pytest.mark.usefixtures("cluster")
-def test_local_file_systems_keep_their_locks(tmp_path):
+@pytest.mark.usefixtures("filtered_cluster")
+@pytest.mark.parametrize("subtype", [None, "gyre", "gyrefs2"])
+def test_filter_leaves_the_locks_of_other_file_systems(tmp_path, subtype):
     (tmp_path / "file").touch()
-    with open_directory_and_file(tmp_path) as (directory, file):
-        acquire_local_locks(directory, file)
-
-
-@pytest.mark.usefixtures("cluster")
-@pytest.mark.parametrize("subtype", ["gyre", "gyrefs2"])
-def test_kernel_grants_locks_without_a_request_where_the_filter_does_not_apply(tmp_path, subtype):
-    """This is also what GyreFS gets from a kernel without the BPF security module."""
-    with mount_recording_server(tmp_path, subtype) as opcodes:
+    with mount_recording_server(tmp_path, subtype) if subtype else contextlib.nullcontext():
         with open_directory_and_file(tmp_path) as (directory, file):
-            opcodes.clear()
-            acquire_local_locks(directory, file)
-            assert opcodes == []
+            acquire_local_locks(directory)
+            acquire_lease(file)
+
+
+def test_kernel_grants_directory_locks_without_a_request(tmp_path):
+    """This is also what GyreFS gets from a kernel without the BPF security module."""
+    with mount_recording_server(tmp_path, "test") as server:
+        with open_directory_and_file(tmp_path) as (directory, file):
+            server.opcodes.clear()
+            acquire_local_locks(directory)
+            assert server.opcodes == []
             fcntl.flock(file, fcntl.LOCK_EX)
-            assert len(opcodes) == 1
+            assert len(server.opcodes) == 1
+
+
+def test_getcwd_fails_only_after_an_invalidation_that_detaches_mounts(tmp_path):
+    """So a node without a lease keeps its entries: paths through a mount point would reach other files."""
+    mount_point = tmp_path / "directory/directory"
+    with mount_recording_server(tmp_path, "test") as server, contextlib.chdir(mount_point.parent):
+        raise_if_failed(LIBC.mount(b"test", bytes(mount_point), b"tmpfs", 0, None))
+        server.opcodes.clear()
+        assert os.getcwd() == str(mount_point.parent)
+        assert server.opcodes == []
+        assert mount_point in list_mount_points(tmp_path)
+        server.invalidate_entry(FUSE_ROOT_ID, b"directory")
+        with expect_error(errno.ENOENT):
+            os.getcwd()
+        assert mount_point not in list_mount_points(tmp_path)
+        assert mount_point.is_dir()
 
 
 def test_node_without_privileges_for_the_filter_mounts_with_a_warning(cluster, tmp_path):
@@ -193,10 +236,10 @@ def test_node_without_privileges_for_the_filter_mounts_with_a_warning(cluster, t
 
 
 def test_kernel_checks_fchmod_against_the_cached_owner_without_a_request(tmp_path):
-    """test_authorization.py shows the effect on the new owner after a chown by another node."""
-    with mount_recording_server(tmp_path, "test") as opcodes:
+    """test_authorization.py shows the effect on the new owner of a FIFO."""
+    with mount_recording_server(tmp_path, "test") as server:
         with open_descriptor(tmp_path / "file", os.O_RDONLY) as file:
-            opcodes.clear()
+            server.opcodes.clear()
             with drop_privileges(USER_ID), expect_error(errno.EPERM):
                 os.fchmod(file, 0o600)
-            assert opcodes == []
+            assert server.opcodes == []
