@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "fuse/i386_calls.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -55,6 +56,10 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
   if (fields.size() != 9 || !absl::SimpleAtoi(fields[0], &call.number)) return {};
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     if (!absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index])) return {};
+  }
+  if (!absl::SimpleHexAtoi(fields[7], &call.stack_pointer) ||
+      !absl::SimpleHexAtoi(fields[8], &call.program_counter)) {
+    return {};
   }
   return call;
 }
@@ -96,7 +101,8 @@ Result<SystemCall> CallerThread::get_system_call() const {
   // The thread is still running if it was preempted between queuing its request and going to sleep.
   for (Duration delay = 10us; !is_cancelled_; delay = std::min(2 * delay, kMaxRunningRetryDelay)) {
     ASSIGN_OR_RETURN(const std::string text, read_system_call_file());
-    if (const std::optional<SystemCall> call = parse_system_call(text)) return *call;
+    if (const std::optional<SystemCall> call = parse_system_call(text))
+      return translate_i386_call(*this, *call);
     if (!text.starts_with("running")) return make_error(EPROTO, "unknown format of /proc/TID/syscall");
     std::this_thread::sleep_for(delay);
   }

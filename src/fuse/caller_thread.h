@@ -21,6 +21,10 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
   // A worker thread of io_uring, or a thread of the kernel.
   bool has_no_user_code = false;
+  // A call of a 32-bit program. The number and the arguments are those of the 64-bit call.
+  bool has_32_bit_pointers = false;
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
 };
 
 // Parses the content of /proc/TID/syscall. Returns nullopt unless it shows a blocked thread.

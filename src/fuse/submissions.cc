@@ -35,6 +35,14 @@ struct RingMappings {
   bool is_kernel_thread = false;
 };
 
+// Returns the first `count` pointers or sizes at `address`, or as many as are readable.
+Result<std::vector<uint64_t>> read_words(const CallerThread& thread, uint64_t address, size_t count,
+                                         bool has_32_bit_pointers) {
+  if (!has_32_bit_pointers) return thread.read_array<uint64_t>(address, count);
+  ASSIGN_OR_RETURN(const auto words, thread.read_array<uint32_t>(address, count));
+  return std::vector<uint64_t>(words.begin(), words.end());
+}
+
 Result<RingMappings> find_ring_mappings(const CallerThread& thread) {
   ASSIGN_OR_RETURN(const std::string table, thread.read_file("maps"));
   RingMappings mappings{.is_kernel_thread = table.empty()};
@@ -75,7 +83,7 @@ std::optional<Submission> decode_ring_entry(const io_uring_sqe& entry, Direction
                     .flags = static_cast<uint32_t>(entry.rw_flags) & kPlacementFlags};
 }
 
-void decode_ring_entries(std::span<const io_uring_sqe> entries, Direction direction,
+void decode_ring_entries(std::span<const io_uring_sqe> entries, Direction direction, bool has_32_bit_pointers,
                          std::vector<Submission>& submissions) {
   const bool has_links = std::ranges::any_of(entries, [](const io_uring_sqe& entry) {
     return (entry.flags & (IOSQE_IO_LINK | IOSQE_IO_HARDLINK | IOSQE_IO_DRAIN)) != 0;
@@ -84,6 +92,7 @@ void decode_ring_entries(std::span<const io_uring_sqe> entries, Direction direct
     std::optional<Submission> submission = decode_ring_entry(entry, direction);
     if (!submission) continue;
     submission->is_deferred = has_links;
+    submission->has_32_bit_pointers = has_32_bit_pointers;
     submissions.push_back(*submission);
   }
 }
@@ -103,17 +112,18 @@ std::optional<Submission> decode_system_call(const SystemCall& call, Direction d
                     .address = call.arguments[1],
                     .length = is_vector ? static_cast<uint32_t>(call.arguments[2]) : call.arguments[2],
                     .is_vector = is_vector,
-                    .flags = has_flags ? static_cast<uint32_t>(call.arguments[5]) & kPlacementFlags : 0};
+                    .flags = has_flags ? static_cast<uint32_t>(call.arguments[5]) & kPlacementFlags : 0,
+                    .has_32_bit_pointers = call.has_32_bit_pointers};
 }
 
 Result<std::vector<Submission>> read_libaio_submissions(const CallerThread& thread, const SystemCall& call,
                                                         Direction direction) {
-  ASSIGN_OR_RETURN(
-      const auto addresses,
-      thread.read_array<uintptr_t>(call.arguments[2], std::min(call.arguments[1], kMaxControlBlockCount)));
+  ASSIGN_OR_RETURN(const auto addresses,
+                   read_words(thread, call.arguments[2], std::min(call.arguments[1], kMaxControlBlockCount),
+                              call.has_32_bit_pointers));
   std::vector<iovec> sources;
   sources.reserve(addresses.size());
-  for (const uintptr_t address : addresses)
+  for (const uint64_t address : addresses)
     sources.push_back(CallerThread::make_buffer(address, sizeof(iocb)));
   // The kernel also stops at the first unreadable block.
   ASSIGN_OR_RETURN(const auto blocks, thread.read_elements<iocb>(sources, sources.size()));
@@ -128,7 +138,8 @@ Result<std::vector<Submission>> read_libaio_submissions(const CallerThread& thre
                            .address = block.aio_buf,
                            .length = block.aio_nbytes,
                            .is_vector = is_vector,
-                           .flags = static_cast<uint32_t>(block.aio_rw_flags) & kPlacementFlags});
+                           .flags = static_cast<uint32_t>(block.aio_rw_flags) & kPlacementFlags,
+                           .has_32_bit_pointers = call.has_32_bit_pointers});
   }
   return submissions;
 }
@@ -147,7 +158,8 @@ Result<RingContents> read_ring_submissions(const CallerThread& thread, Direction
     ASSIGN_OR_RETURN(const auto entries,
                      thread.read_array<io_uring_sqe>(range.begin, range.get_length() / sizeof(io_uring_sqe)));
     contents.has_entries |= !entries.empty();
-    decode_ring_entries(entries, direction, contents.submissions);
+    // The kernel maps the queue of a 64-bit process at a high address.
+    decode_ring_entries(entries, direction, range.begin <= UINT32_MAX, contents.submissions);
   }
   for (const uint64_t address : mappings.header_addresses) {
     ASSIGN_OR_RETURN(const auto head_and_tail, thread.read_array<uint32_t>(address, 2));
@@ -160,8 +172,12 @@ Result<std::vector<iovec>> read_buffer_list(const CallerThread& thread, const Su
   if (submission.address == 0 || submission.get_buffer_count() > IOV_MAX) return make_error(EFAULT);
   std::vector buffers{CallerThread::make_buffer(submission.address, submission.length)};
   if (submission.is_vector) {
-    ASSIGN_OR_RETURN(buffers, thread.read_array<iovec>(submission.address, submission.length));
-    if (buffers.size() < submission.length) return make_error(EFAULT);
+    ASSIGN_OR_RETURN(const auto words, read_words(thread, submission.address, 2 * submission.length,
+                                                  submission.has_32_bit_pointers));
+    if (words.size() < 2 * submission.length) return make_error(EFAULT);
+    buffers.clear();
+    for (size_t index = 0; index < words.size(); index += 2)
+      buffers.push_back(CallerThread::make_buffer(words[index], words[index + 1]));
   }
   // MAX_RW_COUNT of the kernel.
   size_t available_size = INT_MAX / getpagesize() * getpagesize();

@@ -30,6 +30,8 @@ struct Submission {
   uint32_t flags = 0;
   // io_uring may start it long after it has left the queue: that queue has linked or drained entries.
   bool is_deferred = false;
+  // The members of each iovec have 32 bits.
+  bool has_32_bit_pointers = false;
 };
 
 // Returns nullopt unless `call` belongs to the read or write family of `direction`.

@@ -1,0 +1,41 @@
+// Usage: i386_call NUMBER ARGUMENT...
+// Makes one system call of the 32-bit x86 interface, and exits with 0 or with its errno value. An argument is
+// a decimal number, or a letter for an address: "b" is a buffer of 1 MiB that holds the letter x, and "v" is
+// an array of 1,024 iovec with 10 bytes of it each. Needs no 32-bit C library.
+enum { kExitNumber = 1, kBufferSize = 1 << 20, kVectorCount = 1024, kVectorElementSize = 10 };
+
+static char buffer[kBufferSize];
+static struct {
+  char* address;
+  unsigned size;
+} vector[kVectorCount];
+
+// `values` has the number and six arguments.
+int invoke_system_call(const unsigned* values);
+__asm__(
+    "invoke_system_call: pushal; mov 36(%esp), %eax; mov 4(%eax), %ebx; mov 8(%eax), %ecx;"
+    "mov 12(%eax), %edx; mov 16(%eax), %esi; mov 20(%eax), %edi; mov 24(%eax), %ebp; mov (%eax), %eax;"
+    "int $0x80; mov %eax, 28(%esp); popal; ret;"
+    ".globl _start; _start: lea 8(%esp), %eax; push %eax; call run_program");
+
+static unsigned parse_argument(const char* text) {
+  if (*text == 'b') return (unsigned)buffer;
+  if (*text == 'v') return (unsigned)vector;
+  unsigned value = 0;
+  for (; *text != 0; ++text) value = 10 * value + *text - '0';
+  return value;
+}
+
+void run_program(char** arguments) {
+  static unsigned values[7];
+  for (int index = 0; index < kBufferSize; ++index) buffer[index] = 'x';
+  for (int index = 0; index < kVectorCount; ++index) {
+    vector[index].address = buffer;
+    vector[index].size = kVectorElementSize;
+  }
+  for (int index = 0; arguments[index] != 0; ++index) values[index] = parse_argument(arguments[index]);
+  const int result = invoke_system_call(values);
+  values[0] = kExitNumber;
+  values[1] = result < 0 ? -result : 0;
+  invoke_system_call(values);
+}

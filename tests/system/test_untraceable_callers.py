@@ -1,0 +1,66 @@
+"""Known limits: calls whose requests equal those of other calls, if the daemon may not trace the caller."""
+
+import ctypes
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import open_descriptor
+from system_calls import RWF_NOAPPEND, submit_io_uring
+
+# Appends one byte to the descriptor sys.argv[1] while its parent traces it.
+TRACED_APPEND = """
+import ctypes, os, sys
+assert ctypes.CDLL(None).ptrace(0, 0, None, None) == 0
+os.write(int(sys.argv[1]), b"x")
+"""
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+
+
+@pytest.fixture
+def paths(cluster):
+    """One file through a node that cannot trace the test, and through another node."""
+    cluster.restart_without_tracing("node-0")
+    return cluster.get_paths("file")
+
+
+def test_append_flags_are_not_in_the_request(paths):
+    local, remote = paths
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.truncate(remote, 4)
+        assert os.pwritev(descriptor, [b"a"], 2, os.RWF_APPEND) == 1
+    assert remote.read_bytes() == b"a\0\0\0"
+    with open_descriptor(local, os.O_WRONLY | os.O_APPEND) as descriptor:
+        assert os.pwritev(descriptor, [b"b"], 2, RWF_NOAPPEND) == 1
+    assert remote.read_bytes() == b"a\0\0\0b"
+
+
+def test_vector_with_many_buffers_takes_effect_in_parts(cluster, paths):
+    with open_descriptor(paths[0]) as descriptor:
+        assert os.writev(descriptor, [bytearray(b"x") for _ in range(1000)]) == 1000
+    assert paths[1].read_bytes() == b"x" * 1000
+    assert cluster.get_stats(0)["write_count"] > 1
+
+
+def test_io_uring_offset_of_minus_one_is_not_in_the_request(paths):
+    """The position advances only before Linux 6.13."""
+    with open_descriptor(paths[0]) as descriptor:
+        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"data"), 4, -1) == 4
+        version = tuple(map(int, os.uname().release.split(".")[:2]))
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == (4 if version < (6, 13) else 0)
+
+
+def test_position_after_an_append_ignores_other_nodes_under_a_debugger(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+        remote.write_bytes(b"remote")
+        subprocess.run([sys.executable, "-c", TRACED_APPEND, str(descriptor)], pass_fds=[descriptor],
+                       check=True)
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 1
+    assert remote.read_bytes() == b"remotex"
+    assert cluster.get_stats(0)["position_correction_failure_count"] == 1
