@@ -33,6 +33,9 @@ class KernelCacheListener {
   virtual std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) = 0;
   // A node has ended, possibly before it called start_directory_update for its last change.
   virtual void start_directory_check() = 0;
+  // `inode` has had `permissions` in `version`. Returns once the kernel has those or newer ones. Waits for no
+  // operation that needs a token.
+  virtual Task<> update_permissions(InodeId inode, uint64_t version, Permissions permissions) = 0;
   // This node has changed the size of a file that it has open for reading. The operation that did so has not
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;

@@ -33,6 +33,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
+      owner_notifier_(context_, server, inodes_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
@@ -99,7 +100,10 @@ Task<Result<Attributes>> NodeInstance::get_attributes(InodeId inode) {
 
 Task<Result<Attributes>> NodeInstance::set_attributes(InodeId inode, AttributeChanges changes,
                                                       Credentials caller) {
-  return attributes_.set_attributes(inode, changes, std::move(caller));
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await attributes_.set_attributes(inode, changes, std::move(caller)));
+  if (changes.user_id || changes.group_id) co_await owner_notifier_.notify_holders(attributes);
+  co_return attributes;
 }
 
 Task<Result<Attributes>> NodeInstance::create(InodeId directory, std::string name, NewInode properties,

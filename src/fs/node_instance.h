@@ -3,6 +3,7 @@
 #include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
+#include "fs/client/owner_notifier.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
@@ -84,6 +85,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   DirectoryWatches watches_;
   DirectoryClient directories_;
   OpenFiles files_;
+  OwnerNotifier owner_notifier_;
 
   InodeOwner owner_;
   Cleaner cleaner_;

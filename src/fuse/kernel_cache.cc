@@ -131,6 +131,18 @@ void KernelCache::remove_size_marker(NodeReference node) {
   tasks_.spawn(synchronize_size(std::move(node)));
 }
 
+Task<> KernelCache::update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) {
+  for (const NodeReference& node : nodes_.get_nodes(inode)) {
+    fs::Attributes attributes = node->get_attributes();
+    attributes.permission_version = version;
+    attributes.mode = permissions.mode;
+    attributes.user_id = permissions.user_id;
+    attributes.group_id = permissions.group_id;
+    node->record_attributes(attributes);
+    co_await synchronize_permissions(node);
+  }
+}
+
 Task<> KernelCache::synchronize_permissions(NodeReference node) {
   if (!node->has_outdated_permissions) co_return;
   const Mutex::Permit lock = co_await node->update_mutex.acquire();

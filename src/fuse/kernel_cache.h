@@ -23,6 +23,7 @@ class KernelCache : public fs::KernelCacheListener {
     return directories_.start_update(inode, std::move(names));
   }
   void start_directory_check() override { directories_.start_check(); }
+  Task<> update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) override;
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
 

@@ -31,8 +31,11 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
     if (!attributes.ok()) tasks_.spawn(release_file(number));
     if (!attributes.ok()) co_return attributes.status();
     node->record_attributes(*attributes);
-    // The reply to CREATE carries the size.
-    if (request.header.opcode == FUSE_OPEN) co_await context_.cache.synchronize_size(node);
+    // The reply to CREATE carries the attributes.
+    if (request.header.opcode == FUSE_OPEN) {
+      co_await context_.cache.synchronize_size(node);
+      co_await context_.cache.synchronize_permissions(node);
+    }
   }
   context_.files.set_minimum_cached_size(number, node->size.get_lower_bound());
   // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.

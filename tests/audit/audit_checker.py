@@ -1,6 +1,7 @@
 """Checks a history against promises.md. Each violation starts with the id of its promise."""
 
 import bisect
+import dataclasses
 import graphlib
 import itertools
 import math
@@ -254,7 +255,7 @@ def check_claims(calls: list[Call]) -> Iterator[str]:
             yield f"B4 the task {task} was absent before any rename could have moved it"
 
 
-def check_permissions(file: str, calls: list[Call]) -> Iterator[str]:
+def check_permissions(file: str, calls: list[Call], faults: list[Fault]) -> Iterator[str]:
     """A probe needs a change with its result, which no other change has replaced before the probe."""
     changes = [Call("", "permit", file, -math.inf, -math.inf), *select_calls(calls, "permit")]
     replacements = RunningMaximum((change.end, change.start) for change in changes if change.is_acknowledged)
@@ -262,8 +263,9 @@ def check_permissions(file: str, calls: list[Call]) -> Iterator[str]:
                    for value in (False, True)]
     for probe in select_acknowledged(calls, "probe"):
         latest_end = latest_ends[probe.value].get_before(probe.end)
-        # The kernel refuses fchmod from its cached owner, which is a documented limit.
-        if probe.method == "fchmod" and not probe.value:
+        # A descriptor that predates an expulsion learns of no new owner, so it can fail with EPERM for EIO.
+        if probe.method == "fchmod" and not probe.value and any(
+                probe.node in fault.nodes and fault.start < probe.end for fault in faults):
             continue
         if latest_end < replacements.get_before(probe.start) or (probe.value and latest_end == -math.inf):
             yield f"B6 {file}: no current permission explains {probe}"
@@ -274,16 +276,23 @@ def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
 
 
-def remove_unleased_paths(calls: list[Call], faults: list[Fault]) -> list[Call]:
-    """Removes the results of getcwd from a node's fault until 1 s after the node has answered again."""
+def backdate_unleased_paths(calls: list[Call], faults: list[Fault]) -> list[Call]:
+    """From a node's fault until 1 s after it has answered again, getcwd may show any path since the fault."""
     intervals = defaultdict(list)
     for fault in faults:
         for node in fault.nodes:
             rejoin_time = min((call.end for call in calls if call.node == node and call.start > fault.end
                                and call.is_acknowledged and call.method != "getcwd"), default=math.inf)
             intervals[node].append((fault.start, rejoin_time + PATH_UPDATE_TIME))
-    return [call for call in calls if call.method != "getcwd"
-            or not any(start < call.end and call.start < end for start, end in intervals[call.node])]
+
+    def backdate_call(call: Call) -> Call:
+        # The node may have had its next fault before it had caught up.
+        for start, end in sorted(intervals[call.node], reverse=True):
+            if start < call.start < end:
+                call = dataclasses.replace(call, start=start)
+        return call
+
+    return [backdate_call(call) if call.method == "getcwd" else call for call in calls]
 
 
 def explains_page_error(change: Call, read: Call) -> bool:
@@ -321,12 +330,12 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
 def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
-    for call in remove_unleased_paths(calls, faults):
+    for call in backdate_unleased_paths(calls, faults):
         files[call.file].append(call)
     violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
     for file, file_calls in files.items():
         violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
         violations += check_log(file, file_calls) if file.startswith("log") else []
         violations += [*check_state_file(file, file_calls), *check_times(file, file_calls),
-                       *check_permissions(file, file_calls)]
+                       *check_permissions(file, file_calls, faults)]
     return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, allows_enospc)]

@@ -24,6 +24,7 @@ class KernelSizes : public fs::KernelCacheListener {
     return finished;
   }
   void start_directory_check() override {}
+  Task<> update_permissions(InodeId, uint64_t, fs::Permissions) override { co_return; }
   void end_incarnation() override {}
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});

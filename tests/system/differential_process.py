@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import re
 import time
 from pathlib import Path
 
@@ -25,6 +26,7 @@ class MountedCalls:
         self.copy_target = copy_target
         self.descriptors = {}
         # By descriptor.
+        self.paths = {}
         self.mapping_addresses = {}
         self.pipe_reader, self.pipe_writer = os.pipe()
         resources.callback(os.close, self.pipe_reader)
@@ -36,7 +38,14 @@ class MountedCalls:
 
     def open(self, path, flags, mode, descriptor_name):
         self.descriptors[descriptor_name] = os.open(path, flags, mode)
+        self.paths[self.descriptors[descriptor_name]] = path
         self.resources.callback(os.close, self.descriptors[descriptor_name])
+
+    def describe_file(self, descriptor_name):
+        """Returns the value for Record.file. Unlike fstat, this sends no request."""
+        descriptor = self.descriptors[descriptor_name]
+        information = Path(f"/proc/self/fdinfo/{descriptor}").read_text()
+        return self.paths[descriptor], int(re.search(r"^ino:\s*(\d+)", information, re.MULTILINE)[1])
 
     def open_directory(self, path):
         os.close(os.open(path, os.O_RDONLY))
@@ -102,7 +111,10 @@ def record_call(process_index, calls, call):
     time.sleep(call.delay)
     start_time = time.monotonic()
     outcome = get_outcome(getattr(calls, call.operation), *call.arguments)
-    return Record(process_index, call, outcome, start_time, time.monotonic())
+    end_time = time.monotonic()
+    descriptor_name = call.get_descriptor_name()
+    return Record(process_index, call, outcome, start_time, end_time,
+                  descriptor_name and calls.describe_file(descriptor_name))
 
 
 def serve_rounds(process_index, directory, connection):

@@ -85,6 +85,13 @@ class Call:
         has_creation_flag = self.operation == "open" and self.arguments[1] & os.O_CREAT != 0
         return has_creation_flag or self.operation in ("link", "unlink", "rename", "mkdir", "rmdir")
 
+    def get_descriptor_name(self):
+        """Returns None for a call that neither opens nor uses a descriptor of its Script."""
+        if self.operation in ("fchmod", "fchown", "fstat", "open"):
+            return self.arguments[-1 if self.operation == "open" else 0]
+        names = {"write": "writer", "ftruncate": "writer", **dict.fromkeys(READS, "reader")}
+        return names.get(self.operation)
+
     def is_truncation(self):
         has_truncation_flag = self.operation == "open" and self.arguments[1] & os.O_TRUNC != 0
         return has_truncation_flag or self.operation in ("truncate", "ftruncate")
@@ -124,6 +131,8 @@ class Record:
     outcome: object
     start_time: float
     end_time: float
+    # For a call that opens or uses a descriptor: the path at which that was opened, and its inode number.
+    file: tuple | None = None
 
 
 class RoundGenerator:

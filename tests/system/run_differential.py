@@ -34,6 +34,15 @@ def get_mount_index(process_index):
     return process_index // PROCESSES_PER_MOUNT
 
 
+def may_share_file(record, other, records):
+    """`record` has used a descriptor. Without a rename or a link, a file has only one path."""
+    path, inode_number = record.file
+    if other.file is not None:
+        return other.file[1] == inode_number
+    return other.call.arguments[0] == path or any(
+        change.call.operation in ("rename", "link") and change.outcome is None for change in records)
+
+
 def is_documented_failure(record, records):
     """True for the clean failures that the documentation lists as limits. They have no effect."""
     earlier = [other for other in records
@@ -43,10 +52,12 @@ def is_documented_failure(record, records):
     concurrent = [other for other in earlier if other.end_time > record.start_time]
     operation = record.call.operation
     if operation in PAGE_CACHE_READS and record.outcome in (Failure("EIO"), Failure("EFAULT")):
-        return any(other.call.is_truncation() for other in remote + concurrent)
-    # The kernel refuses these calls from the owner and group that it has cached, without a request.
+        return any(other.call.is_truncation() and may_share_file(record, other, records)
+                   for other in remote + concurrent)
+    # The kernels learn a new owner one by one, and refuse these calls from their cached one.
     if operation in ("fchmod", "fchown") and record.outcome == Failure("EPERM"):
-        return any(other.call.operation in ("chown", "fchown") for other in remote)
+        return any(other.call.operation in ("chown", "fchown") and may_share_file(record, other, records)
+                   for other in concurrent if other in remote)
     # The kernel looks a name up and then fetches the permissions. Other nodes can change both in between.
     if record.call.changes_entry() and record.outcome in (Failure("EPERM"), Failure("EACCES")):
         calls = [other.call for other in concurrent if other in remote]
@@ -58,14 +69,17 @@ def is_documented_failure(record, records):
 def permit_short_copy(record, records):
     """During a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
     which these calls permit, and the bytes must be right."""
-    mount_index = get_mount_index(record.process_index)
-    truncations = [other for other in records if other.call.is_truncation()
+    if (record.call.operation not in ("copy_file_range", "sendfile", "splice")
+            or not isinstance(record.outcome, bytes) or not record.outcome):
+        return record
+    changes = [other for other in records if (other.call.is_truncation() or other.call.operation == "write")
+               and not isinstance(other.outcome, Failure) and may_share_file(record, other, records)]
+    truncations = [other for other in changes if other.call.is_truncation()
                    and other.start_time < record.end_time and other.end_time > record.start_time]
     # A local truncation blocks corrections of the size, and a local append adds to an uncorrected one.
-    local_changes = truncations + [other for other in records if other.call.operation == "write"]
-    if (record.call.operation in ("copy_file_range", "sendfile", "splice")
-            and isinstance(record.outcome, bytes) and record.outcome and truncations
-            and any(get_mount_index(other.process_index) == mount_index for other in local_changes)):
+    local_changes = truncations + [other for other in changes if other.call.operation == "write"]
+    if truncations and any(get_mount_index(other.process_index) == get_mount_index(record.process_index)
+                           for other in local_changes):
         return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
     return record
 

@@ -59,7 +59,8 @@ VALID_HISTORY = {
     "racing_page_fault": Call("b", "get", "resized", 6, 7, "EFAULT", method="mapping"),
     "mapping": Call("b", "get", "resized", 9, 10, value=3, method="mapping"),
     "getcwd": Call("b", "get", "published", 4, 5, value=1, method="getcwd"),
-    "unleased_getcwd": Call("b", "get", "published", 24, 25, value=1, method="getcwd"),
+    "rename_during_fault": Call("a", "set", "published", 21, 22, value=3),
+    "unleased_getcwd": Call("b", "get", "published", 24, 25, value=2, method="getcwd"),
     "rejoined_stat": Call("b", "stat", "small", 26, 27, size=30),
     "claim": Call("a", "claim", "tasks", 1, 2, value=1),
     "refused_claim": Call("b", "claim", "tasks", 1, 2, "ENOENT", value=1),
@@ -129,8 +130,10 @@ def test_checker_accepts_valid_history():
     ("getcwd", {"start": 10, "end": 11}, "B5"),
     ("unleased_getcwd", {"start": 29, "end": 30}, "B5"),
     ("unleased_getcwd", {"node": "a"}, "B5"),
+    ("unleased_getcwd", {"value": 1}, "B5"),
     ("denied_probe", {"value": True}, "B6"),
     ("granted_probe", {"value": False}, "B6"),
+    ("granted_probe", {"value": False, "method": "fchmod"}, "B6"),
     ("second_append", {"position": 20}, "B7"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):

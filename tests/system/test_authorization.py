@@ -11,7 +11,7 @@ import threading
 from itertools import product
 
 import pytest
-from harness import list_mount_points, make_command, open_descriptor, run_concurrently, wait_until
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
 from old_kernel import for_default_and_old_kernel
 from system_calls import allocate_range, drop_privileges, expect_error
 from users import CAP_DAC_OVERRIDE, CAP_FSETID, User, impersonate
@@ -38,13 +38,8 @@ def roots(cluster):
 
 @pytest.fixture
 def isolated_mount(cluster, tmp_path):
-    """A mount whose node runs in a PID namespace that does not contain the callers."""
-    command = ["unshare", "--pid", "--kill-child", *make_command("mount", cluster.config_path, tmp_path)]
-    with subprocess.Popen(command) as node:
-        wait_until(lambda: list_mount_points(tmp_path) or node.poll() is not None)
-        yield tmp_path
-        subprocess.run(["umount", tmp_path], check=True)
-    assert node.returncode == 0
+    with mount_in_pid_namespace(cluster, tmp_path) as mount:
+        yield mount
 
 
 @pytest.fixture(params=["user", "user_namespace", "pid_namespace"])
@@ -83,10 +78,29 @@ def test_former_owner_cannot_change_attributes_through_a_descriptor(cluster, cal
         assert os.stat(path) == expected_status
 
 
-def test_new_owner_is_refused_by_the_kernel_until_fstat(cluster):
+@pytest.mark.parametrize("file_type, flags", [(stat.S_IFREG, os.O_RDONLY), (stat.S_IFREG, os.O_WRONLY),
+                                              (stat.S_IFDIR, os.O_RDONLY)])
+def test_new_owner_can_change_attributes_through_an_older_descriptor(cluster, file_type, flags):
+    changes = [lambda descriptor: os.fchmod(descriptor, 0o600),
+               lambda descriptor: os.utime(descriptor, (1, 1)),
+               lambda descriptor: os.fchown(descriptor, -1, USER_ID)]
+    local, remote, _ = cluster.get_paths("inode")
+    create_inode(remote, file_type | 0o644)
+    with open_descriptor(local, flags) as descriptor:
+        for change_attributes in changes:
+            os.chown(remote, 0, 0)
+            os.fstat(descriptor)
+            os.chown(remote, USER_ID, -1)
+            with drop_privileges(USER_ID):
+                change_attributes(descriptor)
+    assert get_permissions(remote) == (0o600, USER_ID, USER_ID)
+    assert os.stat(remote).st_mtime == 1
+
+
+def test_new_owner_is_refused_until_fstat_if_the_kernel_reports_no_open(cluster):
     """setattr_prepare compares the caller with the cached owner before the kernel sends a request."""
-    local, remote, _ = cluster.get_paths("file")
-    create_inode(remote, stat.S_IFREG | 0o644)
+    local, remote, _ = cluster.get_paths("fifo")
+    create_inode(remote, stat.S_IFIFO | 0o644)
     with open_descriptor(local) as descriptor:
         os.chown(remote, USER_ID, USER_ID)
         with drop_privileges(USER_ID):

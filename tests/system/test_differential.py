@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from differential_checker import Checker
 from differential_rounds import Call, Failure, Inode, Record, Round, Script
+from run_differential import permit_short_copy
 from users import ROOT, User
 
 OWNER = User(1001)
@@ -56,3 +57,14 @@ def test_checker_allows_an_old_result_only_during_the_change(tmp_path, first_cal
 def test_checker_allows_one_rename_of_a_file(tmp_path, outcome, final_name, is_allowed):
     calls = [(ROOT, "rename", ("f0", "f1", 0), None, 0, 1), (ROOT, "rename", ("f0", "f1", 0), outcome, 0, 1)]
     assert has_interleaving(tmp_path, calls, {final_name: ("-rw-r--r--", 1001, b"old")}) == is_allowed
+
+
+@pytest.mark.parametrize("operation, arguments, file, is_permitted", [
+    ("ftruncate", (0,), ("f0", 1), True), ("ftruncate", (0,), ("f0", 2), False),
+    ("truncate", ("f0", 0), None, True), ("truncate", ("f1", 0), None, False),
+])
+def test_short_copy_is_permitted_only_during_a_truncation_of_its_file(operation, arguments, file,
+                                                                      is_permitted):
+    copy = Record(0, Call("splice", (), 0), b"o", 0, 1, ("f0", 1))
+    truncation = Record(1, Call(operation, arguments, 0), None, 0, 1, file)
+    assert (permit_short_copy(copy, [copy, truncation]) != copy) == is_permitted

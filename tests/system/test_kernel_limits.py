@@ -76,13 +76,15 @@ class RecordingServer:
         self.device.write(struct.pack("IiQ", 16 + len(body), code, unique) + body)
 
     def invalidate_entry(self, parent_id, name):
-        self.send_message(FUSE_NOTIFY_INVAL_ENTRY, 0, struct.pack("QI4x", parent_id, len(name)) + name + b"\0")
+        body = struct.pack("QI4x", parent_id, len(name)) + name + b"\0"
+        self.send_message(FUSE_NOTIFY_INVAL_ENTRY, 0, body)
 
 
 @contextlib.contextmanager
 def mount_recording_server(mount_point, subtype):
     server = RecordingServer()
-    options = f"fd={server.device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions"
+    descriptor = server.device.fileno()
+    options = f"fd={descriptor},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions"
     raise_if_failed(LIBC.mount(b"test", bytes(mount_point), f"fuse.{subtype}".encode(), 0, options.encode()))
     thread = threading.Thread(target=server.serve_requests)
     thread.start()

@@ -20,7 +20,7 @@ Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
   if (mode == OpenMode::kReadable && !inode->publication.is_registered) {
     status = co_await publisher_.watch_size(inode);
   } else if (is_first) {
-    status = (co_await metadata_.get_record(id, false)).status();
+    status = co_await refresh_permissions(id);
   }
   // A handle that is created after the call has failed would never be closed.
   co_await context_.membership.wait_for_lease();
@@ -31,6 +31,17 @@ Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
   }
   files_[++last_handle_id_] = {inode, mode, std::make_shared<ReadAheadState>()};
   co_return FileHandle{id, context_.membership.get_incarnation(), last_handle_id_};
+}
+
+// A chown has not told this node if it preceded the grant of the open token. The caller of a readable open
+// fetches the attributes itself.
+Task<Status> OpenFiles::refresh_permissions(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(id, false));
+  if (KernelCacheListener* const listener = inodes_.get_kernel_cache_listener()) {
+    co_await listener->update_permissions(id, record.permission_version(),
+                                          {record.mode(), record.user_id(), record.group_id()});
+  }
+  co_return Status();
 }
 
 Status OpenFiles::close(FileHandle handle) {

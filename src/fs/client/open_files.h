@@ -25,6 +25,7 @@ class OpenFiles {
   Result<OpenFile> find(FileHandle handle) const;
 
  private:
+  Task<Status> refresh_permissions(InodeId id);
   void drop_reference(const InodeReference& inode, OpenMode mode);
 
   NodeContext context_;
