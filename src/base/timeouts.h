@@ -102,6 +102,7 @@ struct LeaseTiming {
         long_disk_outage(2 * lease_duration),
         probe_timeout(lease_duration / 5),
         watcher_timeout(2 * lease_duration),
+        metadata_grace_period(lease_duration / 4),
         retry_interval(lease_duration / 100) {}
 
   // Returns the time without a renewal after which a member has missed one.
@@ -123,6 +124,9 @@ struct LeaseTiming {
   Duration probe_timeout;
   // A member that answers its keepalives, but not an announcement within this time, is reported as stalled.
   Duration watcher_timeout;
+  // Calls fail with ENOSPC once a metadata area has been full for this long. Meanwhile other nodes finish
+  // their removals, and move inline data to extents.
+  Duration metadata_grace_period;
   // The unit of the delays in an election.
   Duration retry_interval;
 };

@@ -29,6 +29,13 @@ struct DiskLayout {
         log_size(data_offset - kLogOffset),
         data_sector_count(Range{data_offset, disk_size}.get_length() / kSectorSize) {}
 
+  uint64_t get_max_batch_size() const {
+    return std::min(4 * kMiB, divide_rounding_up(log_size / 7, kSectorSize) * kSectorSize);
+  }
+  // Returns the part of the log that may be in use. The rest is for one batch of a client, one of the
+  // cleaner, and the local entries, purges and discards that do not wait for space.
+  uint64_t get_metadata_capacity() const { return log_size - 2 * get_max_batch_size() - 32 * kSectorSize; }
+
   // True if the sectors, which are numbered from the start of the data area, are one or more of its own.
   bool contains_data_sectors(uint64_t first_sector, uint64_t sector_count) const {
     return sector_count > 0 && first_sector <= data_sector_count &&

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/range.h"
+#include "base/result.h"
 #include "base/types.h"
+#include "block/metadata_reservation.h"
 #include "runtime/task.h"
 
 namespace gyrefs::block {
@@ -15,6 +18,29 @@ enum class KeySpace : uint8_t {
   kWriteLog = 2,       // owner: incarnation
   kMetadataLog = 3,    // owner: incarnation
   kObject = 4,         // owner: object id
+  kReservation =
+      5,  // In every replica set. owner: ReservationKind; index: incarnation; version counter: bytes
+};
+
+// What metadata space is reserved for. Each use may fill more of an area than the one before it.
+enum class MetadataUse : uint8_t {
+  // A call that adds metadata.
+  kGrowth,
+  // A call that frees file data, but may split an entry of the block map or the region table.
+  kDeallocation,
+  // The log record and the checkpoint of a transaction, including a removal. Never fails with ENOSPC (I11).
+  kTransaction,
+};
+
+// The recovery of an incarnation needs its reservations for transactions until its metadata is replayed, and
+// those for calls until its end.
+enum class ReservationKind : uint8_t { kCalls, kTransactions };
+
+// A number of bytes in the replica set of the blocks of (space, owner).
+struct SpaceDemand {
+  KeySpace space{};
+  uint64_t owner = 0;
+  uint64_t byte_count = 0;
 };
 
 // The blocks of one (space, owner) have the same replicas.
@@ -62,13 +88,19 @@ class VersionedStore {
   // Returns, in ascending order, a superset of the present keys of `space`. For fsck.
   virtual Task<std::vector<BlockKey>> list_keys(KeySpace space) = 0;
 
-  // True while a block server's metadata area is filled up to its reserve. Callers then refuse work that
-  // adds metadata, with ENOSPC. Writes still succeed, from the reserve.
-  virtual bool is_nearly_full() const = 0;
-  // True while the rest of such a reserve is needed for removals. Implies is_nearly_full.
-  virtual bool is_full() const = 0;
-  // Returns the last time at which is_nearly_full became true.
-  virtual TimePoint get_fill_time() const = 0;
+  // Reserves all of `demands` from this incarnation's credit, or nothing.
+  virtual std::optional<MetadataReservation> try_reserve_space(MetadataUse use,
+                                                               std::span<const SpaceDemand> demands) = 0;
+  // Asks the replicas once for the credit that try_reserve_space needs, which lasts at least until the caller
+  // suspends. Fails with ENOSPC if only a removal can make space, and with kUnavailable if the space is taken
+  // by logs and other reservations.
+  virtual Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands) = 0;
+  // Deletes the reservations of fenced incarnations in every replica set.
+  virtual Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) = 0;
+  // True while logs and reservations crowd a metadata area. Callers then flush, checkpoint and trim at once.
+  virtual bool is_congested() const = 0;
+  // Returns a number of bytes for which the smallest metadata area has space even when it is full.
+  virtual uint64_t get_step_size() const = 0;
 };
 
 }  // namespace gyrefs::block

@@ -40,11 +40,13 @@ void print_servers(const Json& report) {
     managers.push_back({format_text(manager["name"]), format_text(manager["state"]),
                         format_text(manager["address"]), format_text(manager["token_shard_count"])});
   }
-  std::vector<TableRow> disks{{"BLOCK SERVER", "STATE", "ADDRESS", "FAILURE GROUP", "USED", "SIZE"}};
+  std::vector<TableRow> disks{
+      {"BLOCK SERVER", "STATE", "ADDRESS", "FAILURE GROUP", "USED", "SIZE", "METADATA", "METADATA SIZE"}};
   for (const Json& disk : report["disks"]) {
     disks.push_back({format_text(disk["name"]), format_text(disk["state"]), format_text(disk["address"]),
                      format_text(disk["failure_group"]), format_bytes(disk["used_bytes"]),
-                     format_bytes(disk["capacity_bytes"])});
+                     format_bytes(disk["capacity_bytes"]), format_bytes(disk["metadata_used_bytes"]),
+                     format_bytes(disk["metadata_capacity_bytes"])});
   }
   for (const auto& table : {managers, disks}) {
     fmt::print("\n");

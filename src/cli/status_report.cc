@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/timeouts.h"
+#include "block/metadata_usage.h"
 #include "cli/metadata_loss.h"
 #include "proto/block.pb.h"
 #include "proto/cluster.pb.h"
@@ -155,7 +156,7 @@ class StatusCollector {
       const std::string state = get_disk_state(disk);
       if (state != "up") add_problem(fmt::format("block server {} is {}", server.name, state));
       if (state == "down" || state == "hung") failed_groups.insert(server.failure_group);
-      if (disks_[disk].ok() && disks_[disk]->is_metadata_nearly_full()) {
+      if (disks_[disk].ok() && disks_[disk]->metadata_usage().is_nearly_full()) {
         add_problem(fmt::format("the metadata area of block server {} is nearly full", server.name));
       }
       const uint64_t unreadable_count = disks_[disk].ok() ? disks_[disk]->unreadable_sector_count() : 0;
@@ -173,7 +174,14 @@ class StatusCollector {
            {"latency_seconds", has_latency ? encode_seconds(membership_->disk_latencies[disk]) : Json()},
            {"unreadable_sector_count", disks_[disk].ok() ? Json(unreadable_count) : Json()},
            {"capacity_bytes", has_usage ? Json(space_->disks(disk).capacity_bytes()) : Json()},
-           {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()}});
+           {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()},
+           {"metadata_capacity_bytes", nullptr},
+           {"metadata_used_bytes", nullptr}});
+      if (!disks_[disk].ok() || server.is_data_only) continue;
+      const proto::MetadataUsage& usage = disks_[disk]->metadata_usage();
+      report_["disks"].back()["metadata_capacity_bytes"] =
+          block::get_level_bytes(usage, block::kNearlyFullLevel);
+      report_["disks"].back()["metadata_used_bytes"] = usage.live_bytes() - usage.log_bytes();
     }
     if (std::ranges::any_of(disks_,
                             [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {

@@ -12,6 +12,12 @@
 
 namespace gyrefs::fs {
 
+struct FileSystemUsage : space::SpaceUsage {
+  uint64_t total_inode_count = 0;
+  // An estimate for empty files, because all metadata shares one space.
+  uint64_t free_inode_count = 0;
+};
+
 struct FileInspection;
 
 // A watch of a directory, which ends with the last copy of this pointer, or with its incarnation.
@@ -112,7 +118,7 @@ class FileSystem {
   virtual Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
                                                                              token::FileLock lock) = 0;
 
-  virtual Task<Result<space::SpaceUsage>> get_space_usage() = 0;
+  virtual Task<Result<FileSystemUsage>> get_space_usage() = 0;
   // Returns the token holders, and the block map from `offset` on.
   virtual Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) = 0;
 };

@@ -20,7 +20,9 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       locks_(environment, membership, server),
       objects_(environment, blocks_, membership.get_incarnation()),
       request_leases_(environment, membership, server),
-      context_{environment, membership, blocks_, extents_, tokens_, request_leases_},
+      metadata_admission_(environment, blocks_, membership.get_incarnation(),
+                          [this] { return reclaim_metadata_space(); }),
+      context_{environment, membership, blocks_, extents_, tokens_, request_leases_, metadata_admission_},
       inodes_(context_),
       write_log_(context_),
       flusher_(context_, server, inodes_, write_log_),
@@ -82,6 +84,11 @@ Task<> NodeInstance::prepare_revoke(token::TokenKey key, Range range, token::Tok
 Task<> NodeInstance::reclaim_space() {
   co_await flusher_.flush_all();
   co_await cleaner_.run_now();
+}
+
+Task<> NodeInstance::reclaim_metadata_space() {
+  co_await cleaner_.run_now();
+  co_await objects_.checkpoint_all();
 }
 
 Task<> NodeInstance::hand_over() {
@@ -241,8 +248,10 @@ Task<Result<std::optional<token::FileLock>>> NodeInstance::find_conflicting_lock
   co_return co_await locks_.find_conflict(lock);
 }
 
-Task<Result<space::SpaceUsage>> NodeInstance::get_space_usage() {
-  space::SpaceUsage usage = co_await extents_.get_usage();
+Task<Result<FileSystemUsage>> NodeInstance::get_space_usage() {
+  const block::InodeUsage inodes = co_await blocks_.fetch_inode_usage();
+  FileSystemUsage usage{co_await extents_.get_usage(), inodes.used_count + inodes.free_count,
+                        inodes.free_count};
   if (blocks_.is_nearly_full()) usage.free_bytes = 0;
   co_return usage;
 }

@@ -57,12 +57,13 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) override;
   Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
                                                                      token::FileLock lock) override;
-  Task<Result<space::SpaceUsage>> get_space_usage() override;
+  Task<Result<FileSystemUsage>> get_space_usage() override;
   Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) override;
 
  private:
   Task<> prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) override;
   Task<> reclaim_space();
+  Task<> reclaim_metadata_space();
   Task<> watch_for_isolation();
 
   block::VersionedClient blocks_;
@@ -71,6 +72,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   token::LockClient locks_;
   storage::ObjectStore objects_;
   RequestLeases request_leases_;
+  MetadataAdmission metadata_admission_;
   NodeContext context_;
 
   InodeCache inodes_;

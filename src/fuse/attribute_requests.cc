@@ -202,12 +202,13 @@ Task<Reply> AttributeRequests::set_extended_attribute(const Request& request) {
 }
 
 Task<Reply> AttributeRequests::get_space_usage(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const space::SpaceUsage usage,
+  CO_ASSIGN_OR_RETURN(const fs::FileSystemUsage usage,
                       co_await context_.call(request, &fs::FileSystem::get_space_usage));
-  // Inode counts of 0 mean that there is no fixed limit.
   co_return make_reply(fuse_statfs_out{.st = {.blocks = usage.total_bytes / kSectorSize,
                                               .bfree = usage.free_bytes / kSectorSize,
                                               .bavail = usage.free_bytes / kSectorSize,
+                                              .files = usage.total_inode_count,
+                                              .ffree = usage.free_inode_count,
                                               .bsize = kSectorSize,
                                               .namelen = fs::kMaxNameLength,
                                               .frsize = kSectorSize}});

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "fs/write_replay.h"
+#include "manager/reservation_releaser.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::manager {
@@ -13,6 +14,7 @@ Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
       self_(context_.membership.get_incarnation()),
       tasks_(context_.tasks) {
   tasks_.spawn(dispatch_members());
+  tasks_.spawn(run_reservation_releases(context_));
 }
 
 // Members that reach a state together share a step. Steps run concurrently, because the replay of one

@@ -69,12 +69,7 @@ Task<Status> apply_logged_change(ObjectState& state, const proto::MetadataChange
   }
   CO_ASSIGN_OR_RETURN(const std::vector<Operation> operations, parse_operations(change.operations()));
   CO_RETURN_IF_ERROR(state.validate_change(operations));
-  Tree& tree = state.get_tree();
-  PinnedPages pins;
-  for (MissingPages missing; !(missing = tree.pin_paths(operations, pins)).empty();) {
-    CO_RETURN_IF_ERROR(co_await tree.read_pages(missing, pins));
-  }
-  state.apply_change(operations, pins);
+  state.defer_change(operations);
   co_return Status();
 }
 
@@ -96,7 +91,7 @@ Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList
                                               : "probe_replay_change_applied");
     if (!is_stored) CO_RETURN_IF_ERROR(co_await apply_logged_change(state, change));
   }
-  co_await state.write_checkpoint();
+  CO_RETURN_IF_ERROR(co_await state.write_checkpoint());
   co_await state.erase_garbage();
   co_return Status();
 }

@@ -50,7 +50,7 @@ Status ObjectState::validate_change(std::span<const Operation> operations) const
   return {};
 }
 
-void ObjectState::apply_change(std::span<const Operation> operations, const PinnedPages& pins) {
+void ObjectState::apply_header_operations(std::span<const Operation> operations) {
   ++change_counter_;
   for (const Operation& operation : operations) {
     if (operation.type == OperationType::kRemove) is_removed_ = true;
@@ -62,21 +62,80 @@ void ObjectState::apply_change(std::span<const Operation> operations, const Pinn
     exists_ = false;
     header_.clear();
     tree_.discard();
-  } else {
-    tree_.apply(operations, pins);
+    deferred_operations_.clear();
   }
 }
 
-Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
+void ObjectState::apply_change(std::span<const Operation> operations, const PinnedPages& pins) {
+  GYREFS_CHECK(!has_deferred_operations());
+  apply_header_operations(operations);
+  if (!is_removed_) tree_.apply(operations, pins);
+}
+
+void ObjectState::defer_change(std::span<const Operation> operations) {
+  for (const Operation& operation : operations) {
+    if (!operation.is_tree_operation()) continue;
+    deferred_operations_.push_back(static_cast<char>(operation.type));
+    append_entry(deferred_operations_, operation.entry);
+  }
+  apply_header_operations(operations);
+}
+
+// The root block of a step keeps the stored change counter. A replay then repeats the operations that it
+// includes, which gives the same result because none depends on the previous value.
+Task<Status> ObjectState::apply_deferred_operations() {
+  std::vector<Operation> operations = parse_operations(deferred_operations_).value();
+  // In key order, each page is written about once. The operations on one key keep their order.
+  std::ranges::sort(operations, {}, [](const Operation& operation) {
+    return std::pair(operation.entry.key, operation.entry.key.data());
+  });
+  const auto pin_paths = [&](std::span<const Operation> part, PinnedPages& pins) -> Task<Status> {
+    for (MissingPages missing; !(missing = tree_.pin_paths(part, pins)).empty();)
+      CO_RETURN_IF_ERROR(co_await tree_.read_pages(std::move(missing), pins));
+    co_return Status();
+  };
+  Status status;
+  PinnedPages pins;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    if (tree_.get_dirty_bytes() >= context_.store.get_step_size()) {
+      context_.environment.count_event("probe_checkpoint_step");
+      co_await write_snapshot(GYREFS_GUARD(step_change_counter) ? stored_change_counter_ : change_counter_,
+                              nullptr, 0);
+      co_await erase_garbage();
+    }
+    const auto remainder = std::span(operations).subspan(index);
+    if (index % kMaxObjectRequests == 0) {
+      pins.clear();
+      (co_await pin_paths(remainder.first(std::min(remainder.size(), kMaxObjectRequests)), pins))
+          .IgnoreError();
+    }
+    const Status read_status = co_await pin_paths(remainder.first(1), pins);
+    if (read_status.ok()) tree_.apply(remainder.first(1), pins);
+    status.Update(read_status);
+  }
+  deferred_operations_ = {};
+  co_return status;
+}
+
+Task<Status> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
   const uint64_t change_counter = change_counter_;
   if (is_removed_) {
     if (log != nullptr) co_await log->wait_until_durable(position);
     if (stored_version_ != block::Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
     garbage_ = {};
     stored_change_counter_ = change_counter;
-    co_return;
+    co_return Status();
   }
+  Status status;
+  if (has_deferred_operations()) {
+    if (log != nullptr) co_await log->wait_until_durable(position);
+    status = co_await apply_deferred_operations();
+  }
+  co_await write_snapshot(change_counter, log, position);
+  co_return status;
+}
 
+Task<> ObjectState::write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position) {
   TreeSnapshot snapshot = tree_.take_snapshot();
   ObjectRoot root{.change_counter = change_counter, .node = std::move(snapshot.root)};
   if (exists_) root.header = header_;

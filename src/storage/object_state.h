@@ -25,10 +25,16 @@ class ObjectState {
   // Applies a valid change whose paths are pinned (see Tree::apply), and increments the change counter.
   void apply_change(std::span<const Operation> operations, const PinnedPages& pins);
 
+  // Like apply_change, but leaves the puts and erases to write_checkpoint, which applies them in steps that
+  // each need little more than VersionedStore::get_step_size() bytes. Until then the tree must not be used.
+  void defer_change(std::span<const Operation> operations);
+  bool has_deferred_operations() const { return !deferred_operations_.empty(); }
+
   // Stores the state as of the start of the Task, or deletes the blocks of a removed object. Writes nothing
   // before `position` is durable in `log` (optional). One call at a time. After a cancellation the state is
-  // unusable.
-  Task<> write_checkpoint(RecoveryLog* log = nullptr, LogPosition position = 0);
+  // unusable. Fails with EIO, after the checkpoint, if it has skipped a deferred operation whose page is
+  // unreadable.
+  Task<Status> write_checkpoint(RecoveryLog* log = nullptr, LogPosition position = 0);
 
   bool has_garbage() const { return !garbage_.pages.is_empty() || !garbage_.overflow_pages.is_empty(); }
   // Deletes the garbage of the stored root block, which must not have a successor in doubt. May overlap with
@@ -36,6 +42,10 @@ class ObjectState {
   Task<> erase_garbage();
 
  private:
+  void apply_header_operations(std::span<const Operation> operations);
+  Task<Status> apply_deferred_operations();
+  // Writes the changed pages and a root block with `change_counter`, once `position` is durable in `log`.
+  Task<> write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position);
   Task<> write_root(const ObjectRoot& root);
   Task<> erase_blocks(std::vector<Range> ranges);
 
@@ -46,6 +56,8 @@ class ObjectState {
   std::string header_;
   Tree tree_;
   uint64_t change_counter_;
+  // Encoded as in the log.
+  std::string deferred_operations_;
 
   // Of the stored root block.
   block::Version stored_version_;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/invariant.h"
 #include "proto/storage.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "storage/concurrency.h"
 #include "storage/object_state.h"
@@ -15,15 +16,57 @@ namespace {
 // Half of the request slots, so that a close does not queue behind a background checkpoint of many objects.
 constexpr size_t kMaxBackgroundCheckpoints = kMaxObjectRequests / 2;
 
-// The limit of the ring while a metadata area is nearly full.
-constexpr uint64_t kReducedLogSize = 32 * kKiB;
+// Upper bound of the bytes that a record, a change, a page or a root block takes beyond its contents: in the
+// block server's log, in a close marker, and in a list of garbage.
+constexpr uint64_t kBlockOverhead = 96;
 
 // The change of one object in a transaction, with the pages that it needs.
 struct PreparedChange {
   ObjectState* state;
   std::vector<Operation> operations;
+  uint64_t operation_bytes;
   PinnedPages pins;
+  bool is_deferred = false;
 };
+
+// Returns once every path is pinned. The caller has not suspended since.
+Task<Status> pin_all_paths(std::vector<PreparedChange>& changes) {
+  // A checkpoint during a read turns mutable pages into evictable ones, so the last pass must not suspend.
+  for (bool has_suspended = true; std::exchange(has_suspended, false);) {
+    for (PreparedChange& change : changes) {
+      Tree& tree = change.state->get_tree();
+      MissingPages missing = tree.pin_paths(change.operations, change.pins);
+      if (missing.empty()) continue;
+      has_suspended = true;
+      CO_RETURN_IF_ERROR(co_await tree.read_pages(std::move(missing), change.pins));
+    }
+  }
+  co_return Status();
+}
+
+using SpaceDemands = absl::InlinedVector<block::SpaceDemand, 6>;
+
+// Returns the space for the pinned `changes` in their objects and in the ring of `owner`. A checkpoint writes
+// a copy of each pinned page before it deletes the page. A change whose copies exceed `max_copied_bytes` is
+// marked as deferred, which limits them to that.
+SpaceDemands list_space_demands(std::vector<PreparedChange>& changes, Incarnation owner,
+                                size_t cleanup_id_count, uint64_t max_copied_bytes) {
+  SpaceDemands demands;
+  // An id is in the record, and then in the snapshot.
+  uint64_t logged_bytes = kBlockOverhead + 3 * sizeof(ObjectId) * cleanup_id_count;
+  for (PreparedChange& change : changes) {
+    uint64_t copied_bytes = 0;
+    for (const auto& [page_id, page] : change.pins)
+      copied_bytes += kBlockOverhead + page->get_serialized_size();
+    change.is_deferred = copied_bytes > max_copied_bytes;
+    demands.push_back({block::KeySpace::kObject, change.state->get_id(),
+                       kBlockOverhead + estimate_stored_size(change.operation_bytes) +
+                           std::min(copied_bytes, max_copied_bytes)});
+    logged_bytes += kBlockOverhead + change.operation_bytes;
+  }
+  demands.push_back({block::KeySpace::kMetadataLog, owner, logged_bytes});
+  return demands;
+}
 
 }  // namespace
 
@@ -35,22 +78,36 @@ bool Object::exists() const { return state_->exists(); }
 const std::string& Object::get_header() const { return state_->get_header(); }
 Task<Mutex::Permit> Object::lock() { return mutex_.acquire(); }
 
+Task<> Object::wait_for_tree() {
+  while (state_->has_deferred_operations()) co_await checkpoint_finished_.wait();
+}
+
+template <typename T>
+Task<T> Object::read_tree(Task<T> read) {
+  if (!state_->has_deferred_operations()) return read;
+  return [](Object& object, Task<T> delayed_read) -> Task<T> {
+    co_await object.wait_for_tree();
+    co_return co_await delayed_read;
+  }(*this, std::move(read));
+}
+
 Task<Result<std::optional<std::string>>> Object::get(std::string key) {
-  return state_->get_tree().get(std::move(key));
+  return read_tree(state_->get_tree().get(std::move(key)));
 }
 
 Task<Result<std::vector<ObjectEntry>>> Object::scan(std::string begin, std::string end, size_t max_count) {
-  return state_->get_tree().scan(std::move(begin), std::move(end), max_count);
+  return read_tree(state_->get_tree().scan(std::move(begin), std::move(end), max_count));
 }
 
 Task<Status> Object::visit_lower_bounds(std::span<const std::string> keys, LowerBoundVisitor visit) {
-  return state_->get_tree().visit_lower_bounds(keys, std::move(visit));
+  return read_tree(state_->get_tree().visit_lower_bounds(keys, std::move(visit)));
 }
 
 Task<> Object::wait_until_durable() { co_await log_.wait_until_durable(last_position_); }
 
 ObjectStore::ObjectStore(const Environment& environment, block::VersionedStore& store, Incarnation owner)
     : context_(std::make_unique<ObjectContext>(environment, store)),
+      owner_(owner),
       log_(environment, store, block::KeySpace::kMetadataLog, owner),
       tasks_(environment.tasks) {}
 
@@ -109,7 +166,7 @@ Task<> ObjectStore::close(Object* object) {
 
 Task<> ObjectStore::wait_for_space() {
   const Config& config = context_->environment.config;
-  while (is_checkpointing_ && (log_.get_used_bytes() >= get_log_limit() ||
+  while (is_checkpointing_ && (log_.get_used_bytes() >= config.log_size ||
                                context_->cache.get_dirty_bytes() >= config.page_cache_size)) {
     co_await checkpoint_finished_.wait();
   }
@@ -122,22 +179,35 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
   std::vector<PreparedChange> prepared_changes;
   prepared_changes.reserve(transaction.changes_.size());
   for (const auto& [id, change] : transaction.changes_) {
+    if (change.object->state_->has_deferred_operations()) co_await change.object->wait_for_tree();
     CO_ASSIGN_OR_RETURN(std::vector<Operation> operations, parse_operations(change.operations));
     CO_RETURN_IF_ERROR(change.object->state_->validate_change(operations));
-    prepared_changes.push_back({change.object->state_.get(), std::move(operations), {}});
+    prepared_changes.push_back(
+        {change.object->state_.get(), std::move(operations), change.operations.size(), {}});
   }
-  // A checkpoint during a read turns mutable pages into evictable ones, so the last pass must not suspend.
-  for (bool has_suspended = true; std::exchange(has_suspended, false);) {
-    for (PreparedChange& change : prepared_changes) {
-      Tree& tree = change.state->get_tree();
-      MissingPages missing = tree.pin_paths(change.operations, change.pins);
-      if (missing.empty()) continue;
-      has_suspended = true;
-      CO_RETURN_IF_ERROR(co_await tree.read_pages(std::move(missing), change.pins));
+  block::VersionedStore& store = context_->store;
+  Backoff backoff(context_->environment.runtime, kPeerRetry);
+  for (uint64_t max_copied_bytes = kInfinity;;) {
+    CO_RETURN_IF_ERROR(co_await pin_all_paths(prepared_changes));
+    const SpaceDemands demands =
+        list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(), max_copied_bytes);
+    if (auto reservation = store.try_reserve_space(block::MetadataUse::kTransaction, demands)) {
+      reservation_.merge(*std::move(reservation));
+      break;
+    }
+    if ((co_await store.request_credit(block::MetadataUse::kTransaction, demands)).ok()) continue;
+    // A step ends with the operation that exceeds its size.
+    max_copied_bytes = 2 * store.get_step_size();
+    request_checkpoints();
+    co_await backoff.wait_for_retry();
+  }
+  for (const PreparedChange& change : prepared_changes) {
+    if (change.is_deferred) {
+      change.state->defer_change(change.operations);
+    } else {
+      change.state->apply_change(change.operations, change.pins);
     }
   }
-  for (const PreparedChange& change : prepared_changes)
-    change.state->apply_change(change.operations, change.pins);
 
   proto::MetadataRecord record;
   for (auto& [id, change] : transaction.changes_) {
@@ -152,6 +222,7 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
   record.mutable_cleanup_ids()->Add(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
   cleanup_set_.insert(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
   append_record(record);
+  if (std::ranges::any_of(prepared_changes, &PreparedChange::is_deferred)) request_checkpoints();
   co_return Status();
 }
 
@@ -177,34 +248,36 @@ Task<> ObjectStore::checkpoint_object(std::shared_ptr<Object> object) {
   const uint64_t required_counter = state.get_change_counter();
   const Mutex::Permit permit = co_await object->checkpoint_mutex_.acquire();
   if (state.get_stored_change_counter() >= required_counter) co_return;
-  co_await state.write_checkpoint(&log_, object->last_position_);
+  if (const Status status = co_await state.write_checkpoint(&log_, object->last_position_); !status.ok())
+    context_->environment.logger.error("a change of object {} is incomplete: {}", state.get_id(),
+                                       status.ToString());
+  object->checkpoint_finished_.notify_all();
   if (!state.is_dirty()) dirty_ids_.erase(state.get_id());
   start_garbage_collection(object);
 }
 
 Task<> ObjectStore::checkpoint_all() {
   const LogPosition position = log_.get_last_position();
-  requested_trim_position_ = position;
-  start_checkpoints_if_due();
+  request_checkpoints();
   while (log_.get_trimmed_position() < position) co_await checkpoint_finished_.wait();
 }
 
-uint64_t ObjectStore::get_log_limit() const {
-  const uint64_t log_size = context_->environment.config.log_size;
-  return context_->store.is_nearly_full() ? std::min(log_size, kReducedLogSize) : log_size;
+void ObjectStore::request_checkpoints() {
+  requested_trim_position_ = log_.get_last_position();
+  start_checkpoints_if_due();
 }
 
-// The rings of many idle nodes would otherwise fill the metadata areas.
+// The rings and reservations of many idle nodes would otherwise fill the metadata areas.
 Task<> ObjectStore::checkpoint_after_delay() {
   co_await context_->environment.runtime.sleep_for(context_->environment.config.lease_duration / 2);
   is_delayed_checkpoint_pending_ = false;
-  if (log_.get_used_bytes() > kReducedLogSize / 2) co_await checkpoint_all();
+  request_checkpoints();
 }
 
 bool ObjectStore::is_checkpoint_due() const {
   const Config& config = context_->environment.config;
   return requested_trim_position_ > log_.get_trimmed_position() ||
-         log_.get_used_bytes() > get_log_limit() / 2 ||
+         log_.get_used_bytes() > (context_->store.is_congested() ? 0 : config.log_size / 2) ||
          context_->cache.get_dirty_bytes() > config.page_cache_size / 2;
 }
 
@@ -216,6 +289,7 @@ void ObjectStore::start_checkpoints_if_due() {
 
 Task<> ObjectStore::run_checkpoints() {
   const LogPosition position = log_.get_last_position();
+  block::MetadataReservation reservation = std::move(reservation_);
   proto::MetadataSnapshot snapshot;
   snapshot.mutable_cleanup_ids()->Add(cleanup_set_.begin(), cleanup_set_.end());
   const std::vector<ObjectId> ids(dirty_ids_.begin(), dirty_ids_.end());
@@ -226,6 +300,7 @@ Task<> ObjectStore::run_checkpoints() {
                               });
   co_await log_.wait_until_durable(position);
   co_await log_.trim(position, snapshot.SerializeAsString());
+  reservation = {};
   context_->environment.count_event("metadata_checkpoint_count");
   is_checkpointing_ = false;
   start_checkpoints_if_due();

@@ -21,6 +21,9 @@ namespace gyrefs::storage {
 class ObjectState;
 struct ObjectContext;
 enum class OperationType : uint8_t;
+// Returns an upper bound of the space that entries of `byte_count` bytes take in pages.
+constexpr uint64_t estimate_stored_size(uint64_t byte_count) { return byte_count + byte_count / 4; }
+
 struct ObjectEntry {
   std::string key;
   std::string value;
@@ -65,10 +68,17 @@ class Object {
  private:
   friend class ObjectStore;
 
+  // Waits until a checkpoint has applied the deferred operations.
+  Task<> wait_for_tree();
+  // Returns a Task that runs `read` after wait_for_tree.
+  template <typename T>
+  Task<T> read_tree(Task<T> read);
+
   std::unique_ptr<ObjectState> state_;
   RecoveryLog& log_;
   Mutex mutex_;
   Mutex checkpoint_mutex_;
+  Condition checkpoint_finished_;
   // Position of the last record that names the object.
   LogPosition last_position_ = 0;
   // Position of the last record that changes the object.
@@ -126,8 +136,9 @@ class ObjectStore {
   // Object::lock.
   Task<> wait_for_space();
   // Applies `transaction` in memory and starts its commit. The caller holds the lock of each object.
-  // Fails with EIO if a page is unreadable, and with EINVAL if a size limit is exceeded or a removed object
-  // is changed. A failed or cancelled call changes and logs nothing.
+  // First waits until it has reserved the metadata space for the record and its checkpoint, which needs no
+  // lock on any node. Fails with EIO if a page is unreadable, and with EINVAL if a size limit is exceeded or
+  // a removed object is changed. A failed or cancelled call changes and logs nothing.
   Task<Status> apply(Transaction transaction);
   // Waits for every transaction that was applied before the Task started.
   Task<> wait_until_durable();
@@ -146,14 +157,17 @@ class ObjectStore {
   // Makes the root block include every change that was applied before the Task started. Runs only within
   // `tasks_`, because an interrupted checkpoint leaves a root write in doubt.
   Task<> checkpoint_object(std::shared_ptr<Object> object);
-  uint64_t get_log_limit() const;
   Task<> checkpoint_after_delay();
   bool is_checkpoint_due() const;
+  void request_checkpoints();
   void start_checkpoints_if_due();
   Task<> run_checkpoints();
 
   std::unique_ptr<ObjectContext> context_;
+  Incarnation owner_;
   RecoveryLog log_;
+  // For the transactions since the start of the last run_checkpoints.
+  block::MetadataReservation reservation_;
   std::map<ObjectId, std::shared_ptr<Object>> objects_;
   // The objects with changes that their root blocks lack.
   std::set<ObjectId> dirty_ids_;

@@ -30,6 +30,8 @@ class Scenario {
     if (fills_disks_ || simulator_.get_random_bool(0.5))
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload());
+    for (int count = 0; options_.fills_metadata && count < 2; ++count)
+      workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));
   }
 
   ScenarioResult run() {
@@ -71,8 +73,10 @@ class Scenario {
     config.append_relay_threshold = pick({1U, 2U, 32U});
     config.append_group_size = pick({2U, 32U});
     fills_disks_ = simulator_.get_random_bool(0.03);
+    options_.fills_metadata |= options_.seed % 16 == 0;
     return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3),
-            fills_disks_ ? 32 * kMiB : 128 * kMiB, 1 + simulator_.get_random_below(3)};
+            fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB,
+            1 + simulator_.get_random_below(3)};
   }
 
   void run_phases() {
@@ -282,6 +286,7 @@ ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> vio
 }
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
+  if (options.fill_node_count > 0) return run_fill_scenario(options);
   return options.forecast_node_count > 0 ? run_forecast_scenario(options) : Scenario(options).run();
 }
 

@@ -13,7 +13,10 @@ struct ScenarioOptions {
   bool has_faults = true;
   bool has_delays = false;
   bool has_short_timeouts = false;
+  // Selects the smallest metadata areas, and a workload that fills them. One seed in 16 does so anyway.
+  bool fills_metadata = false;
   size_t forecast_node_count = 0;
+  size_t fill_node_count = 0;
 };
 
 struct ScenarioResult {
@@ -33,5 +36,9 @@ ScenarioResult run_scenario(const ScenarioOptions& options);
 // The scenario for a positive forecast_node_count: interleaved writes and appends from every node, during
 // which the checkpoint's metanode and a block server lose power. Every byte is then verified.
 ScenarioResult run_forecast_scenario(const ScenarioOptions& options);
+
+// The scenario for a positive fill_node_count: all nodes add metadata at once until ENOSPC, while a block
+// server and a tenth of them crash. They then verify and remove their files, which must make space.
+ScenarioResult run_fill_scenario(const ScenarioOptions& options);
 
 }  // namespace gyrefs

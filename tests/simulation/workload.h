@@ -121,6 +121,8 @@ std::unique_ptr<Workload> make_namespace_workload();
 // Private files that are written, unlinked while open, and verified. With `fills_disks`, they grow until
 // ENOSPC.
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
+// Small writes with gaps and large extended attributes, which fill a small metadata area.
+std::unique_ptr<Workload> make_metadata_workload(std::string name);
 // Byte-range locks, checked for mutual exclusion.
 std::unique_ptr<Workload> make_lock_workload();
 

@@ -8,9 +8,11 @@
 namespace gyrefs::block {
 
 QuorumClient::QuorumClient(const Environment& environment, rpc::RpcClient& rpc)
-    : environment_(environment), rpc_(rpc), placement_(environment.config), tasks_(environment.tasks) {
-  tasks_.spawn(poll_nearly_full_servers());
-}
+    : environment_(environment),
+      rpc_(rpc),
+      placement_(environment.config),
+      usage_monitor_(environment, std::bind_front(&QuorumClient::poll_server, this)),
+      tasks_(environment.tasks) {}
 
 Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_ptr<const Request> request) {
   const auto operation = std::make_shared<Operation>();
@@ -39,6 +41,25 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
     if (slot.reply) replies.push_back(*std::exchange(slot.reply, std::nullopt));
   }
   co_return replies;
+}
+
+Task<QuorumClient::Reply> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {
+  while (true) {
+    request->set_generation(generations_[request->replica_set()]);
+    Reply reply = std::move((co_await call_majority(request)).front());
+    if (reply.outcome() != Reply::STALE_GENERATION) co_return reply;
+    // Calls in flight still refer to the previous request.
+    request = std::make_shared<Request>(*request);
+  }
+}
+
+std::shared_ptr<QuorumClient::Request> QuorumClient::make_probe(ReplicaSetId replica_set) {
+  auto request = std::make_shared<Request>();
+  request->set_replica_set(replica_set);
+  // An absent key in the only space that a manager without an incarnation may read.
+  request->mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kClusterRecord));
+  request->mutable_entry()->set_index(1);
+  return request;
 }
 
 std::vector<DiskId> QuorumClient::get_blocking_disks(Duration duration) const {
@@ -80,30 +101,24 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
   operation->changed.notify_all();
 }
 
-Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const Request& request) {
+Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const Request& request,
+                                                            rpc::CallOptions options) {
   environment_.metrics.get_counter("disk_write_bytes") += request.entry().value().size();
-  Result<Reply> reply = co_await rpc_.call<Reply>(get_disk_peer(environment_, disk), request);
+  Result<Reply> reply = co_await rpc_.call<Reply>(get_disk_peer(environment_, disk), request, options);
   if (!reply.ok()) {
     const ErrorCode error = get_error_code(reply.status());
     if (error == EINVAL || error == EFBIG) {
       environment_.logger.error("disk {} rejects a versioned block request: {}", disk,
                                 reply.status().ToString());
     }
-    // A server that is down cannot report that it has space again.
-    if (error == ClusterError::kUnreachable) nearly_full_servers_.erase(disk);
+    if (error != ENOSPC) usage_monitor_.forget_usage(disk);
     co_return reply;
   }
   environment_.metrics.get_counter("disk_read_bytes") += reply->entry().value().size();
   uint64_t& generation = generations_[request.replica_set()];
   generation = std::max(generation, reply->generation());
-  if (!reply->is_nearly_full()) {
-    nearly_full_servers_.erase(disk);
-  } else if (nearly_full_servers_
-                 .insert_or_assign(disk, NearlyFullServer{request.replica_set(), reply->is_full()})
-                 .second) {
-    if (nearly_full_servers_.size() == 1) fill_time_ = environment_.runtime.get_time();
-    server_filled_.notify_all();
-  }
+  last_sets_[disk] = request.replica_set();
+  usage_monitor_.record_usage(disk, reply->usage());
   co_return reply;
 }
 
@@ -124,20 +139,10 @@ void QuorumClient::discard_superseded_replies(Operation& operation) {
   }
 }
 
-Task<> QuorumClient::poll_nearly_full_servers() {
-  constexpr Duration kPollInterval = 500ms;
-  while (true) {
-    while (nearly_full_servers_.empty()) co_await server_filled_.wait();
-    co_await environment_.runtime.sleep_for(kPollInterval);
-    for (const auto& [disk, server] : std::map(nearly_full_servers_)) {
-      Request request;
-      request.set_replica_set(server.replica_set);
-      // An absent key in the only space that a manager without an incarnation may read.
-      request.mutable_entry()->set_space(static_cast<uint32_t>(KeySpace::kClusterRecord));
-      request.mutable_entry()->set_index(1);
-      (co_await call_server(disk, request)).IgnoreError();
-    }
-  }
+Task<> QuorumClient::poll_server(DiskId disk) {
+  constexpr Duration kPollTimeout = 1s;
+  const std::shared_ptr<Request> request = make_probe(last_sets_.at(disk));
+  (co_await call_server(disk, *request, {.timeout = kPollTimeout})).IgnoreError();
 }
 
 }  // namespace gyrefs::block

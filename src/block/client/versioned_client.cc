@@ -3,8 +3,10 @@
 #include <set>
 
 #include "base/check.h"
-#include "block/client/quorum_client.h"
+#include "block/client/metadata_reserver.h"
+#include "block/disk_layout.h"
 #include "block/store_key.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::block {
 namespace {
@@ -40,15 +42,16 @@ VersionedValue take_value(Reply& reply) {
   return {decode_version(reply.entry()), std::move(*reply.mutable_entry()->mutable_value())};
 }
 
-// Returns false if a replica has a higher version or promise.
-Task<bool> write_to_majority(QuorumClient& quorum, std::shared_ptr<Request> request) {
-  while (true) {
-    request->set_generation(quorum.get_generation(request->replica_set()));
-    const Reply::Outcome outcome = (co_await quorum.call_majority(request)).front().outcome();
-    if (outcome != Reply::STALE_GENERATION) co_return outcome != Reply::SUPERSEDED;
-    // Calls in flight still refer to the previous request.
-    request = std::make_shared<Request>(*request);
+Task<> erase_in_set(QuorumClient& quorum, ReplicaSetId replica_set, KeySpace space, uint64_t owner,
+                    std::vector<Range> indexes) {
+  const auto request = make_request(quorum, Request::ERASE, {space, owner, 0});
+  request->set_replica_set(replica_set);
+  for (const Range& range : indexes) {
+    if (range.is_empty()) continue;
+    request->add_range_bounds(range.begin);
+    request->add_range_bounds(range.end);
   }
+  if (!request->range_bounds().empty()) co_await quorum.call_majority(request);
 }
 
 }  // namespace
@@ -59,7 +62,15 @@ std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64
 }
 
 VersionedClient::VersionedClient(const Environment& environment, rpc::RpcClient& rpc)
-    : quorum_(std::make_unique<QuorumClient>(environment, rpc)) {}
+    : runtime_(environment.runtime),
+      quorum_(std::make_unique<QuorumClient>(environment, rpc)),
+      reserver_(std::make_unique<MetadataReserver>(environment, *quorum_, rpc.get_incarnation())) {
+  for (const BlockServerConfig& server : environment.config.block_servers) {
+    if (server.is_data_only) continue;
+    step_size_ =
+        std::min(step_size_, DiskLayout(server.disk_size).get_metadata_capacity() / kMetadataUnitCount);
+  }
+}
 
 VersionedClient::~VersionedClient() = default;
 
@@ -83,18 +94,12 @@ Task<VersionedValue> VersionedClient::read(BlockKey key) {
 }
 
 Task<> VersionedClient::write(BlockKey key, Version version, std::string value) {
-  co_await write_to_majority(*quorum_,
-                             make_request(*quorum_, Request::WRITE, key, version, std::move(value)));
+  co_await quorum_->write_to_majority(make_request(*quorum_, Request::WRITE, key, version, std::move(value)));
 }
 
 Task<> VersionedClient::erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) {
-  const auto request = make_request(*quorum_, Request::ERASE, {space, owner, 0});
-  for (const Range& range : indexes) {
-    if (range.is_empty()) continue;
-    request->add_range_bounds(range.begin);
-    request->add_range_bounds(range.end);
-  }
-  if (!request->range_bounds().empty()) co_await quorum_->call_majority(request);
+  return erase_in_set(*quorum_, quorum_->get_placement().get_set(space, owner), space, owner,
+                      std::move(indexes));
 }
 
 Task<std::vector<BlockKey>> VersionedClient::list_keys(KeySpace space) {
@@ -122,11 +127,58 @@ std::vector<DiskId> VersionedClient::get_blocking_disks(Duration duration) const
   return quorum_->get_blocking_disks(duration);
 }
 
-bool VersionedClient::is_nearly_full() const { return quorum_->is_nearly_full(); }
+std::optional<MetadataReservation> VersionedClient::try_reserve_space(MetadataUse use,
+                                                                      std::span<const SpaceDemand> demands) {
+  return reserver_->try_reserve_space(use, demands);
+}
 
-bool VersionedClient::is_full() const { return quorum_->is_full(); }
+Task<Status> VersionedClient::request_credit(MetadataUse use, std::span<const SpaceDemand> demands) {
+  return reserver_->request_credit(use, demands);
+}
 
-TimePoint VersionedClient::get_fill_time() const { return quorum_->get_fill_time(); }
+Task<> VersionedClient::erase_reservations(ReservationKind kind, std::vector<Range> incarnations) {
+  std::vector<Task<>> deletions;
+  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_placement().get_set_count(); ++replica_set) {
+    deletions.push_back(erase_in_set(*quorum_, replica_set, KeySpace::kReservation,
+                                     static_cast<uint64_t>(kind), incarnations));
+  }
+  return run_all(runtime_, std::move(deletions));
+}
+
+bool VersionedClient::is_congested() const { return quorum_->get_usage_monitor().is_congested(); }
+
+bool VersionedClient::is_nearly_full() const {
+  return quorum_->get_usage_monitor().is_out_of_space(MetadataUse::kGrowth);
+}
+
+Task<InodeUsage> VersionedClient::fetch_inode_usage() {
+  constexpr Duration kProbeTimeout = 1s;
+  // The object of an empty file, and its two directory entries with a short name.
+  constexpr uint64_t kBytesPerFile = 200;
+  const Placement& placement = quorum_->get_placement();
+  std::vector<Task<std::optional<std::vector<Reply>>>> probes;
+  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
+    probes.push_back(run_with_timeout(runtime_, kProbeTimeout,
+                                      quorum_->call_majority(QuorumClient::make_probe(replica_set))));
+  }
+  InodeUsage result;
+  for (const auto& replies : co_await collect_all(runtime_, std::move(probes))) {
+    if (replies) result.used_count += std::ranges::max(*replies, {}, &Reply::object_count).object_count();
+  }
+  // Objects are spread evenly over the sets, so the fullest area decides.
+  std::map<DiskId, uint64_t> set_counts;
+  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
+    for (const DiskId disk : placement.get_disks(replica_set)) ++set_counts[disk];
+  }
+  std::optional<uint64_t> bytes_per_set;
+  for (const auto& [disk, usage] : quorum_->get_usage_monitor().get_usages()) {
+    const Range unused{usage.live_bytes() - usage.log_bytes(), get_level_bytes(usage, kNearlyFullLevel)};
+    if (set_counts.contains(disk))
+      bytes_per_set = std::min(bytes_per_set.value_or(kInfinity), unused.get_length() / set_counts[disk]);
+  }
+  result.free_count = bytes_per_set.value_or(0) * placement.get_set_count() / kBytesPerFile;
+  co_return result;
+}
 
 Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ballot, Version& highest_ballot) {
   std::vector<Reply> replies =
@@ -138,7 +190,7 @@ Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ball
 
 Task<Status> VersionedClient::write_reserved(BlockKey key, Version version, std::string value) {
   const auto request = make_request(*quorum_, Request::WRITE_RESERVED, key, version, std::move(value));
-  if (co_await write_to_majority(*quorum_, request)) co_return Status();
+  if (!QuorumClient::is_refusal(co_await quorum_->write_to_majority(request))) co_return Status();
   co_return make_error(ClusterError::kSuperseded, "a replica has promised or accepted a higher version");
 }
 

@@ -5,7 +5,15 @@
 
 namespace gyrefs::block {
 
+class MetadataReserver;
 class QuorumClient;
+
+struct InodeUsage {
+  // The objects that have been checkpointed.
+  uint64_t used_count = 0;
+  // The empty files that still fit.
+  uint64_t free_count = 0;
+};
 
 // Returns the 2f + 1 block servers, in distinct failure groups, that hold the blocks of (space, owner).
 std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64_t owner);
@@ -20,9 +28,17 @@ class VersionedClient final : public VersionedStore {
   Task<> write(BlockKey key, Version version, std::string value) override;
   Task<> erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
   Task<std::vector<BlockKey>> list_keys(KeySpace space) override;
-  bool is_nearly_full() const override;
-  bool is_full() const override;
-  TimePoint get_fill_time() const override;
+  std::optional<MetadataReservation> try_reserve_space(MetadataUse use,
+                                                       std::span<const SpaceDemand> demands) override;
+  Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands) override;
+  Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) override;
+  bool is_congested() const override;
+  uint64_t get_step_size() const override { return step_size_; }
+
+  // True while calls that add metadata fail with ENOSPC.
+  bool is_nearly_full() const;
+  // Asks every replica set, and leaves out one that does not answer promptly.
+  Task<InodeUsage> fetch_inode_usage();
 
   // Returns the unreachable block servers that have kept an operation waiting for at least `duration`.
   std::vector<DiskId> get_blocking_disks(Duration duration) const;
@@ -37,7 +53,10 @@ class VersionedClient final : public VersionedStore {
   Task<Status> write_reserved(BlockKey key, Version version, std::string value);
 
  private:
+  Runtime& runtime_;
+  uint64_t step_size_ = kInfinity;
   std::unique_ptr<QuorumClient> quorum_;
+  std::unique_ptr<MetadataReserver> reserver_;
 };
 
 }  // namespace gyrefs::block

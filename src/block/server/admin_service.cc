@@ -26,8 +26,13 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
         gauges.add("unreadable_sectors", count_unreadable_sectors());
         gauges.add("metadata_caught_up", is_caught_up_());
         gauges.add("metadata_lost", has_loss());
-        gauges.add("metadata_nearly_full", store_.is_nearly_full());
-        gauges.add("metadata_used_bytes", store_.get_index().get_live_bytes());
+        const proto::MetadataUsage usage = store_.get_usage();
+        gauges.add("metadata_nearly_full", usage.is_nearly_full());
+        gauges.add("metadata_capacity_bytes", get_level_bytes(usage, kNearlyFullLevel));
+        gauges.add("metadata_used_bytes", usage.live_bytes());
+        gauges.add("metadata_log_bytes", usage.log_bytes());
+        gauges.add("metadata_reserved_bytes",
+                   usage.call_reserved_bytes() + usage.transaction_reserved_bytes());
       })),
       tasks_(environment.tasks),
       service_(environment, server) {
@@ -46,7 +51,7 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
   reply.set_boot_id(boot_id_);
   reply.set_unreadable_sector_count(count_unreadable_sectors());
   reply.set_is_caught_up(is_caught_up_());
-  reply.set_is_metadata_nearly_full(store_.is_nearly_full());
+  *reply.mutable_metadata_usage() = store_.get_usage();
   reply.set_has_metadata_loss(has_loss());
   co_return reply;
 }

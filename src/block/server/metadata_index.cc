@@ -71,19 +71,38 @@ MetadataRecord MetadataIndex::merge_tombstone(MetadataRecord tombstone) const {
   return tombstone;
 }
 
+uint64_t MetadataIndex::get_transaction_bytes(Incarnation owner) const {
+  const auto entry = transaction_bytes_by_owner_.find(owner);
+  return entry == transaction_bytes_by_owner_.end() ? 0 : entry->second;
+}
+
+void MetadataIndex::update_sums(const StoreKey& key, const Entry& entry, int64_t sign) {
+  digests_[key.replica_set][key.bucket] += sign * hash_entry(key, entry.version);
+  content_digest_ += sign * mix_bits(entry.location.get_position());
+  const uint64_t size = sign * (MetadataRecord::kHeaderSize + entry.location.size);
+  live_bytes_ += size;
+  const auto space = KeySpace(key.space);
+  if (space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog) log_bytes_ += size;
+  if (space == KeySpace::kObject && key.index == 0) object_counts_[key.replica_set] += sign;
+  if (space != KeySpace::kReservation || key.owner >= reserved_bytes_.size() || entry.version.counter == 0)
+    return;
+  const uint64_t reserved_bytes = sign * entry.version.counter;
+  reserved_bytes_[key.owner] += reserved_bytes;
+  reservation_count_ += sign;
+  if (ReservationKind(key.owner) != ReservationKind::kTransactions) return;
+  if ((transaction_bytes_by_owner_[key.index] += reserved_bytes) == 0)
+    transaction_bytes_by_owner_.erase(key.index);
+}
+
 void MetadataIndex::insert_entry(const StoreKey& key, const Entry& entry) {
   entries_.emplace(key, entry);
   keys_by_position_.emplace_hint(keys_by_position_.end(), entry.location.get_position(), key);
-  digests_[key.replica_set][key.bucket] += hash_entry(key, entry.version);
-  content_digest_ += mix_bits(entry.location.get_position());
-  live_bytes_ += MetadataRecord::kHeaderSize + entry.location.size;
+  update_sums(key, entry, 1);
 }
 
 MetadataIndex::Entries::iterator MetadataIndex::remove_entry(Entries::iterator entry) {
   keys_by_position_.erase(entry->second.location.get_position());
-  digests_[entry->first.replica_set][entry->first.bucket] -= hash_entry(entry->first, entry->second.version);
-  content_digest_ -= mix_bits(entry->second.location.get_position());
-  live_bytes_ -= MetadataRecord::kHeaderSize + entry->second.location.size;
+  update_sums(entry->first, entry->second, -1);
   return entries_.erase(entry);
 }
 

@@ -39,8 +39,19 @@ class MetadataIndex {
   uint64_t get_live_bytes() const { return live_bytes_; }
   // The sum of the hashes of the positions of all entries. It identifies the set of live records.
   uint64_t get_content_digest() const { return content_digest_; }
+  uint64_t get_log_bytes() const { return log_bytes_; }
+  uint64_t get_reserved_bytes(ReservationKind kind) const {
+    return reserved_bytes_[static_cast<size_t>(kind)];
+  }
+  // Returns the number of reservations that are not 0.
+  uint64_t get_reservation_count() const { return reservation_count_; }
+  // Returns the bytes that `owner` has reserved for transactions, in all sets.
+  uint64_t get_transaction_bytes(Incarnation owner) const;
+  uint64_t get_object_count(ReplicaSetId replica_set) { return object_counts_[replica_set]; }
 
  private:
+  // Adds the entry to the sums if `sign` is 1, and subtracts it if it is -1.
+  void update_sums(const StoreKey& key, const Entry& entry, int64_t sign);
   void insert_entry(const StoreKey& key, const Entry& entry);
   Entries::iterator remove_entry(Entries::iterator entry);
   // Removes the entries from `first` up to, but excluding, `end`.
@@ -52,6 +63,11 @@ class MetadataIndex {
   std::map<ReplicaSetId, BucketDigests> digests_;
   uint64_t live_bytes_ = 0;
   uint64_t content_digest_ = 0;
+  uint64_t log_bytes_ = 0;
+  std::array<uint64_t, 2> reserved_bytes_{};
+  uint64_t reservation_count_ = 0;
+  std::map<uint64_t, uint64_t> transaction_bytes_by_owner_;
+  std::map<ReplicaSetId, uint64_t> object_counts_;
 };
 
 }  // namespace gyrefs::block

@@ -77,7 +77,11 @@ Task<Status> MetadataLog::format(Runtime& runtime, Disk& disk, Integrity initial
 }
 
 MetadataLog::MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
-    : environment_(environment), disk_(disk), capacity_(layout.log_size), tasks_(environment.tasks) {}
+    : environment_(environment),
+      disk_(disk),
+      capacity_(layout.log_size),
+      max_batch_size_(layout.get_max_batch_size()),
+      tasks_(environment.tasks) {}
 
 Integrity MetadataLog::get_initial_integrity() const {
   return static_cast<Integrity>(anchor_.initial_integrity.value());

@@ -88,7 +88,7 @@ class MetadataLog {
   Task<> clear_free_sectors(Range offsets);
 
   uint64_t get_capacity() const { return capacity_; }
-  uint64_t get_max_batch_size() const { return std::min(4 * kMiB, round_up_to_sector(capacity_ / 7)); }
+  uint64_t get_max_batch_size() const { return max_batch_size_; }
   uint64_t get_max_value_size() const { return get_max_batch_size() - kSectorSize; }
   uint64_t get_tail() const { return tail_; }
   uint64_t get_end() const { return end_; }
@@ -132,6 +132,7 @@ class MetadataLog {
   Environment environment_;
   Disk& disk_;
   uint64_t capacity_;
+  uint64_t max_batch_size_;
   Anchor anchor_{};
   // The slot that can be overwritten without the loss of the only valid anchor.
   uint64_t spare_anchor_slot_ = 0;

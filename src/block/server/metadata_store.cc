@@ -7,8 +7,6 @@ namespace {
 
 constexpr int kMaxPageEntries = 1024;
 constexpr Duration kCorruptValueRetryDelay = 100ms;
-// For the local entries, purges and discards that are appended without wait_for_space.
-constexpr uint64_t kUnreservedSpace = 32 * kSectorSize;
 
 }  // namespace
 
@@ -16,6 +14,7 @@ MetadataStore::MetadataStore(const Environment& environment, Disk& disk, const D
                              std::function<void(const StoreKey&, Version)> on_entry_lost)
     : environment_(environment),
       on_entry_lost_(std::move(on_entry_lost)),
+      capacity_(layout.get_metadata_capacity()),
       log_(environment, disk, layout),
       sector_log_(environment, disk, layout, log_),
       tasks_(environment.tasks) {}
@@ -42,11 +41,6 @@ void MetadataStore::append(const MetadataRecord& record) {
 void MetadataStore::discard_damage_before(uint64_t position) {
   damage_end_ = std::max(damage_end_, position);
   log_.get_progress_condition().notify_all();
-}
-
-// Leaves space for one batch of a client and one of the cleaner.
-uint64_t MetadataStore::get_used_limit() const {
-  return log_.get_capacity() - 2 * log_.get_max_batch_size() - kUnreservedSpace;
 }
 
 // Leaves dead space in the log, which bounds the write amplification of the cleaner.
@@ -86,16 +80,13 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
   }
   if (!is_newer(key, version)) return {};
 
-  // What frees space must succeed when new log records have filled the area: first checkpoints, and then
-  // deletions, elections, catch-up, and the first block of a log, which trims or seals it.
+  // Reservations keep the area below these levels. Deletions, elections, catch-up, and the first
+  // block of a log, which trims or seals it, go on even if something else has filled it.
   const auto space = KeySpace(key.space & ~StoreKey::kPromiseFlag);
   const bool is_log = space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog;
-  uint64_t limit = get_live_limit();
-  if (is_catch_up || key.is_tombstone() || space == KeySpace::kClusterRecord || (is_log && key.index == 0)) {
-    limit += limit / 16;
-  } else if (is_log) {
-    limit -= limit / 16;
-  }
+  const bool is_urgent = is_catch_up || space == KeySpace::kClusterRecord || (is_log && key.index == 0);
+  const uint64_t level = key.is_tombstone() ? kTombstoneLevel : is_urgent ? kCatchUpLevel : kWriteLevel;
+  const uint64_t limit = capacity_ / kMetadataUnitCount * level;
   const MetadataIndex::Entry* previous = index_.find(key);
   const bool is_growing = previous == nullptr || previous->location.size < value.size();
   if (is_growing && index_.get_live_bytes() + value.size() > limit) {
@@ -105,6 +96,22 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
   const MetadataRecord record{.key = key, .version = version, .value = value};
   append(key.is_tombstone() ? index_.merge_tombstone(record) : record);
   return {};
+}
+
+proto::MetadataUsage MetadataStore::get_usage() {
+  proto::MetadataUsage usage;
+  usage.set_capacity(capacity_);
+  usage.set_live_bytes(index_.get_live_bytes());
+  usage.set_log_bytes(index_.get_log_bytes());
+  usage.set_call_reserved_bytes(index_.get_reserved_bytes(ReservationKind::kCalls));
+  usage.set_transaction_reserved_bytes(index_.get_reserved_bytes(ReservationKind::kTransactions));
+  usage.set_reservation_count(index_.get_reservation_count());
+  // The reservation of a later transaction must not end the state.
+  const uint64_t byte_count =
+      is_nearly_full_ ? usage.live_bytes() - usage.log_bytes() : get_permanent_bytes(usage);
+  is_nearly_full_ = byte_count >= get_level_bytes(usage, kNearlyFullLevel);
+  usage.set_is_nearly_full(is_nearly_full_);
+  return usage;
 }
 
 void MetadataStore::write_local(const StoreKey& key, std::string_view value) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "block/metadata_usage.h"
 #include "block/server/metadata_index.h"
 #include "block/server/sector_log.h"
 
@@ -46,8 +47,7 @@ class MetadataStore {
   Task<std::optional<proto::StoreEntry>> read(StoreKey key);
   // Returns a bounded page of the keys and versions from `first` on, in the buckets below `end_bucket`.
   proto::StorePage list(const StoreKey& first, uint32_t end_bucket) const;
-  bool is_nearly_full() const { return index_.get_live_bytes() >= get_live_limit() / 4 * 3; }
-  bool is_full() const { return index_.get_live_bytes() >= get_live_limit() / 6 * 5; }
+  proto::MetadataUsage get_usage();
 
  private:
   struct LiveRecord {
@@ -63,7 +63,7 @@ class MetadataStore {
   void remove_corrupt_record(const LiveRecord& record);
 
   uint64_t get_live_limit() const;
-  uint64_t get_used_limit() const;
+  uint64_t get_used_limit() const { return capacity_; }
   uint64_t get_first_live_position() const;
   bool needs_cleaning() const;
   bool needs_anchors() const;
@@ -73,6 +73,8 @@ class MetadataStore {
 
   Environment environment_;
   std::function<void(const StoreKey&, Version)> on_entry_lost_;
+  uint64_t capacity_;
+  bool is_nearly_full_ = false;
   MetadataLog log_;
   MetadataIndex index_;
   SectorLog sector_log_;

@@ -48,8 +48,8 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   CO_RETURN_IF_ERROR(check_call(call));
   GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
-  call.reply.set_is_nearly_full(store_.is_nearly_full());
-  call.reply.set_is_full(store_.is_full());
+  *call.reply.mutable_usage() = store_.get_usage();
+  call.reply.set_object_count(store_.get_index().get_object_count(request.replica_set()));
   co_return std::move(call.reply);
 }
 
@@ -73,6 +73,7 @@ Task<Status> VersionedService::run_operation(Call& call) {
       co_return Status();
     case Request::WRITE:
     case Request::WRITE_RESERVED:
+    case Request::RESERVE_SPACE:
       co_return co_await write_block(call);
     case Request::RESERVE:
       co_return co_await reserve_block(call);
@@ -108,6 +109,20 @@ bool VersionedService::refuse_if_superseded(Call& call) {
   return true;
 }
 
+bool VersionedService::can_reserve_space(const Call& call) {
+  const Version version = decode_version(call.request.entry());
+  if (!store_.is_newer(call.key, version)) return true;
+  const MetadataIndex& index = store_.get_index();
+  const MetadataIndex::Entry* previous = index.find(call.key);
+  const auto added_bytes = static_cast<int64_t>(version.counter - (previous ? previous->version.counter : 0));
+  const auto use = MetadataUse(call.request.metadata_use());
+  const proto::MetadataUsage usage = store_.get_usage();
+  if (added_bytes <= get_reservable_bytes(usage, use)) return !is_out_of_space(usage, use, 0);
+  // A transaction that waits for no other one would otherwise wait for ever.
+  return call.request.may_overdraw() &&
+         index.get_transaction_bytes(call.caller) == usage.transaction_reserved_bytes();
+}
+
 Task<Status> VersionedService::write_block(Call& call) {
   CO_RETURN_IF_ERROR(co_await admit_change(call));
   if (call.request.operation() == Request::WRITE_RESERVED && refuse_if_superseded(call)) co_return Status();
@@ -116,6 +131,10 @@ Task<Status> VersionedService::write_block(Call& call) {
       GYREFS_GUARD(tombstone_generation)) {
     call.reply.set_outcome(Reply::STALE_GENERATION);
     call.reply.set_generation(call.replica.get_state().generation());
+    co_return Status();
+  }
+  if (call.request.operation() == Request::RESERVE_SPACE && !can_reserve_space(call)) {
+    call.reply.set_outcome(Reply::NO_SPACE);
     co_return Status();
   }
   const proto::StoreEntry& entry = call.request.entry();

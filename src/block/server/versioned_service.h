@@ -32,6 +32,8 @@ class VersionedService {
   Task<Status> admit_change(Call& call);
   Task<Status> run_operation(Call& call);
   Task<> read_block(Call& call);
+  // True if the metadata area has space for the reservation that `call` writes.
+  bool can_reserve_space(const Call& call);
   Task<Status> write_block(Call& call);
   Task<Status> reserve_block(Call& call);
   Task<Status> erase_blocks(Call& call);

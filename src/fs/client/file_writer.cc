@@ -4,6 +4,12 @@
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
+namespace {
+
+// Upper bound of the bytes of a log record or block map entry for one extent.
+constexpr uint64_t kMaxMappingSize = 64;
+
+}  // namespace
 
 Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode) {
   if (data.is_empty()) co_return Status();
@@ -11,13 +17,14 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   const Range range{offset, offset + data.size()};
   const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   co_await log_.wait_for_space();
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, data.size()));
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
   if (data.size() > context_.config.logged_payload_limit &&
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
-  Result<token::TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
+  Result<token::TokenPin> pin = co_await pin_for_logging(inode, range);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
   }
@@ -25,6 +32,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
     discard_payload(mappings);
     co_return pin.status();
   }
+  log_.attach_reservation(std::move(reservation));
   const Status status = co_await log_modification(inode, range, std::move(mappings), range.end);
   pin->reset();
   context_.count_event("write_count");
@@ -35,7 +43,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
-  CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
+  CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(inode->id, data.size()));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
   Mutex::Permit lock = co_await inode->request_mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
@@ -86,8 +94,9 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
 Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
-    CO_ASSIGN_OR_RETURN(const token::TokenPin pin,
-                        co_await pin_for_logging(inode, remainder, MetadataUse::kDeallocation));
+    CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(
+                                                    block::MetadataUse::kDeallocation, inode->id, 0));
+    CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await pin_for_logging(inode, remainder));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
@@ -108,13 +117,18 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte, MetadataUse::kGrowth));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0));
+  CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte));
+  log_.attach_reservation(std::move(reservation));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
   pin.reset();
   co_return co_await publisher_.publish_size(inode, size);
 }
 
 Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
+  CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(
+                                                  block::MetadataUse::kDeallocation, inode->id,
+                                                  range.get_length() / kInlineDataLimit * kMaxMappingSize));
   co_await log_.wait_for_space();
   const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
                                                                token::TokenMode::kWrite, range);
@@ -126,13 +140,19 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
     co_await log_write(inode, run.range, map_extents(run.range.begin, extents), 0, 0);
     context_.count_event("inline_compaction_count");
   }
+  co_await flusher_.flush(inode);
   co_return Status();
 }
 
-Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range,
-                                                          MetadataUse use) {
+Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size) {
+  // A payload is split where it reaches the end of a region.
+  const uint64_t byte_count =
+      size <= context_.config.logged_payload_limit ? size : (2 + size / kMiB) * kMaxMappingSize;
+  return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode, byte_count);
+}
+
+Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range) {
   while (true) {
-    CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(use));
     co_await log_.wait_for_space();
     token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
                                                            token::TokenMode::kWrite, range);
@@ -140,7 +160,7 @@ Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, 
     co_await inodes_.invalidate_pages(inode->id, range);
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
     // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
-    if (!log_.is_full() && context_.has_metadata_space(use)) co_return pin;
+    if (!log_.is_full()) co_return pin;
   }
 }
 

@@ -27,9 +27,10 @@ class FileWriter {
   Task<Status> move_inline_data(InodeReference inode, Range range);
 
  private:
-  // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
-  // has not timed out.
-  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
+  // Reserves the metadata space for a write of `size` bytes.
+  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size);
+  // Returns a write pin on `range` at a time at which the log has space, and the call has not timed out.
+  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range);
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);

@@ -26,6 +26,7 @@ Task<> WriteLog::append(const proto::WriteRecord& record) {
 
 void WriteLog::retire(storage::LogPosition position) {
   retained_positions_.erase(retained_positions_.find(position));
+  if (!retained_positions_.contains(position)) reservations_.erase(position);
   retired_.notify_all();
 }
 
@@ -39,7 +40,7 @@ Task<> WriteLog::run_trimming() {
     const TimePoint now = context_.runtime.get_time();
     if (position > trimmed_position) {
       deadline = std::min(deadline, now + kIdleTrimDelay);
-      if (now >= deadline || context_.blocks.is_nearly_full() ||
+      if (now >= deadline || context_.blocks.is_congested() ||
           log_.get_used_bytes() > context_.config.log_size / 4) {
         co_await log_.trim(position, context_.extents.make_snapshot());
         trimmed_position = position;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "fs/node_context.h"
@@ -17,7 +18,9 @@ class WriteLog {
   Task<> wait_for_space() { return log_.wait_for_space(); }
   bool is_full() const { return log_.get_used_bytes() >= context_.config.log_size; }
   // True when flushes should start without waiting for their timer.
-  bool is_under_pressure() const { return log_.get_used_bytes() > context_.config.log_size / 2; }
+  bool is_under_pressure() const {
+    return log_.get_used_bytes() > context_.config.log_size / 2 || context_.blocks.is_congested();
+  }
 
   storage::LogPosition get_next_position() const { return log_.get_last_position() + 1; }
   storage::LogPosition get_durable_position() const { return log_.get_durable_position(); }
@@ -26,6 +29,10 @@ class WriteLog {
   // Adds `record` at get_next_position() when the Task starts. Returns once it is durable, and its extents
   // are committed.
   Task<> append(const proto::WriteRecord& record);
+  // Keeps `reservation` until the record at get_next_position() is retired. The caller appends it next.
+  void attach_reservation(block::MetadataReservation reservation) {
+    reservations_.emplace(get_next_position(), std::move(reservation));
+  }
   // The metanode has acknowledged the record at `position`.
   void retire(storage::LogPosition position);
 
@@ -36,6 +43,7 @@ class WriteLog {
   storage::RecoveryLog log_;
   // A position is in here once until it is retired, and once until its extents are committed.
   std::multiset<storage::LogPosition> retained_positions_;
+  std::map<storage::LogPosition, block::MetadataReservation> reservations_;
   Condition retired_;
   TaskGroup tasks_;
 };

@@ -98,7 +98,11 @@ Task<Status> AttributeEditor::set_extended_attribute(InodeId id, std::string nam
                                                      ExtendedAttributeMode mode, Credentials caller) {
   if (name.empty() || name.size() > kMaxNameLength) co_return make_error(ERANGE);
   if (value && value->size() > kMaxExtendedAttributeSize) co_return make_error(E2BIG);
-  if (value) CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
+  block::MetadataReservation reservation;
+  if (value) {
+    CO_ASSIGN_OR_RETURN(reservation, co_await context_.metadata_admission.reserve_for_entries(
+                                         id, name.size() + value->size()));
+  }
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.take_over_live(id));
   CO_RETURN_IF_ERROR(co_await context_.check_deadline());
   if (const Status status = check_extended_attribute_change(caller, inode.get_attributes()); !status.ok())

@@ -63,12 +63,10 @@ struct DirectoryEditor::Attempt {
     required_ids.erase(0);
     return std::ranges::all_of(required_ids, [&](InodeId id) { return locked.contains(id); });
   }
-  // Fails with kConflict if the change has to wait for space, which it does between two attempts.
-  Status require_metadata_space(const NodeContext& context) {
+  // Fails with ENOSPC unless the change may add metadata.
+  Status require_metadata_space() const {
     GYREFS_CHECK_INVARIANT(I11, !request.has_remove());
-    needs_metadata_space = !context.has_metadata_space(MetadataUse::kGrowth);
-    if (!needs_metadata_space) return {};
-    return space_status.ok() ? make_error(ClusterError::kConflict) : space_status;
+    return reservation.status();
   }
   LockedInode& get_directory() { return locked.at(request.inode()); }
 
@@ -81,9 +79,7 @@ struct DirectoryEditor::Attempt {
   std::optional<token::TokenPin> rename_pin;
   std::set<InodeId> source_ancestors;
   std::set<InodeId> target_ancestors;
-  bool needs_metadata_space = false;
-  // The result of the last wait for it.
-  Status space_status;
+  Result<block::MetadataReservation> reservation = block::MetadataReservation();
 
   InodeId new_id = 0;
   LockedInodes locked;
@@ -103,6 +99,9 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     if (entry.ok() && *entry && (request.has_remove() || request.has_rename()))
       attempt.require({(*entry)->inode()});
   }
+  if (request.has_create())
+    attempt.new_id = allocate_inode_id(sender == context_.membership.get_incarnation());
+  if (!request.has_remove()) co_await reserve_metadata(attempt);
   if (request.has_link()) attempt.require({request.link().inode()});
   // An attempt excludes all other changes of the directory, so the child's tokens and object are fetched
   // first.
@@ -112,10 +111,6 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     if (is_finished) co_return std::move(attempt.reply);
     attempt.change = {};
     attempt.locked.clear();
-    if (std::exchange(attempt.needs_metadata_space, false)) {
-      attempt.rename_pin.reset();
-      attempt.space_status = co_await context_.ensure_metadata_space(MetadataUse::kGrowth);
-    }
     if (attempt.needs_rename_token && !attempt.rename_pin) {
       attempt.rename_pin =
           co_await context_.tokens.acquire({kRootInode, token::TokenKind::kRename}, token::TokenMode::kWrite);
@@ -126,13 +121,23 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
   }
 }
 
+// Whether the change adds bytes is known only under its locks, where it cannot wait (I6).
+Task<> DirectoryEditor::reserve_metadata(Attempt& attempt) {
+  const proto::DirectoryChangeRequest& request = attempt.request;
+  const bool is_rename = request.has_rename();
+  // A directory stores each name twice.
+  attempt.reservation = co_await context_.metadata_admission.reserve_for_entries(
+      is_rename ? request.rename().target_directory() : request.inode(),
+      2 * (is_rename ? request.rename().target_name() : request.name()).size(), attempt.new_id,
+      request.create().properties().symlink_target().size());
+}
+
 Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
   const proto::DirectoryChangeRequest& request = attempt.request;
   const bool is_local = attempt.sender == context_.membership.get_incarnation();
   std::set<InodeId> ids = attempt.required_ids;
   ids.insert(request.inode());
   if (request.has_rename()) ids.insert(request.rename().target_directory());
-  attempt.new_id = request.has_create() ? allocate_inode_id(is_local) : 0;
   CO_ASSIGN_OR_RETURN(attempt.locked, co_await owner_.take_over(std::move(ids), attempt.new_id));
   LockedInode& directory = attempt.get_directory();
 
@@ -211,7 +216,7 @@ Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry
   if (request.has_link() && child.is_live())
     CO_RETURN_IF_ERROR(check_link_source(attempt.caller, child.get_attributes()));
   CO_RETURN_IF_ERROR(check_entry_creation(attempt.caller, directory.get_attributes()));
-  CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
+  CO_RETURN_IF_ERROR(attempt.require_metadata_space());
   if (request.has_link()) {
     if (!child.is_live() || record.link_count() == 0) co_return make_error(ENOENT);
     if (S_ISDIR(record.mode())) co_return make_error(EPERM);
@@ -261,7 +266,7 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
 
   const bool lengthens_name = !target && rename.target_name().size() > attempt.request.name().size();
   if (!removes_entry && (lengthens_name || attempt.is_new_sender)) {
-    CO_RETURN_IF_ERROR(attempt.require_metadata_space(context_));
+    CO_RETURN_IF_ERROR(attempt.require_metadata_space());
   }
 
   std::set<InodeId> moved_directories;

@@ -18,8 +18,9 @@ class DirectoryEditor {
  private:
   struct Attempt;
 
+  Task<> reserve_metadata(Attempt& attempt);
   Task<Result<bool>> run_attempt(Attempt& attempt);
-  // Each fails with kConflict, and changes nothing, if it needs an inode, a token or space that the attempt
+  // Each fails with kConflict, and changes nothing, if it needs an inode or a token that the attempt
   // lacks.
   Task<Status> add_change(Attempt& attempt);
   Task<Status> add_creation(Attempt& attempt, const OptionalEntry& entry);

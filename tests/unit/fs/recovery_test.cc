@@ -130,7 +130,7 @@ TEST_F(RecoveryTest, LogThatFillsTheMetadataAreaDuringARecoveryCausesNoError) {
     });
     expected += block;
   } while (simulator_.run_until([&] { return write->has_value(); }, 1s) && (*write)->ok());
-  ASSERT_TRUE(writer_.get_instance().get_context().blocks.is_nearly_full());
+  ASSERT_TRUE(writer_.get_instance().get_context().blocks.is_congested());
   metanode_.get_process().crash();
   observer_.write(other_inode, 0, block);
   observer_.create_file("third");
@@ -152,13 +152,16 @@ TEST_F(RecoveryTest, HolePunchingLeavesTheMetadataReserveToRemovals) {
     writer_.get_process().run(blocks.write({block::KeySpace::kObject, unused_id, block_count++}, {1, 1},
                                            std::string(16 * kKiB, 'v')));
   };
+  const auto is_refused = [&](block::MetadataUse use) {
+    return has_error(writer_.get_process().run(blocks.request_credit(use, {})), ENOSPC);
+  };
 
-  while (!blocks.is_nearly_full()) add_block();
+  while (!is_refused(block::MetadataUse::kGrowth)) add_block();
   add_block();
   EXPECT_ERROR(
       ENOSPC, writer_.run([&](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from(large_data_)); }));
   EXPECT_OK(punch_hole(1));
-  while (!blocks.is_full()) add_block();
+  while (!is_refused(block::MetadataUse::kDeallocation)) add_block();
   add_block();
   EXPECT_ERROR(ENOSPC, punch_hole(3));
   EXPECT_OK(writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 4}); }));

@@ -84,4 +84,10 @@ Task<std::vector<block::BlockKey>> MemoryStore::list_keys(block::KeySpace space)
   co_return std::vector<block::BlockKey>(keys.begin(), keys.end());
 }
 
+std::optional<block::MetadataReservation> MemoryStore::try_reserve_space(
+    block::MetadataUse, std::span<const block::SpaceDemand>) {
+  if (is_congested_ && simulator_.get_random_bool(refusal_probability_)) return std::nullopt;
+  return block::MetadataReservation();
+}
+
 }  // namespace gyrefs::storage

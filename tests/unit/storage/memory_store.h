@@ -27,10 +27,21 @@ class MemoryStore final : public block::VersionedStore {
   Task<> erase(block::KeySpace space, uint64_t owner, std::vector<Range> indexes) override;
   // Includes the keys of writes in doubt.
   Task<std::vector<block::BlockKey>> list_keys(block::KeySpace space) override;
-  bool is_nearly_full() const override { return false; }
-  bool is_full() const override { return false; }
-  TimePoint get_fill_time() const override { return {}; }
+  std::optional<block::MetadataReservation> try_reserve_space(
+      block::MetadataUse use, std::span<const block::SpaceDemand> demands) override;
+  Task<Status> request_credit(block::MetadataUse, std::span<const block::SpaceDemand>) override {
+    co_return make_error(ClusterError::kUnavailable);
+  }
+  Task<> erase_reservations(block::ReservationKind, std::vector<Range>) override { co_return; }
+  bool is_congested() const override { return is_congested_; }
+  uint64_t get_step_size() const override { return step_size_; }
 
+  // Makes the store congested, and refuses each reservation with `refusal_probability`.
+  void set_congestion(uint64_t step_size, double refusal_probability) {
+    is_congested_ = true;
+    step_size_ = step_size;
+    refusal_probability_ = refusal_probability;
+  }
   // Every request then takes exactly `latency`.
   void set_fixed_latency(Duration latency) { fixed_latency_ = latency; }
   // Called at the start of each write. If it returns false, the write stays in doubt and never returns.
@@ -55,6 +66,9 @@ class MemoryStore final : public block::VersionedStore {
   std::optional<Duration> fixed_latency_;
   std::function<bool(block::BlockKey)> write_filter_;
   double surface_probability_ = 0.3;
+  bool is_congested_ = false;
+  uint64_t step_size_ = kGiB;
+  double refusal_probability_ = 0;
   std::map<block::KeySpace, RequestCounts> counts_;
   std::vector<std::string> violations_;
 

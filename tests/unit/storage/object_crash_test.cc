@@ -34,6 +34,7 @@ class ObjectCrashScenario : public StorageFixture {
     config.page_size = simulator.get_random_bool(0.8) ? 256 : 2048;
     config.page_cache_size = 256 << simulator.get_random_below(12);
     config.log_size = 1024 << simulator.get_random_below(8);
+    if (simulator.get_random_bool(0.3)) store.set_congestion(256 << simulator.get_random_below(4), 0.3);
     key_count_ = 10 << simulator.get_random_below(7);
     for (Slot& slot : slots_) slot.id = next_object_id_++;
     for (Node& node : nodes_) start_node(node);
@@ -282,11 +283,9 @@ class ObjectCrashScenario : public StorageFixture {
 };
 
 TEST(ObjectCrashTest, MatchesTheModelAndLeaksNoBlock) {
-  std::map<std::string, uint64_t> probe_counts{{"probe_garbage_overflow", 0},
-                                               {"probe_log_resealed", 0},
-                                               {"probe_replay_change_applied", 0},
-                                               {"probe_replay_change_skipped", 0},
-                                               {"probe_replay_removal", 0}};
+  std::map<std::string, uint64_t> probe_counts{
+      {"probe_checkpoint_step", 0},       {"probe_garbage_overflow", 0},      {"probe_log_resealed", 0},
+      {"probe_replay_change_applied", 0}, {"probe_replay_change_skipped", 0}, {"probe_replay_removal", 0}};
   for (const uint64_t seed : list_seeds(1, 150)) {
     ObjectCrashScenario scenario(seed);
     ASSERT_EQ(scenario.simulator.run(scenario.run()), "") << "seed " << seed;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "block/versioned_store.h"
+#include "proto/block.pb.h"
+
+// The levels of a metadata area, which its block server and the clients compute alike.
+// See docs/internals/metadata-space.md.
+namespace gyrefs::block {
+
+// A level is a number of units, and the capacity of an area has this many.
+constexpr uint64_t kMetadataUnitCount = 64;
+// Calls fail with ENOSPC once the permanent bytes reach these levels.
+constexpr uint64_t kNearlyFullLevel = 42;
+constexpr uint64_t kFullLevel = 47;
+// A reservation is granted while the live and the reserved bytes stay within the level of its use.
+constexpr uint64_t kGrowthLevel = kFullLevel;
+constexpr uint64_t kDeallocationLevel = 50;
+constexpr uint64_t kTransactionLevel = 58;
+// The live bytes at which a block server refuses writes, entries from peers, and tombstones.
+constexpr uint64_t kWriteLevel = 61;
+constexpr uint64_t kCatchUpLevel = 62;
+constexpr uint64_t kTombstoneLevel = 63;
+
+inline uint64_t get_level_bytes(const proto::MetadataUsage& usage, uint64_t level) {
+  return usage.capacity() / kMetadataUnitCount * level;
+}
+
+// Returns a lower bound of the bytes that remain when every log is trimmed and every checkpoint has ended.
+uint64_t get_permanent_bytes(const proto::MetadataUsage& usage);
+// Returns the size of the largest further reservation for `use`, which is negative if the area is
+// overcommitted.
+int64_t get_reservable_bytes(const proto::MetadataUsage& usage, MetadataUse use);
+// True if only a removal can make `byte_count` bytes reservable for `use`. Never true for kTransaction.
+bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
+// True if logs and reservations take more than half of the space that the permanent bytes leave for growth.
+bool is_congested(const proto::MetadataUsage& usage);
+
+}  // namespace gyrefs::block

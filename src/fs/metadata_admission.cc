@@ -1,0 +1,78 @@
+#include "fs/metadata_admission.h"
+
+#include "base/invariant.h"
+#include "fs/inode_format.h"
+#include "fs/mapping.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+#include "storage/object_store.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// Upper bound of the bytes that a call adds beyond its names and data: the headers of its log records and
+// entries, a sender state, and the entries that it splits, or else a new inode.
+constexpr uint64_t kCallOverhead = 256;
+// The live ranges and the share of a region record that a write adds to the region table.
+constexpr uint64_t kRegionTableOverhead = 64;
+
+}  // namespace
+
+Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_write(block::MetadataUse use,
+                                                                              InodeId inode,
+                                                                              uint64_t byte_count) {
+  // A coalesced record repeats the runs that stay inline.
+  const uint64_t logged_bytes = byte_count + std::min(byte_count, kInlineDataLimit) + kCallOverhead;
+  return reserve_space(
+      use, {{block::KeySpace::kWriteLog, owner_, logged_bytes},
+            {block::KeySpace::kObject, inode, storage::estimate_stored_size(byte_count + kCallOverhead)},
+            {block::KeySpace::kObject, kRegionTableObject, kRegionTableOverhead}});
+}
+
+Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_entries(InodeId inode,
+                                                                                uint64_t byte_count,
+                                                                                InodeId new_inode,
+                                                                                uint64_t target_size) {
+  Demands demands{
+      {block::KeySpace::kObject, inode, storage::estimate_stored_size(byte_count + kCallOverhead)}};
+  if (new_inode != 0) demands.push_back({block::KeySpace::kObject, new_inode, target_size + kCallOverhead});
+  return reserve_space(block::MetadataUse::kGrowth, std::move(demands));
+}
+
+Task<bool> MetadataAdmission::reclaim_space() {
+  co_await reclaim_space_();
+  co_return true;
+}
+
+Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_space(block::MetadataUse use,
+                                                                          Demands demands) {
+  GYREFS_CHECK_INVARIANT(I6, co_await MayWaitForResources());
+  Backoff backoff(environment_.runtime, kPeerRetry);
+  const Duration grace_period = LeaseTiming(environment_.config).metadata_grace_period;
+  std::optional<TimePoint>& full_time = full_times_.at(static_cast<size_t>(use));
+  std::optional<TimePoint> first_refusal_time;
+  while (true) {
+    if (auto reservation = blocks_.try_reserve_space(use, demands)) {
+      full_time.reset();
+      co_return *std::move(reservation);
+    }
+    const Status status = co_await blocks_.request_credit(use, demands);
+    if (status.ok()) continue;
+    if (has_error(status, ENOSPC)) {
+      const TimePoint now = environment_.runtime.get_time();
+      full_time = full_time.value_or(now);
+      if (!first_refusal_time) {
+        first_refusal_time = now;
+        co_await run_with_timeout(environment_.runtime, grace_period, reclaim_space());
+        continue;
+      }
+      if (now >= std::min(full_time.value_or(now), *first_refusal_time) + grace_period) {
+        environment_.count_event("metadata_enospc_count");
+        co_return status;
+      }
+    }
+    co_await backoff.wait_for_retry();
+  }
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "block/versioned_store.h"
+#include "runtime/environment.h"
+
+namespace gyrefs::fs {
+
+// Reserves the metadata space of a call before the call takes effect, so that its flush, its checkpoint and
+// its replay fit (I11). The methods fail with ENOSPC, wait while an area is congested, and are called without
+// a pin (I6). Removals and truncations need no reservation of this kind.
+class MetadataAdmission {
+ public:
+  // `reclaim_space` completes the removals of this node. It may be cancelled.
+  MetadataAdmission(const Environment& environment, block::VersionedStore& blocks, Incarnation owner,
+                    std::function<Task<>()> reclaim_space)
+      : environment_(environment), blocks_(blocks), owner_(owner), reclaim_space_(std::move(reclaim_space)) {}
+
+  // For write records of `inode` whose mappings have `byte_count` bytes, with their inline data. The caller
+  // keeps the result until the metanode has applied them.
+  Task<Result<block::MetadataReservation>> reserve_for_write(block::MetadataUse use, InodeId inode,
+                                                             uint64_t byte_count);
+  // For one or two entries with `byte_count` bytes in total in `inode`, and, unless `new_inode` is 0, a new
+  // inode with a symlink target of `target_size` bytes. The caller keeps the result until it has applied
+  // them.
+  Task<Result<block::MetadataReservation>> reserve_for_entries(InodeId inode, uint64_t byte_count,
+                                                               InodeId new_inode = 0,
+                                                               uint64_t target_size = 0);
+
+ private:
+  using Demands = absl::InlinedVector<block::SpaceDemand, 3>;
+
+  Task<Result<block::MetadataReservation>> reserve_space(block::MetadataUse use, Demands demands);
+  Task<bool> reclaim_space();
+
+  Environment environment_;
+  block::VersionedStore& blocks_;
+  Incarnation owner_;
+  std::function<Task<>()> reclaim_space_;
+  // For kGrowth and kDeallocation: since when every reservation has met a full area.
+  std::array<std::optional<TimePoint>, 2> full_times_;
+};
+
+}  // namespace gyrefs::fs
