@@ -12,6 +12,12 @@
 
 namespace gyrefs::fs {
 
+struct FileSystemUsage : space::SpaceUsage {
+  uint64_t total_inode_count = 0;
+  // An estimate for empty files, because all metadata shares one space.
+  uint64_t free_inode_count = 0;
+};
+
 struct FileInspection;
 
 // A watch of a directory, which ends with the last copy of this pointer, or with its incarnation.
@@ -23,7 +29,7 @@ class KernelCacheListener {
   virtual ~KernelCacheListener() = default;
 
   // Awaited before the node gives up a data token on `range`, and after this node has changed `range`.
-  // Meanwhile FileSystem::read of an overlapping range may wait, but read_without_token does not.
+  // Meanwhile FileSystem::read of an overlapping range may wait.
   virtual Task<> invalidate_pages(InodeId inode, Range range) = 0;
   // The incarnation has ended, with its directory watches.
   virtual void end_incarnation() = 0;
@@ -33,11 +39,14 @@ class KernelCacheListener {
   virtual std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) = 0;
   // A node has ended, possibly before it called start_directory_update for its last change.
   virtual void start_directory_check() = 0;
+  // `inode` has had `permissions` in `version`. Returns once the kernel has those or newer ones. Waits for no
+  // operation that needs a token.
+  virtual Task<> update_permissions(InodeId inode, uint64_t version, Permissions permissions) = 0;
   // This node has changed the size of a file that it has open for reading. The operation that did so has not
   // returned yet, and its caller informs the kernel.
   virtual void record_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
   // A file that this node has open for reading has had `size` in `generation`. Returns once the kernel has
-  // that size or a newer one. Waits for no operation other than read_without_token.
+  // that size or a newer one. Waits for no operation of the file system.
   virtual Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
 };
 
@@ -90,9 +99,6 @@ class FileSystem {
   virtual Task<Status> close(FileHandle file) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;
-  // Like read, and sees every write that has returned, but never waits for a data token. It is not atomic
-  // with respect to concurrent writes, and no invalidate_pages call follows when the bytes change.
-  virtual Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) = 0;
   // Atomic, and durable on return.
   virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data,
                              WriteMode mode = WriteMode::kOverwrite) = 0;
@@ -112,7 +118,7 @@ class FileSystem {
   virtual Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
                                                                              token::FileLock lock) = 0;
 
-  virtual Task<Result<space::SpaceUsage>> get_space_usage() = 0;
+  virtual Task<Result<FileSystemUsage>> get_space_usage() = 0;
   // Returns the token holders, and the block map from `offset` on.
   virtual Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) = 0;
 };
