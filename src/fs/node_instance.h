@@ -3,6 +3,7 @@
 #include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
+#include "fs/client/owner_notifier.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
@@ -47,7 +48,6 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Result<FileHandle>> open(InodeId inode, OpenMode mode) override;
   Task<Status> close(FileHandle file) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
-  Task<Result<BufferList>> read_without_token(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) override;
   Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
   Task<Status> clear_privileges(FileHandle file, Credentials caller) override;
@@ -57,12 +57,13 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) override;
   Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,
                                                                      token::FileLock lock) override;
-  Task<Result<space::SpaceUsage>> get_space_usage() override;
+  Task<Result<FileSystemUsage>> get_space_usage() override;
   Task<Result<FileInspection>> inspect_file(InodeId inode, uint64_t offset) override;
 
  private:
   Task<> prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) override;
   Task<> reclaim_space();
+  Task<> reclaim_metadata_space();
   Task<> watch_for_isolation();
 
   block::VersionedClient blocks_;
@@ -71,6 +72,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   token::LockClient locks_;
   storage::ObjectStore objects_;
   RequestLeases request_leases_;
+  MetadataAdmission metadata_admission_;
   NodeContext context_;
 
   InodeCache inodes_;
@@ -85,6 +87,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   DirectoryWatches watches_;
   DirectoryClient directories_;
   OpenFiles files_;
+  OwnerNotifier owner_notifier_;
 
   InodeOwner owner_;
   Cleaner cleaner_;
