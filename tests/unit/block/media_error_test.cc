@@ -209,12 +209,13 @@ class DataMediaErrorTest : public MediaErrorTest {
   }
 
   void write_sectors() {
-    ASSERT_OK(simulator_.run(
-        cluster_.clients.sectors.write_rows(0, kTestShard, 0, Buffer::copy_from(std::string(4 * kSectorSize, 'x')))));
+    ASSERT_OK(simulator_.run(cluster_.clients.sectors.write_rows(
+        0, kTestShard, 0, Buffer::copy_from(std::string(4 * kSectorSize, 'x')))));
   }
   // Returns the first byte of each sector, with '0' for zero.
   std::string read_sectors() {
-    const Buffer sectors = simulator_.run(cluster_.clients.sectors.read_rows(0, kTestShard, {0, 4}, false)).value();
+    const Buffer sectors =
+        simulator_.run(cluster_.clients.sectors.read_rows(0, kTestShard, {0, 4}, false)).value();
     std::string bytes;
     for (size_t offset = 0; offset < sectors.size(); offset += kSectorSize)
       bytes += sectors.data()[offset] == 0 ? '0' : sectors.get_view()[offset];

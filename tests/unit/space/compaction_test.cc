@@ -17,7 +17,8 @@ uint64_t sum_used_bytes(SpaceCluster& cluster) {
 // Starts with a closed region of which a random half of the pages is freed.
 class CompactionTest : public testing::Test {
  protected:
-  explicit CompactionTest(const SpaceClusterOptions& options = {.node_count = 3, .data_cache_size = 8 * kMiB}) : cluster_(options) {
+  explicit CompactionTest(const SpaceClusterOptions& options = {.node_count = 3, .data_cache_size = 8 * kMiB})
+      : cluster_(options) {
     const StoredData stored = cluster_.write(0, 2000 * kPageSize);
     cluster_.release_all_regions();
     for (uint64_t offset = 0; const Extent& extent : stored.extents) {
@@ -45,7 +46,9 @@ class CompactionTest : public testing::Test {
   double get_space_factor() {
     return static_cast<double>(sum_used_bytes(cluster_)) / (1.5 * static_cast<double>(sum_sizes(pages_)));
   }
-  RegionLayout get_layout(const StoredData& page) { return cluster_.load_table().regions.at(page.extents[0].region).layout; }
+  RegionLayout get_layout(const StoredData& page) {
+    return cluster_.load_table().regions.at(page.extents[0].region).layout;
+  }
 
   SpaceCluster cluster_;
   Simulator& simulator_ = cluster_.get_simulator();
@@ -86,7 +89,8 @@ TEST_F(CompactionTest, NeverReturnsOtherBytesForAFreedPage) {
   for (const StoredData& page : freed_pages_) {
     for (const uint64_t length : {uint64_t{1}, page.data.size()}) {
       const Extent extent = get_part(page, 0, length).extents[0];
-      ASSERT_TRUE(has_error(cluster_.get_process(1).run(cluster_.get_store(1).read(extent)), ClusterError::kExtentFreed));
+      ASSERT_TRUE(has_error(cluster_.get_process(1).run(cluster_.get_store(1).read(extent)),
+                            ClusterError::kExtentFreed));
     }
   }
 }
@@ -127,7 +131,8 @@ TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
   const StoredData page = pages_.front();
   const RegionLayout layout = get_layout(page);
   for (const size_t shard : {0, 1, 2, 3}) cluster_.corrupt_sector(layout, page.extents[0], shard);
-  for (const size_t shard : {0, 3}) cluster_.corrupt_sector(get_layout(pages_[20]), pages_[20].extents[0], shard);
+  for (const size_t shard : {0, 3})
+    cluster_.corrupt_sector(get_layout(pages_[20]), pages_[20].extents[0], shard);
   simulator_.run_for(100s);
   EXPECT_EQ(get_layout(page), layout);
   EXPECT_ERROR(EIO, cluster_.get_process(1).run(cluster_.verify_data(1, page)));
@@ -157,7 +162,8 @@ TEST_F(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {
   SpaceClient client(context.environment, context.membership);
   ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_count("copy_step_count") > 0; }, 1s));
   simulator_.get_network().partition_one_way(fixture.find_leader()->get_host(), executor);
-  context.environment.tasks->spawn(internal::store_result(client.call<proto::SpaceScrubReply>(proto::SpaceScrubRequest()), reply));
+  context.environment.tasks->spawn(
+      internal::store_result(client.call<proto::SpaceScrubReply>(proto::SpaceScrubRequest()), reply));
   simulator_.run_for(1s);
   simulator_.get_network().heal_all();
   ASSERT_TRUE(simulator_.run_until([&] { return reply.has_value(); }, 60s));

@@ -6,8 +6,9 @@
 namespace gyrefs::space {
 namespace {
 
-// Gives the data mover work of every kind, and aims faults at the moments directly after its steps, while a node
-// reads and frees. At most two disks fail between two repairs. No byte may be lost, and no sector leaked.
+// Gives the data mover work of every kind, and aims faults at the moments directly after its steps, while a
+// node reads and frees. At most two disks fail between two repairs. No byte may be lost, and no sector
+// leaked.
 class MoverFaultScenario {
  public:
   explicit MoverFaultScenario(uint64_t seed)
@@ -61,7 +62,8 @@ class MoverFaultScenario {
     for (uint64_t offset = 0; const Extent& extent : stored.extents) {
       const StoredData whole{{extent}, stored.data.get_slice(offset, extent.length)};
       for (uint64_t begin = 0; begin < extent.length; begin += live_.back().data.size()) {
-        live_.push_back(get_part(whole, begin, std::min(1 + simulator_.get_random_below(50 * kKiB), extent.length - begin)));
+        live_.push_back(get_part(
+            whole, begin, std::min(1 + simulator_.get_random_below(50 * kKiB), extent.length - begin)));
       }
       offset += extent.length;
     }
@@ -121,7 +123,8 @@ class MoverFaultScenario {
     } else {
       process.pause(simulator_.get_random_below(20));
     }
-    simulator_.schedule_after(simulator_.get_random_duration(1ms, 15s), [&process] { revive_process(process); });
+    simulator_.schedule_after(simulator_.get_random_duration(1ms, 15s),
+                              [&process] { revive_process(process); });
   }
 
   static void revive_process(SimulatedProcess& process) {
@@ -152,10 +155,15 @@ class MoverFaultScenario {
 };
 
 TEST(MoverFaultTest, LosesAndLeaksNothing) {
-  std::map<std::string, uint64_t> totals{
-      {"mover_fault_count", 0},           {"probe_space_shard_moved", 0},       {"probe_space_shard_rebalanced", 0},
-      {"probe_space_region_widened", 0},  {"probe_space_region_compacted", 0},  {"probe_space_shard_verified", 0},
-      {"probe_space_sectors_rebuilt", 0}, {"probe_space_copy_step_repeated", 0}, {"probe_space_move_failed", 0}};
+  std::map<std::string, uint64_t> totals{{"mover_fault_count", 0},
+                                         {"probe_space_shard_moved", 0},
+                                         {"probe_space_shard_rebalanced", 0},
+                                         {"probe_space_region_widened", 0},
+                                         {"probe_space_region_compacted", 0},
+                                         {"probe_space_shard_verified", 0},
+                                         {"probe_space_sectors_rebuilt", 0},
+                                         {"probe_space_copy_step_repeated", 0},
+                                         {"probe_space_move_failed", 0}};
   for (const uint64_t seed : list_seeds(0, 16)) {
     SCOPED_TRACE(seed);
     MoverFaultScenario scenario(seed);

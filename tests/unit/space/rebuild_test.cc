@@ -21,7 +21,8 @@ size_t count_regions_on(SpaceCluster& cluster, const std::vector<DiskId>& disks)
 
 void set_all_disk_latencies(SpaceCluster& cluster, size_t disk_count, Duration latency) {
   for (DiskId disk = 0; disk < disk_count; ++disk) {
-    cluster.get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency, .maximum_latency = latency};
+    cluster.get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency,
+                                                          .maximum_latency = latency};
   }
 }
 
@@ -59,7 +60,8 @@ TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
   EXPECT_EQ(cluster.get_count("served_read_bytes"), 5 * used_bytes);
   size_t executor_count = 0;
   for (DiskId disk = 0; disk < 12; ++disk) {
-    executor_count += cluster.get_fixture().get_block_server(disk).get_metrics().get_counter("copy_step_count") > 0;
+    executor_count +=
+        cluster.get_fixture().get_block_server(disk).get_metrics().get_counter("copy_step_count") > 0;
   }
   EXPECT_GE(executor_count, 4);
   cluster.expect_consistent(writes);
@@ -75,7 +77,8 @@ TEST(RebuildTest, TakesTheLeastRedundantRegionsFirstAndEstimatesTheRest) {
   cluster.get_simulator().run_for(55s);
   set_all_disk_latencies(cluster, 9, 50ms);
   EXPECT_EQ(cluster.get_status().repair_remaining_seconds(), 0);
-  cluster.wait_for_status([&](const auto& status) { return status.move_count() >= 2 * double_failure_count + 9; });
+  cluster.wait_for_status(
+      [&](const auto& status) { return status.move_count() >= 2 * double_failure_count + 9; });
   const uint64_t estimate = cluster.get_status().repair_remaining_seconds();
   const TimePoint estimate_time = cluster.get_simulator().get_time();
   EXPECT_EQ(count_regions_on(cluster, {0, 4}), 0);
@@ -103,7 +106,8 @@ TEST(RebuildTest, KeepsTheOldShardWhileNoBlockServerReachesTheTarget) {
   EXPECT_GT(cluster.get_count("probe_space_move_failed"), 0);
   EXPECT_EQ(cluster.get_status().move_count(), 0);
   // One link suffices, although it is not that of the first executor.
-  network.heal(fixture.get_block_server(layout.shards[1].disk).get_host(), fixture.get_block_server(target).get_host());
+  network.heal(fixture.get_block_server(layout.shards[1].disk).get_host(),
+               fixture.get_block_server(target).get_host());
   cluster.wait_for_status([](const auto& status) { return status.degraded_region_count() == 0; });
   network.heal_all();
   cluster.expect_consistent(writes);
@@ -135,7 +139,8 @@ TEST(RebalanceTest, EvensOutADiskThatMissedTheWrites) {
   set_all_disk_latencies(cluster, 8, 100us);
   cluster.get_simulator().run_for(60s);
   const proto::SpaceStatusReply status = cluster.get_status();
-  const auto [emptiest, fullest] = std::ranges::minmax(status.disks(), {}, &proto::SpaceDiskStatus::used_bytes);
+  const auto [emptiest, fullest] =
+      std::ranges::minmax(status.disks(), {}, &proto::SpaceDiskStatus::used_bytes);
   EXPECT_LE(fullest.used_bytes() - emptiest.used_bytes(), fullest.capacity_bytes() / 20);
   EXPECT_EQ(status.rebalance_backlog_bytes(), 0);
   // Little moves that does not end on the new disk, and nothing moves afterwards.
