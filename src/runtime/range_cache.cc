@@ -15,7 +15,7 @@ Task<Result<BufferList>> RangeCache::read(uint64_t object, Range range) {
     const Range part = range.intersect(entry->blocks);
     const Result<Blocks>* contents = &entry->contents;
     uint64_t data_offset = entry->blocks.begin;
-    const auto overlaps_part = [&](Range hole) { return hole.overlaps(part) && GYREFS_GUARD(cached_hole); };
+    const auto overlaps_part = [&](Range hole) { return hole.overlaps(part); };
     std::optional<Result<Blocks>> reloaded;
     // A failure may concern only bytes that another caller requested.
     if (contents->ok() ? std::ranges::any_of((*contents)->holes, overlaps_part)

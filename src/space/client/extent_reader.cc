@@ -25,7 +25,7 @@ Range get_packed_bytes(const RegionLayout& layout, const Extent& extent, Range b
 }
 
 std::vector<Range> list_holes(const RegionLayout& layout, const Extent& extent, Range bytes) {
-  if (!layout.packing) return {};
+  if (!layout.packing || !GYREFS_GUARD(cached_hole)) return {};
   const Range span = layout.packing->unpack(get_packed_bytes(layout, extent, bytes));
   RangeSet stored_bytes;
   for (const Range& range : layout.packing->get_ranges(span)) stored_bytes.insert(range);

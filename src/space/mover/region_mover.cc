@@ -44,7 +44,7 @@ Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_n
     is_copied = result.unfinished_shards.none();
   }
   if (region->is_deleted) co_return true;
-  if (!is_copied || (GYREFS_GUARD(move_target_restart) && !is_target_intact(step.target, step.shards))) {
+  if (!is_copied || (GYREFS_GUARD(move_target_state) && !is_target_intact(step.target, step.shards))) {
     environment_.count_event("probe_space_move_failed");
     co_return false;
   }

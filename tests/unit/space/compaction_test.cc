@@ -17,9 +17,10 @@ uint64_t sum_used_bytes(SpaceCluster& cluster) {
 // Starts with a closed region of which a random half of the pages is freed.
 class CompactionTest : public testing::Test {
  protected:
-  explicit CompactionTest(const SpaceClusterOptions& options = {.node_count = 3, .data_cache_size = 8 * kMiB})
+  explicit CompactionTest(const SpaceClusterOptions& options = {.node_count = 3, .data_cache_size = 8 * kMiB},
+                          uint64_t page_count = 2000)
       : cluster_(options) {
-    const StoredData stored = cluster_.write(0, 2000 * kPageSize);
+    const StoredData stored = cluster_.write(0, page_count * kPageSize);
     cluster_.release_all_regions();
     for (uint64_t offset = 0; const Extent& extent : stored.extents) {
       const StoredData part{{extent}, stored.data.get_slice(offset, extent.length)};
@@ -95,6 +96,17 @@ TEST_F(CompactionTest, NeverReturnsOtherBytesForAFreedPage) {
   }
 }
 
+TEST_F(CompactionTest, RefusesAnExtentOfWhichAPartIsFreed) {
+  wait_for_compaction();
+  cluster_.expect_readable(1, {pages_.front()});
+  for (const StoredData& page : freed_pages_) {
+    Extent extent = page.extents[0];
+    extent.length += 3 * kPageSize;
+    ASSERT_TRUE(has_error(cluster_.get_process(1).run(cluster_.get_store(1).read(extent)),
+                          ClusterError::kExtentFreed));
+  }
+}
+
 TEST_F(CompactionTest, ReadsAPageWhoseNeighborsHaveLostTheirRows) {
   wait_for_compaction();
   // Frees every second row, so the live parts of a payload may end exactly at a row that is trimmed.
@@ -146,9 +158,10 @@ TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
   cluster_.expect_consistent(pages_);
 }
 
+// Has one region, whose copy is one step.
 class CompactionRaceTest : public CompactionTest {
  protected:
-  CompactionRaceTest() : CompactionTest({.disk_count = 12}) {}
+  CompactionRaceTest() : CompactionTest({.disk_count = 12}, 200) {}
 };
 
 TEST_F(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {

@@ -1,3 +1,5 @@
+#include "cluster/cluster_admin.h"
+#include "cluster/view_codec.h"
 #include "space_cluster.h"
 
 namespace gyrefs::space {
@@ -111,6 +113,37 @@ TEST(RebuildTest, KeepsTheOldShardWhileNoBlockServerReachesTheTarget) {
   cluster.wait_for_status([](const auto& status) { return status.degraded_region_count() == 0; });
   network.heal_all();
   cluster.expect_consistent(writes);
+}
+
+TEST(RebuildTest, PutsNoShardOnADiskThatWasReportedAsDrained) {
+  constexpr DiskId kTarget = 6;
+  SpaceCluster cluster(
+      {.disk_count = 7, .configure_block_server = [](DiskId disk, BlockServerConfig& server) {
+         server.is_data_only = disk == kTarget;
+       }});
+  ClusterFixture& fixture = cluster.get_fixture();
+  Simulator& simulator = cluster.get_simulator();
+  fixture.get_block_server(kTarget).crash();
+  simulator.run_for(15s);
+  write_regions(cluster, 1, 500 * kKiB);
+  fixture.get_block_server(kTarget).restart();
+  fixture.get_block_server(0).crash();
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.get_count("probe_space_move_started") > 0; }, 100s));
+  fixture.get_disk(kTarget).get_options() = {.minimum_latency = 300ms, .maximum_latency = 300ms};
+
+  proto::ChangeDiskRequest change;
+  change.set_action(proto::ChangeDiskRequest::DRAIN);
+  *change.mutable_disk() =
+      cluster::encode_disk_entry(make_disk_entry(simulator.get_config().block_servers[kTarget]));
+  rpc::RpcClient rpc(simulator.get_environment(), kNoIncarnation);
+  ASSERT_OK(simulator.run(cluster::change_disk(simulator.get_environment(), rpc, change, 10s)));
+  simulator.run_for(100ms);
+  proto::SpaceInspectDiskRequest inspection;
+  inspection.set_disk(kTarget);
+  ASSERT_TRUE(cluster.call<proto::SpaceInspectDiskReply>(inspection).is_drained());
+  simulator.run_for(10s);
+  EXPECT_EQ(cluster.get_status().disks(kTarget).used_bytes(), 0);
+  EXPECT_EQ(cluster.get_count("probe_space_move_failed"), 1);
 }
 
 TEST(RebuildTest, TrimsTheShardsThatARollbackRestores) {
