@@ -169,7 +169,10 @@ TEST_F(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {
   // The executor of the verification reaches the other disks only after the trim of their shards.
   ClusterFixture& fixture = cluster_.get_fixture();
   ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_count("probe_space_move_started") > 0; }, 100s));
-  const std::string executor = fixture.get_block_server(layout.shards[0].disk).get_host();
+  // The first disk executes the copy, which lasts until the verification has gone to the second.
+  fixture.get_disk(layout.shards[2].disk).get_options() = {.minimum_latency = 100ms,
+                                                           .maximum_latency = 100ms};
+  const std::string executor = fixture.get_block_server(layout.shards[1].disk).get_host();
   std::optional<proto::SpaceScrubReply> reply;
   const MemberContext& context = fixture.get_node(0).get_context();
   SpaceClient client(context.environment, context.membership);
@@ -177,7 +180,7 @@ TEST_F(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {
   simulator_.get_network().partition_one_way(fixture.find_leader()->get_host(), executor);
   context.environment.tasks->spawn(
       internal::store_result(client.call<proto::SpaceScrubReply>(proto::SpaceScrubRequest()), reply));
-  simulator_.run_for(1s);
+  simulator_.run_for(2s);
   simulator_.get_network().heal_all();
   ASSERT_TRUE(simulator_.run_until([&] { return reply.has_value(); }, 60s));
   EXPECT_NE(get_layout(pages_.front()), layout);
