@@ -103,7 +103,9 @@ Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer d
   const std::vector<Status> statuses = co_await collect_all(environment_.runtime, std::move(writes));
   permit.reset();
   for (const ShardRun& run : runs) cache_.invalidate(0, get_byte_range(run));
-  for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+  for (const Status& status : statuses) {
+    if (!status.ok()) co_return status;
+  }
   if (is_logged) co_return Status();
   co_return co_await syncs_.submit();
 }

@@ -1,0 +1,193 @@
+#!/usr/bin/python3
+"""Measures the rebuild of a dead disk: its rate on an idle cluster, and its cost to checkpoints.
+
+It writes and reads a file, kills one block server, and times the rebuild. Then it kills a second one, and writes
+checkpoints from shortly before that rebuild starts. The cluster needs at least eight failure groups.
+
+  rebuild.py [OPTIONS] local DIRECTORY      starts and removes a cluster on this machine
+  rebuild.py [OPTIONS] machines ...         on each machine, after `scale_out.py up` with the same arguments
+
+The first machine prints one line of JSON for each measurement. Rates are in MB/s. A rebuild at 4 + 2 reads four
+bytes for each that it writes, so compare four times its rate with the read rate.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Protocol
+
+from commands import GYREFS_BINARY, run_command
+from scale.machine import MANAGER_COUNT, Machine
+from scale.procedure import Procedure
+
+# The leader starts a rebuild this long after a block server has died.
+REBUILD_DELAY_SECONDS = 63
+POLL_SECONDS = 0.1
+
+
+class Deployment(Protocol):
+    config_file: Path
+    is_first_machine: bool
+
+    def get_benchmark_arguments(self) -> list[str]: ...
+    def kill_block_server(self, index: int) -> None: ...
+    def wait_at_barrier(self, name: str) -> None: ...
+
+
+class LocalCluster:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.config_file: Path = arguments.directory / "cluster.toml"
+        self.is_first_machine = True
+
+    def get_benchmark_arguments(self) -> list[str]:
+        return [str(self.arguments.directory / "mnt" / str(index)) for index in range(self.arguments.nodes)]
+
+    def kill_block_server(self, index: int) -> None:
+        report = json.loads(run_command(self.arguments.binary, "cluster", "status", self.arguments.directory,
+                                        "--json", allows_failure=True))
+        process_ids = {process["name"]: process["pid"] for process in report["processes"]}
+        os.kill(process_ids[f"block-server-{index}"], signal.SIGKILL)
+
+    def wait_at_barrier(self, name: str) -> None:
+        pass
+
+
+class SeparateMachines:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.machine = Machine(arguments)
+        self.procedure = Procedure(self.machine)
+        self.config_file = self.machine.config_file
+        self.is_first_machine = self.machine.index == 0
+
+    def get_benchmark_arguments(self) -> list[str]:
+        return self.machine.get_benchmark_arguments()
+
+    def kill_block_server(self, index: int) -> None:
+        if self.machine.index == index:
+            os.kill(self.machine.get_process_id("block-server"), signal.SIGKILL)
+
+    def wait_at_barrier(self, name: str) -> None:
+        self.procedure.wait_at_barrier(name)
+
+
+class Measurement:
+    def __init__(self, arguments: argparse.Namespace, deployment: Deployment) -> None:
+        self.arguments = arguments
+        self.deployment = deployment
+        self.seed = 0
+
+    def run(self) -> None:
+        result = self.run_forecast(self.arguments.size, "checkpoint,verify")
+        self.print_result("stored_data", write_rate=result.get("checkpoint_mb_per_second", 0),
+                          read_rate=result.get("verify_mb_per_second", 0))
+        self.deployment.kill_block_server(MANAGER_COUNT)
+        if self.deployment.is_first_machine:
+            self.measure_idle_rebuild()
+        self.deployment.wait_at_barrier("rebuilt")
+
+        self.deployment.kill_block_server(MANAGER_COUNT + 1)
+        time.sleep(REBUILD_DELAY_SECONDS - self.arguments.lead_seconds)
+        for _ in range(self.arguments.checkpoints):
+            self.measure_checkpoint()
+
+    def measure_idle_rebuild(self) -> None:
+        time.sleep(REBUILD_DELAY_SECONDS / 2)
+        first_bytes = self.get_repair_status()["repaired_bytes"]
+        start_time = time.monotonic()
+        while (status := self.get_repair_status())["repaired_bytes"] == first_bytes:
+            start_time = time.monotonic()
+            time.sleep(POLL_SECONDS)
+        while status["degraded_region_count"] > 0 and time.monotonic() < start_time + self.arguments.time_limit:
+            time.sleep(POLL_SECONDS)
+            status = self.get_repair_status()
+        size, seconds = status["repaired_bytes"] - first_bytes, time.monotonic() - start_time
+        self.print_result("idle_rebuild", rate=size / seconds / 1e6, seconds=seconds,
+                          remaining_regions=status["degraded_region_count"])
+
+    def measure_checkpoint(self) -> None:
+        first_bytes = self.get_repair_status()["repaired_bytes"] if self.deployment.is_first_machine else 0
+        start_time = time.monotonic()
+        result = self.run_forecast(self.arguments.checkpoint_size, "checkpoint,cleanup")
+        if self.deployment.is_first_machine:
+            status = self.get_repair_status()
+            self.print_result("checkpoint", rate=result["checkpoint_mb_per_second"],
+                              rebuild_rate=(status["repaired_bytes"] - first_bytes) / (time.monotonic() - start_time) / 1e6,
+                              remaining_regions=status["degraded_region_count"])
+
+    def run_forecast(self, size: str, phases: str) -> dict[str, Any]:
+        self.seed += 1
+        self.deployment.wait_at_barrier(f"forecast_{self.seed}")
+        output = run_command(self.arguments.binary, "bench", "forecast", *self.deployment.get_benchmark_arguments(),
+                             f"--size={size}", f"--seed={self.seed}", f"--phases={phases}", "--json")
+        return dict(json.loads(output)) if self.deployment.is_first_machine else {}
+
+    def get_repair_status(self) -> dict[str, int]:
+        while True:
+            output = run_command(self.arguments.binary, "status", self.deployment.config_file, "--json",
+                                 allows_failure=True)
+            if status := json.loads(output)["repair"]:
+                return dict(status)
+
+    def print_result(self, name: str, **values: float) -> None:
+        if self.deployment.is_first_machine:
+            print(json.dumps({"measurement": name, **{key: round(value, 1) for key, value in values.items()}}), flush=True)
+
+
+@contextlib.contextmanager
+def start_local_cluster(arguments: argparse.Namespace) -> Iterator[Deployment]:
+    arguments.directory.mkdir()
+    try:
+        run_command(arguments.binary, "cluster", "up", arguments.directory, f"--nodes={arguments.nodes}",
+                    f"--block-servers={arguments.block_servers}", f"--disk-size={arguments.disk_size}")
+        yield LocalCluster(arguments)
+    finally:
+        run_command(arguments.binary, "cluster", "down", arguments.directory)
+        shutil.rmtree(arguments.directory)
+
+
+@contextlib.contextmanager
+def connect_machines(arguments: argparse.Namespace) -> Iterator[Deployment]:
+    machines = SeparateMachines(arguments)
+    yield machines
+    machines.procedure.disconnect()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--binary", default=str(GYREFS_BINARY))
+    parser.add_argument("--size", default="8GiB", help="of the stored file")
+    parser.add_argument("--checkpoint-size", default="2GiB")
+    parser.add_argument("--checkpoints", type=int, default=12)
+    parser.add_argument("--lead-seconds", type=float, default=8, help="from the first checkpoint to the second rebuild")
+    parser.add_argument("--time-limit", type=float, default=120, help="seconds for the first rebuild")
+    modes = parser.add_subparsers(required=True)
+    local = modes.add_parser("local")
+    local.set_defaults(deploy=start_local_cluster)
+    local.add_argument("directory", type=Path, help="must not exist")
+    local.add_argument("--block-servers", type=int, default=16)
+    local.add_argument("--nodes", type=int, default=4)
+    local.add_argument("--disk-size", default="2GiB")
+    machines = modes.add_parser("machines")
+    machines.set_defaults(deploy=connect_machines, ranks_per_mount=1)
+    machines.add_argument("--prefix", required=True)
+    machines.add_argument("--count", type=int, required=True)
+    machines.add_argument("--index", type=int, required=True, help="of this machine")
+    machines.add_argument("--directory", type=Path, required=True)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with arguments.deploy(arguments) as deployment:
+        Measurement(arguments, deployment).run()
+
+
+if __name__ == "__main__":
+    main()
