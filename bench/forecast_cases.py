@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import statistics
 import time
@@ -130,6 +131,25 @@ def measure_cycles(cluster: Cluster) -> Metrics:
     run_benchmark(cluster, *arguments, "--phases=cleanup")
     return {f"{index + 1:02}_mb_per_second": report["checkpoint_mb_per_second"]
             for index, report in enumerate(reports)}
+
+
+def measure_full_cycles(cluster: Cluster) -> Metrics:
+    """Eight checkpoints fill 80% of the capacity. Each of 20 further cycles first removes the oldest."""
+    size = shutil.disk_usage(cluster.mounts[0]).total // 10
+    seeds = [random.getrandbits(40) for _ in range(28)]
+
+    def run_phases(seed: int, phases: str) -> Any:
+        return run_benchmark(cluster, "forecast", f"--seed={seed}", "--terrain-size=0", f"--size={size}",
+                             f"--phases={phases}")
+
+    rates = []
+    for index, seed in enumerate(seeds):
+        if index >= 8:
+            run_phases(seeds[index - 8], "cleanup")
+        rates.append(run_phases(seed, "checkpoint,verify")["checkpoint_mb_per_second"])
+    for seed in seeds[-8:]:
+        run_phases(seed, "cleanup")
+    return {f"{index + 1:02}_mb_per_second": rate for index, rate in enumerate(rates)}
 
 
 def measure_idle_node(cluster: Cluster) -> Metrics:

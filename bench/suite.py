@@ -38,6 +38,7 @@ CASES: dict[str, Case] = PORTABLE_CASES | {
     "one_node": forecast_cases.measure_one_node,
     "eight_ranks": forecast_cases.measure_eight_ranks,
     "cycles": forecast_cases.measure_cycles,
+    "full_cycles": forecast_cases.measure_full_cycles,
     "idle_node": forecast_cases.measure_idle_node,
     "slow_server": forecast_cases.measure_slow_server,
     "dead_server": forecast_cases.measure_dead_server,
