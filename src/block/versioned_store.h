@@ -65,6 +65,10 @@ struct VersionedValue {
   Version version;
   // nullopt if the key is absent or deleted.
   std::optional<std::string> value;
+  // Rises each time that more than f replicas of the key lose their contents. The value may then be outdated.
+  uint32_t loss_count = 0;
+  // The loss_count of the last loss that left no complete replica, or 0 once that is acknowledged.
+  uint32_t total_loss_count = 0;
 };
 
 // Replicated registers with 2f + 1 replicas each.

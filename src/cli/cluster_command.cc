@@ -57,10 +57,15 @@ void add_start_command(CLI::App& parent) {
   command.add_option("NAME", *name, "For example node-0, manager-0 or block-server-0")->required();
 }
 
-Status run_fsck(const ClusterDirectory& directory) {
-  ASSIGN_OR_RETURN(const int exit_code, check_cluster(directory));
-  if (exit_code != EXIT_SUCCESS) throw CLI::RuntimeError(exit_code);
-  return {};
+void add_cluster_fsck_command(CLI::App& parent) {
+  const auto repairs = std::make_shared<bool>();
+  add_directory_command(parent, "fsck", "Stop the cluster and check it; exit with 0 only if it is clean",
+                        [repairs](const auto& directory) -> Status {
+                          ASSIGN_OR_RETURN(const int exit_code, check_cluster(directory, *repairs));
+                          if (exit_code != EXIT_SUCCESS) throw CLI::RuntimeError(exit_code);
+                          return {};
+                        })
+      .add_flag("--repair", *repairs, "Run gyrefs fsck --repair");
 }
 
 }  // namespace
@@ -72,8 +77,7 @@ void add_cluster_command(CLI::App& parent) {
   add_process_status_command(command);
   add_start_command(command);
   add_directory_command(command, "down", "Unmount and stop everything", stop_cluster);
-  add_directory_command(command, "fsck", "Stop the cluster and check it; exit with 0 only if it is clean",
-                        run_fsck);
+  add_cluster_fsck_command(command);
 }
 
 }  // namespace gyrefs::cli

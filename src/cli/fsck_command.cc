@@ -3,7 +3,6 @@
 #include "cli/local_address.h"
 #include "cli/metadata_loss.h"
 #include "cli/process_context.h"
-#include "cluster/cluster_admin.h"
 #include "cluster/settings_check.h"
 #include "fsck/fsck.h"
 #include "runtime/combinators.h"
@@ -13,36 +12,41 @@ namespace {
 
 constexpr Duration kConnectTimeout = 60s;
 
-Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rpc::RpcServer& server) {
-  const TimePoint deadline = environment.runtime.get_time() + kConnectTimeout;
+void print_repair_step(const std::string& description) {
+  fmt::print("{}\n", description);
+  // An interrupted repair must have said what it has discarded.
+  std::fflush(stdout);
+}
+
+Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rpc::RpcServer& server,
+                                                     bool repairs) {
   cluster::SettingsCheck settings(environment);
   const auto acceptance =
       co_await run_with_timeout(environment.runtime, kConnectTimeout, settings.wait_for_acceptance());
-  CO_RETURN_IF_ERROR(acceptance.value_or(Status()));
-  rpc::RpcClient rpc(environment, kNoIncarnation);
-  const Result<cluster::ClusterView> view =
-      co_await cluster::fetch_cluster_view(environment, rpc, deadline - environment.runtime.get_time());
-  if (!view.ok()) {
-    co_return make_error(ETIMEDOUT,
-                         "no cluster manager answers; fsck needs the block servers and one manager");
-  }
-  CO_ASSIGN_OR_RETURN(fsck::FsckReport report, co_await fsck::check_file_system(environment, server));
+  CO_RETURN_IF_ERROR(acceptance.value_or(make_error(ETIMEDOUT, fsck::kNoLeaderMessage)));
+  CO_ASSIGN_OR_RETURN(fsck::FsckReport report,
+                      co_await (repairs ? fsck::repair_file_system(environment, server, print_repair_step)
+                                        : fsck::check_file_system(environment, server)));
   // A consistent file system may still lack whole subtrees or its last changes.
-  if (co_await is_metadata_loss_reported({environment, rpc}, view->disk_table)) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  if (co_await is_metadata_loss_reported({environment, rpc},
+                                         DiskTable(environment.disk_directory.get_table()))) {
     fmt::print("Warning: {}\n", describe_metadata_loss(environment.config));
   }
   co_return report;
 }
 
-Status run_fsck(const std::string& config_path) {
+Status run_fsck(const std::string& config_path, bool repairs) {
   ASSIGN_OR_RETURN(const Config config, load_config(config_path));
   ASSIGN_OR_RETURN(const std::string host, find_local_host(config));
   ProcessContext context(config, "fsck");
   ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(context.get_environment(), {host, 0}));
-  const auto report = context.get_runtime().run(check_running_cluster(context.get_environment(), *server));
+  const auto report =
+      context.get_runtime().run(check_running_cluster(context.get_environment(), *server, repairs));
   context.cancel_tasks();
   if (!report.ok()) return report.status();
   for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
+  for (const fsck::DamagedFile& file : report->damaged_files) fmt::print("{}\n", file.describe());
   fmt::print("{} inodes, {} regions, {} bytes of data: {}\n", report->inode_count, report->region_count,
              report->data_bytes, report->problems.empty() ? "clean" : "damaged");
   if (report->problems.empty()) return {};
@@ -56,7 +60,9 @@ void add_fsck_command(CLI::App& parent) {
       "fsck", "Check a file system whose block servers and managers run, and that no node has mounted");
   const auto config_path = std::make_shared<std::string>();
   add_config_argument(command, *config_path);
-  set_action(command, [config_path] { return run_fsck(*config_path); });
+  const auto repairs = std::make_shared<bool>();
+  command.add_flag("--repair", *repairs, "Make the file system consistent, and print each change");
+  set_action(command, [config_path, repairs] { return run_fsck(*config_path, *repairs); });
 }
 
 }  // namespace gyrefs::cli

@@ -45,7 +45,8 @@ Task<Status> acknowledge_metadata_loss(AdminClient client) {
 std::string describe_metadata_loss(const Config& config) {
   return fmt::format(
       "metadata may be lost: more than {} of its replicas were wiped or damaged together; after "
-      "gyrefs fsck, check for missing or outdated files, and then run gyrefs acknowledge-metadata-loss",
+      "gyrefs fsck --repair, check for missing or outdated files, and then run gyrefs "
+      "acknowledge-metadata-loss",
       config.fault_tolerance);
 }
 

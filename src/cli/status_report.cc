@@ -39,10 +39,12 @@ class StatusCollector {
                {"epoch", nullptr},
                {"members", Json::array()},
                {"capacity", nullptr},
-               {"repair", nullptr}};
+               {"repair", nullptr},
+               {"damage", nullptr}};
     if (membership_.ok()) {
       add_members();
       add_space();
+      add_damage(membership_->view.damage);
     } else {
       add_critical_problem("no cluster manager answers; it needs one manager and most of the block servers");
     }
@@ -187,12 +189,22 @@ class StatusCollector {
                             [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {
       add_critical_problem(describe_metadata_loss(config_));
     }
+    if (std::ranges::any_of(disks_, [](const auto& disk) { return disk.ok() && disk->needs_salvage(); }))
+      add_critical_problem(
+          "every replica of some metadata is damaged, so it is unavailable; run gyrefs fsck --repair");
     report_["fault_tolerance"] = config_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
     if (failed_groups.size() > config_.fault_tolerance) {
       add_critical_problem(fmt::format("{} failure groups have failed, and fault_tolerance is {}",
                                        failed_groups.size(), config_.fault_tolerance));
     }
+  }
+
+  void add_damage(const cluster::DamageReport& damage) {
+    report_["damage"] = {{"needs_repair", !damage.is_empty()},
+                         {"object_count", damage.damaged_objects.size()},
+                         {"log_count", damage.damaged_logs.size()}};
+    for (const std::string& problem : damage.list_problems()) add_critical_problem(problem);
   }
 
   void add_space() {

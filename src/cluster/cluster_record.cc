@@ -7,12 +7,18 @@ namespace {
 
 constexpr int kRoundShift = 32;
 
-Result<RecordValue> decode_record(const std::optional<std::string>& bytes) {
-  if (!bytes) return RecordValue{};
+RecordValue decode_record(const block::VersionedValue& stored) {
+  RecordValue record{.may_be_outdated = stored.loss_count > 0, .has_total_loss = stored.total_loss_count > 0};
+  if (!stored.value) return record;
   proto::ClusterRecordValue message;
-  if (!message.ParseFromString(*bytes)) return make_error(EINVAL, "the cluster record is malformed");
-  ASSIGN_OR_RETURN(ClusterView view, decode_view(message.view()));
-  return RecordValue{message.owner(), std::move(view), Duration(message.lease_duration())};
+  Result<ClusterView> view =
+      message.ParseFromString(*stored.value) ? decode_view(message.view()) : make_error(EIO);
+  record.may_be_outdated = !view.ok() || message.loss_count() < stored.loss_count;
+  if (!view.ok()) return record;
+  record.owner = message.owner();
+  record.view = *std::move(view);
+  record.lease_duration = Duration(message.lease_duration());
+  return record;
 }
 
 }  // namespace
@@ -30,7 +36,10 @@ Task<Result<RecordValue>> ClusterRecord::reserve() {
     version_ = {round << kRoundShift | static_cast<uint32_t>(runtime_.get_random_number()), 0};
     const Result<block::VersionedValue> stored =
         co_await client_.reserve(kClusterRecordKey, version_, highest_ballot_);
-    if (stored.ok()) co_return decode_record(stored->value);
+    if (stored.ok()) {
+      loss_count_ = stored->loss_count;
+      co_return decode_record(*stored);
+    }
     if (attempt == kAttemptCount) co_return stored.status();
   }
 }
@@ -38,6 +47,7 @@ Task<Result<RecordValue>> ClusterRecord::reserve() {
 Task<Status> ClusterRecord::write(CandidateId owner, const ClusterView& view) {
   proto::ClusterRecordValue message;
   message.set_owner(owner);
+  message.set_loss_count(loss_count_);
   message.set_lease_duration(lease_duration_.count());
   *message.mutable_view() = encode_view(view);
   ++version_.counter;

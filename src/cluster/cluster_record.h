@@ -17,6 +17,10 @@ struct RecordValue {
   ClusterView view;
   // The Config::lease_duration of the last writer, or 0 if that is unknown.
   Duration lease_duration{};
+  // The block is malformed, or its replica set has lost metadata since it was written.
+  bool may_be_outdated = false;
+  // That loss left no complete replica.
+  bool has_total_loss = false;
 };
 
 // A proposer of the single-register Paxos that holds the cluster record. One operation at a time.
@@ -25,8 +29,7 @@ class ClusterRecord {
   ClusterRecord(const Environment& environment, rpc::RpcClient& rpc);
 
   // Obtains a new ballot and returns the newest value, which counts as committed only after a write.
-  // Fails with kSuperseded if another proposer keeps outbidding this one, and with EINVAL if the value is
-  // malformed.
+  // Fails with kSuperseded if another proposer keeps outbidding this one.
   Task<Result<RecordValue>> reserve();
   // Commits a value under the ballot of the last reserve. Success also proves that no other proposer had
   // completed a later reserve when the call began. After a failure the value is in doubt.
@@ -39,6 +42,8 @@ class ClusterRecord {
   // The upper half of its epoch is the round, and the lower half is random so that ballots are distinct.
   block::Version version_;
   block::Version highest_ballot_;
+  // Of the replica set, at the last reserve.
+  uint32_t loss_count_ = 0;
 };
 
 }  // namespace gyrefs::cluster

@@ -2,6 +2,7 @@
 
 #include "base/duration_format.h"
 #include "base/guard.h"
+#include "cluster/record_restoration.h"
 #include "cluster/view_codec.h"
 #include "runtime/combinators.h"
 
@@ -121,6 +122,10 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   std::optional<Result<RecordValue>> record =
       co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
   if (!record) co_return nullptr;
+  if (record->ok() && (*record)->may_be_outdated) {
+    if (const Status status = co_await restore_cluster_record(environment_, rpc_, **record); !status.ok())
+      record = status;
+  }
   if (!record->ok()) {
     environment_.logger.warn("cannot reserve the cluster record: {}",
                              std::string(record->status().message()));

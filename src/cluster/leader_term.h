@@ -58,6 +58,7 @@ class LeaderTerm {
   Task<Result<proto::FetchClusterViewReply>> handle(const proto::FetchClusterViewRequest& request);
   Task<Result<proto::ExpelMemberReply>> handle(const proto::ExpelMemberRequest& request);
   Task<Result<proto::ChangeDiskReply>> handle(const proto::ChangeDiskRequest& request);
+  Task<Result<proto::UpdateDamageReply>> handle(const proto::UpdateDamageRequest& request);
 
  private:
   bool has_lease() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/damage_reporting.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_term.h"
 #include "cluster/view_codec.h"
@@ -18,6 +19,9 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
+    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_));
+    if (reply.is_repair_running())
+      reply.set_retry_delay(std::max(reply.retry_delay(), timing_.node.renewal_interval.count()));
     if (reply.retry_delay() > 0) co_return reply;
   }
   while (is_serving()) {
@@ -136,6 +140,17 @@ Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMembe
     co_await changed_.wait();
   }
   co_return proto::ExpelMemberReply();
+}
+
+Task<Result<proto::UpdateDamageReply>> LeaderTerm::handle(const proto::UpdateDamageRequest& request) {
+  const bool is_committed = co_await commit_change([request](ClusterView& view) {
+    if (request.replaces_report()) view.damage = {};
+    view.damage.merge(decode_damage_report(request.damage()));
+  });
+  if (!is_committed) co_return make_not_leader_error();
+  proto::UpdateDamageReply reply;
+  reply.set_epoch(view_.epoch);
+  co_return reply;
 }
 
 // The process at a disk's previous address may hold a lease, and may have given its vote to this term.

@@ -220,9 +220,10 @@ Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::Rpc
   while (true) {
     const auto reply = co_await leader->client.call<proto::JoinClusterReply>([&request] { return request; });
     if (const Duration delay(reply.message.retry_delay()); delay > 0s) {
-      environment.logger.warn(
-          "the cluster manager delays the join by at least {} ms, because {} has failed repeatedly",
-          delay / 1ms, member.name);
+      environment.logger.warn("the cluster manager delays the join by at least {} ms, because {}",
+                              delay / 1ms,
+                              reply.message.is_repair_running() ? "gyrefs fsck --repair is running"
+                                                                : member.name + " has failed repeatedly");
       // A new cluster manager may admit the node earlier.
       co_await environment.runtime.sleep_for(std::min(delay, environment.config.lease_duration));
       continue;

@@ -104,6 +104,26 @@ Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message) {
   return table;
 }
 
+proto::ClusterDamage encode_damage_report(const DamageReport& damage) {
+  proto::ClusterDamage message;
+  message.mutable_damaged_objects()->Add(damage.damaged_objects.begin(), damage.damaged_objects.end());
+  message.mutable_damaged_logs()->Add(damage.damaged_logs.begin(), damage.damaged_logs.end());
+  message.set_suspect_epoch(damage.suspect_epoch);
+  message.mutable_suspect_inodes()->Add(damage.suspect_inodes.begin(), damage.suspect_inodes.end());
+  message.set_are_all_inodes_suspect(damage.are_all_inodes_suspect);
+  message.set_needs_repair(damage.needs_repair);
+  return message;
+}
+
+DamageReport decode_damage_report(const proto::ClusterDamage& message) {
+  return {.damaged_objects = {message.damaged_objects().begin(), message.damaged_objects().end()},
+          .damaged_logs = {message.damaged_logs().begin(), message.damaged_logs().end()},
+          .suspect_epoch = message.suspect_epoch(),
+          .suspect_inodes = {message.suspect_inodes().begin(), message.suspect_inodes().end()},
+          .are_all_inodes_suspect = message.are_all_inodes_suspect(),
+          .needs_repair = message.needs_repair()};
+}
+
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {
   proto::ClusterViewDelta delta;
   delta.set_base_epoch(base.epoch);
@@ -130,6 +150,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
     for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
   }
   if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
+  if (view.damage != base.damage) *delta.mutable_damage() = encode_damage_report(view.damage);
   return delta;
 }
 
@@ -155,6 +176,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
 
   if (delta.has_disk_table()) view.disk_table = std::move(disk_table);
   if (is_complete) view.members.clear();
+  if (is_complete || delta.has_damage()) view.damage = decode_damage_report(delta.damage());
   view.epoch = delta.epoch();
   view.leader = delta.leader();
   view.next_incarnation = delta.next_incarnation();

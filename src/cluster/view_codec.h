@@ -13,6 +13,9 @@ proto::ClusterMember encode_member(Incarnation incarnation, const Member& member
 // Fails with EINVAL if a field is out of range.
 Result<Member> decode_member(const proto::ClusterMember& message);
 
+proto::ClusterDamage encode_damage_report(const DamageReport& damage);
+DamageReport decode_damage_report(const proto::ClusterDamage& message);
+
 proto::ClusterDiskEntry encode_disk_entry(const DiskEntry& entry);
 proto::ClusterDiskTable encode_disk_table(const DiskTable& table);
 // Each fails with EINVAL if a field is out of range.

@@ -43,6 +43,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       inspector_(context_, server, inodes_),
       tasks_(environment.tasks) {
   tasks_.spawn(watch_for_isolation());
+  tasks_.spawn(stamp_logs());
 }
 
 // A node that renews its lease but cannot reach the disks would block every user of its inodes and tokens.
@@ -92,6 +93,29 @@ Task<> NodeInstance::reclaim_metadata_space() {
 }
 
 Task<> NodeInstance::hand_over() {
+  co_await release_resources();
+  co_await stamp_logs();
+}
+
+Task<> NodeInstance::store_all_changes() {
+  do {
+    while (has_background_work()) {
+      co_await cleaner_.run_now();
+      co_await context_.runtime.sleep_for(10ms);
+    }
+    co_await release_resources();
+  } while (has_background_work());
+  co_await objects_.checkpoint_all();
+}
+
+Task<> NodeInstance::stamp_logs() {
+  std::vector<Task<>> stamps;
+  for (const block::KeySpace ring : {block::KeySpace::kWriteLog, block::KeySpace::kMetadataLog})
+    stamps.push_back(storage::stamp_log(blocks_, ring, context_.membership.get_incarnation()));
+  return run_all(context_.runtime, std::move(stamps));
+}
+
+Task<> NodeInstance::release_resources() {
   co_await reclaim_space();
   co_await inodes_.evict_all();
   co_await extents_.release_regions();

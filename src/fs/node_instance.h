@@ -18,10 +18,13 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   const NodeContext& get_context() const { return context_; }
   storage::ObjectStore& get_objects() { return objects_; }
   InodeCache& get_inodes() { return inodes_; }
+  InodeOwner& get_owner() { return owner_; }
   Cleaner& get_cleaner() { return cleaner_; }
   bool has_background_work() const { return !cleaner_.is_idle() || metanode_.is_compacting(); }
   // Flushes, and gives up every role and region, so that leaving the cluster delays no other node.
   Task<> hand_over();
+  // For fsck: finishes the background work, and stores every change in its object.
+  Task<> store_all_changes();
 
   Task<Result<Attributes>> lookup(InodeId directory, std::string name) override;
   Task<Result<Attributes>> get_attributes(InodeId inode) override;
@@ -64,6 +67,8 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<> prepare_revoke(token::TokenKey key, Range range, token::TokenMode retained_mode) override;
   Task<> reclaim_space();
   Task<> reclaim_metadata_space();
+  Task<> release_resources();
+  Task<> stamp_logs();
   Task<> watch_for_isolation();
 
   block::VersionedClient blocks_;

@@ -35,11 +35,14 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
                               Epoch epoch) {
   storage::SealedLog log =
       co_await storage::seal_log(context, context.blocks, block::KeySpace::kWriteLog, writer, epoch);
-  CO_RETURN_IF_ERROR(log.status);
+
   std::map<InodeId, InodeRecords> records_by_inode;
   std::vector<space::Extent> logged_extents;
   for (const std::string& bytes : log.records) {
-    CO_ASSIGN_OR_RETURN(auto record, parse_stored<proto::WriteRecord>(bytes));
+    Result<proto::WriteRecord> parsed = parse_stored<proto::WriteRecord>(bytes);
+    log.status.Update(parsed.status());
+    if (!parsed.ok()) continue;
+    proto::WriteRecord& record = *parsed;
     collect_extents(record.mappings(), logged_extents);
     auto& [writes, appends] = records_by_inode[record.inode()];
     const uint64_t sequence = record.sequence();
@@ -54,13 +57,15 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
 
   Semaphore slots(kConcurrentInodeCount);
   std::vector<Task<>> steps;
-  steps.push_back(
-      context.extents.release_regions_of(writer, std::move(log.snapshot), std::move(logged_extents)));
+  // The lost part of a damaged log may name extents that files refer to.
+  std::optional<std::string> snapshot;
+  if (log.status.ok()) snapshot = std::move(log.snapshot);
+  steps.push_back(context.extents.release_regions_of(writer, std::move(snapshot), std::move(logged_extents)));
   for (auto& [id, records] : records_by_inode) {
     steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));
   }
   co_await run_all(context.runtime, std::move(steps));
-  co_return Status();
+  co_return log.status;
 }
 
 }  // namespace gyrefs::fs

@@ -1,22 +1,56 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "base/range.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs::fsck {
 
+struct DamagedFile {
+  enum class Kind : uint8_t {
+    // Reads of `ranges` give EIO.
+    kLostRanges,
+    // Nothing can be read until the file is truncated to size 0. A directory may lack entries.
+    kLostContents,
+    // A directory entry remains of the file.
+    kLostInode,
+    // A lost log may have held changes of the file.
+    kSuspect,
+  };
+
+  std::string describe() const;
+
+  std::string path;
+  Kind kind = Kind::kLostRanges;
+  std::vector<Range> ranges{};
+};
+
 struct FsckReport {
   // Empty if the file system is clean.
   std::vector<std::string> problems;
+  // In the order of their paths. A clean file system has those whose loss a repair has recorded.
+  std::vector<DamagedFile> damaged_files;
   uint64_t inode_count = 0;
   uint64_t region_count = 0;
   uint64_t data_bytes = 0;
 };
 
+constexpr std::string_view kNoLeaderMessage =
+    "no cluster manager answers; fsck needs the block servers and one manager";
+
+// Receives the description of each step of a repair, before the step is taken.
+using RepairLog = std::function<void(const std::string&)>;
+
 // Checks a file system whose block servers and managers run. It joins the cluster, lets recovery and repair
-// finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted.
+// finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted, with
+// ETIMEDOUT if no leader answers, and with EUCLEAN if a replica set has no complete replica.
 Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServer& server);
+
+// Like check_file_system, but makes the file system consistent first. No node can join meanwhile. Each step
+// is atomic, so a repair can be interrupted and repeated.
+Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcServer& server, RepairLog log);
 
 }  // namespace gyrefs::fsck

@@ -1,45 +1,29 @@
 #pragma once
 
-#include <map>
-#include <string>
-#include <vector>
-
-#include "base/range_set.h"
-#include "fs/inode_format.h"
-#include "storage/object_store.h"
+#include "fsck/findings.h"
+#include "storage/object_inspection.h"
 
 namespace gyrefs::fsck {
 
-// Checks inodes one by one, and then the namespace and the use of space that they add up to.
+// Checks inodes one by one, and then the use of space that they add up to.
 class InodeChecker {
  public:
-  explicit InodeChecker(std::vector<std::string>& problems) : problems_(problems) {}
+  explicit InodeChecker(Findings& findings) : findings_(findings) {}
 
-  void add_inode(InodeId id, const std::string& header, const std::vector<storage::ObjectEntry>& entries);
-  // Checks link counts, entry types, parents and reachability.
-  void check_namespace();
-  // Compares the extents of all files with the live bytes of each region.
-  void check_allocation(const std::map<RegionId, RangeSet>& live_bytes);
-
-  uint64_t get_inode_count() const { return inodes_.size(); }
-  uint64_t get_data_bytes() const;
+  void add_inode(InodeId id, const storage::ObjectInspection& object);
+  // Compares the extents of all files with the live bytes of each region. Returns the bytes that files refer
+  // to, but that are not live or belong to two extents.
+  RegionBytes check_allocation(const RegionBytes& live_bytes);
+  // Finds the ranges of the file that refer to `unreadable_bytes` or to `unprotected_bytes`.
+  void find_damaged_extents(InodeId id, const storage::ObjectInspection& object,
+                            const RegionBytes& unreadable_bytes, const RegionBytes& unprotected_bytes);
 
  private:
-  struct Inode {
-    proto::Inode record;
-    // The inode and type of each directory entry.
-    std::vector<std::pair<InodeId, uint32_t>> children;
-  };
+  void add_extent(InodeId id, CheckedInode& inode, const proto::FileMapping& mapping);
 
-  void check_block_map(InodeId id, const proto::Inode& record,
-                       const std::vector<storage::ObjectEntry>& entries);
-  void check_directory(InodeId id, Inode& inode, const std::vector<storage::ObjectEntry>& entries);
-  void add_extent(InodeId id, const proto::FileMapping& mapping);
-  void report(InodeId id, const std::string& problem);
-
-  std::vector<std::string>& problems_;
-  std::map<InodeId, Inode> inodes_;
-  std::map<RegionId, RangeSet> referenced_bytes_;
+  Findings& findings_;
+  RegionBytes referenced_bytes_;
+  RegionBytes doubly_referenced_bytes_;
 };
 
 }  // namespace gyrefs::fsck

@@ -39,12 +39,7 @@ void collect_member_gauges(const cluster::ClusterView& view, GaugeList& gauges) 
 // Brings the stored metadata up to date for fsck.
 struct Quiescer {
   Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, rpc::CallContext&) {
-    while (node.has_background_work()) {
-      co_await node.get_cleaner().run_now();
-      co_await node.get_context().runtime.sleep_for(10ms);
-    }
-    co_await node.hand_over();
-    co_await node.get_objects().checkpoint_all();
+    co_await node.store_all_changes();
     co_return proto::QuiesceReply();
   }
 
@@ -62,6 +57,10 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     if (!membership.has_lease()) return;
     gauges.add("leader", 1);
     collect_member_gauges(membership.get_view(), gauges);
+    const cluster::DamageReport& damage = membership.get_view().damage;
+    gauges.add("needs_repair", !damage.is_empty());
+    gauges.add("damaged_objects", damage.damaged_objects.size());
+    gauges.add("damaged_logs", damage.damaged_logs.size());
   });
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
   const Recovery recovery(node, manager);

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "fs/write_replay.h"
+#include "manager/lost_log.h"
 #include "manager/reservation_releaser.h"
 #include "runtime/combinators.h"
 
@@ -22,10 +23,13 @@ Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
 Task<> Recovery::dispatch_members() {
   while (true) {
     const cluster::ClusterView& view = context_.membership.get_view();
-    std::erase_if(dispatched_states_, [&](const auto& entry) { return !view.members.contains(entry.first); });
+    const auto is_removed = [&](const auto& entry) { return !view.members.contains(entry.first); };
+    std::erase_if(dispatched_states_, is_removed);
+    std::erase_if(fence_epochs_, is_removed);
     std::map<cluster::MemberState, Members> members_by_state;
     for (const auto& [incarnation, member] : view.members) {
       if (member.state < cluster::MemberState::kFenced) continue;
+      fence_epochs_.try_emplace(incarnation, view.epoch);
       if (std::exchange(dispatched_states_[incarnation], member.state) != member.state) {
         members_by_state[member.state].push_back(incarnation);
       }
@@ -54,6 +58,8 @@ Task<> Recovery::replay_writes(Members members) {
 Task<> Recovery::retire_logs(Members members) {
   std::vector<Task<>> deletions;
   for (const Incarnation member : members) {
+    // The repair reports and deletes what remains of a damaged log.
+    if (context_.membership.get_view().damage.damaged_logs.contains(member)) continue;
     deletions.push_back(storage::delete_log(context_.blocks, block::KeySpace::kWriteLog, member));
     deletions.push_back(storage::delete_log(context_.blocks, block::KeySpace::kMetadataLog, member));
   }
@@ -64,15 +70,23 @@ Task<> Recovery::retire_logs(Members members) {
 Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
   GYREFS_CHECK_INVARIANT(I12,
                          context_.membership.get_view().get_state(member) >= cluster::MemberState::kFenced);
-  return storage::replay_metadata_log(context_, context_.blocks, member, epoch);
+  co_return co_await accept_lost_log(
+      member, co_await storage::replay_metadata_log(context_, context_.blocks, member, epoch));
 }
 
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
   GYREFS_CHECK_INVARIANT(
       I12, context_.membership.get_view().get_state(member) >= cluster::MemberState::kMetadataReplayed);
-  CO_RETURN_IF_ERROR(co_await fs::replay_write_log(context_, node_.get_inodes(), member, epoch));
+  const Status status = co_await fs::replay_write_log(context_, node_.get_inodes(), member, epoch);
+  CO_RETURN_IF_ERROR(co_await accept_lost_log(member, status));
   co_await node_.get_cleaner().adopt(
       co_await storage::read_cleanup_set(context_, context_.blocks, member, epoch));
+  co_return Status();
+}
+
+Task<Status> Recovery::accept_lost_log(Incarnation member, Status replay_status) {
+  if (!has_error(replay_status, EIO)) co_return replay_status;
+  co_await record_lost_log(context_, member, fence_epochs_.at(member));
   co_return Status();
 }
 

@@ -23,7 +23,10 @@ class Recovery {
   Task<> retire_logs(Members members);
   Task<Status> replay_member_metadata(Incarnation member, Epoch epoch);
   Task<Status> replay_member_writes(Incarnation member, Epoch epoch);
-  // Runs `step` for each member, until it has succeeded, and then advances the member to `state`.
+  // Another replay would not read more of a damaged log, so this records the loss and returns success.
+  Task<Status> accept_lost_log(Incarnation member, Status replay_status);
+  // Runs `step` for each member, and then advances the member to `state`. A step fails only if its epoch is
+  // superseded, and is then repeated with a new one.
   Task<> run_step(Members members, Task<Status> (Recovery::*step)(Incarnation, Epoch),
                   cluster::MemberState state, std::string_view description);
 
@@ -33,6 +36,8 @@ class Recovery {
   Incarnation self_;
   // The state from which each member's latest step started.
   std::map<Incarnation, cluster::MemberState> dispatched_states_;
+  // The first epoch in which this leader saw each member fenced.
+  std::map<Incarnation, Epoch> fence_epochs_;
   TaskGroup tasks_;
 };
 

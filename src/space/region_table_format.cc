@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
+#include <ranges>
+
 #include "base/key_encoding.h"
 
 namespace gyrefs::space {
@@ -129,6 +131,39 @@ Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std
   RegionTableContents table{.next_region = message.next_region()};
   RETURN_IF_ERROR(parse_entries(disks, entries, table));
   return table;
+}
+
+Task<Status> salvage_region_table(const DiskTable& disks, storage::ObjectStore& objects,
+                                  storage::Object& object) {
+  const Mutex::Permit permit = co_await object.lock();
+  co_await object.drop_unreadable_pages();
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::ObjectEntry> entries,
+                      co_await object.scan("", std::string(storage::Object::kMaxKeySize, '\xff'), SIZE_MAX));
+  storage::Transaction transaction;
+  RegionTableContents table{.next_region = kInfinity};
+  for (const storage::ObjectEntry& entry : entries) {
+    if (!parse_entry(disks, entry, table)) transaction.erase(object, entry.key);
+  }
+  std::vector<RangeSet> claimed_sectors(disks.entries.size());
+  for (const auto& [id, region] : std::views::reverse(table.regions)) {
+    bool is_valid = region.is_open() || !region.live_bytes.is_empty();
+    for (const Range& rows : region.get_live_rows().get_ranges()) {
+      for (const Shard& shard : region.layout.shards) {
+        is_valid &= !claimed_sectors[shard.disk].overlaps(shard.get_sectors(rows));
+        claimed_sectors[shard.disk].insert(shard.get_sectors(rows));
+      }
+    }
+    if (is_valid) continue;
+    transaction.erase(object, make_region_key(id));
+    for (const Range& bytes : region.live_bytes.get_ranges())
+      transaction.erase(object, make_live_range_key(id, bytes.end));
+    for (const Range& bytes : region.lost_bytes.get_ranges())
+      transaction.erase(object, make_lost_range_key(id, bytes.end));
+  }
+  transaction.set_header(object,
+                         encode_table_header(table.regions.empty() ? 1 : table.regions.rbegin()->first + 1));
+  transaction.clear_lost_keys(object);
+  co_return co_await objects.apply(std::move(transaction));
 }
 
 Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object) {

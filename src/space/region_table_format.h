@@ -58,6 +58,10 @@ std::string make_quarantine_key(const Quarantine& quarantine);
 // `entries` are in ascending order. Fails with EIO if one is malformed or inconsistent with its region.
 Result<RegionTableContents> parse_region_table(const DiskTable& disks, const std::string& header,
                                                std::span<const storage::ObjectEntry> entries);
+// Erases what keeps `object` from being loaded: unreadable pages, malformed entries, ranges without their
+// region, and the older of two regions that claim one sector.
+Task<Status> salvage_region_table(const DiskTable& disks, storage::ObjectStore& objects,
+                                  storage::Object& object);
 // Reads and parses all of `object`. An object that does not exist is an empty table.
 Task<Result<RegionTableContents>> load_region_table(const DiskTable& disks, storage::Object& object);
 

@@ -32,6 +32,20 @@ std::vector<std::string> check_batch(const RowBatch& batch) {
   return problems;
 }
 
+void add_lost_bytes(const RowBatch& batch, RegionCheck& check) {
+  const std::vector<RangeSet> invalid_rows = find_invalid_rows(batch);
+  for (const Range& rows : rebuild_rows(batch).lost_rows.get_ranges()) {
+    check.lost_row_bytes.insert(batch.layout.get_bytes(rows));
+    for (uint64_t row = rows.begin; row < rows.end; ++row) {
+      for (size_t index = 0; index < batch.layout.data_shard_count; ++index) {
+        const uint64_t begin = row * batch.layout.get_row_size() + index * kSectorPayloadSize;
+        if (invalid_rows[index].contains({row, row + 1}))
+          check.unreadable_bytes.insert({begin, begin + kSectorPayloadSize});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table) {
@@ -67,10 +81,9 @@ std::vector<std::string> check_region_table(const DiskTable& disks, const Region
   return problems;
 }
 
-Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockClient& blocks,
-                                                 Region region) {
+Task<RegionCheck> check_region_data(Runtime& runtime, block::BlockClient& blocks, Region region) {
   const RegionLayout& layout = region.layout;
-  std::vector<std::string> problems;
+  RegionCheck check;
   for (Range rows : region.get_live_rows().get_ranges()) {
     for (; !rows.is_empty(); rows.begin += kRowsPerBatch) {
       RowBatch batch{layout, rows.intersect({rows.begin, rows.begin + kRowsPerBatch}),
@@ -79,10 +92,11 @@ Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockC
         co_await read_shards(runtime, blocks, batch, layout.get_all_shards() & ~batch.get_present_shards());
       }
       const auto found = co_await run_on_worker(runtime, [batch] { return check_batch(batch); });
-      problems.insert(problems.end(), found.begin(), found.end());
+      check.problems.insert(check.problems.end(), found.begin(), found.end());
+      if (!found.empty()) add_lost_bytes(batch, check);
     }
   }
-  co_return problems;
+  co_return check;
 }
 
 }  // namespace gyrefs::space

@@ -11,8 +11,16 @@ namespace gyrefs::space {
 // closed regions without live bytes.
 std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table);
 
+struct RegionCheck {
+  std::vector<std::string> problems;
+  // The bytes of the rows that have too few valid sectors, even if all unreachable ones are valid.
+  RangeSet lost_row_bytes;
+  // The part of them whose own sectors are invalid.
+  RangeSet unreadable_bytes;
+};
+
 // Verifies the checksum, the identity and the parity of every sector of the live rows. The live bytes of an
 // open region include unwritten ones, so the caller first restricts them to those that files refer to.
-Task<std::vector<std::string>> check_region_data(Runtime& runtime, block::BlockClient& blocks, Region region);
+Task<RegionCheck> check_region_data(Runtime& runtime, block::BlockClient& blocks, Region region);
 
 }  // namespace gyrefs::space

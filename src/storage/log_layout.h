@@ -4,9 +4,11 @@
 
 namespace gyrefs::storage {
 
-// The block indexes of a log ring. No index except the header's is written twice.
+// The block indexes of a log ring. Only the header and the loss stamp are written twice.
 constexpr uint64_t kLogHeaderBlock = 0;
 constexpr uint64_t kFirstRecordBlock = 1;
 constexpr uint64_t kFirstSnapshotBlock = uint64_t{1} << 62;
+// Its version counter is the total loss count of the replica set after which the ring is complete.
+constexpr uint64_t kLossStampBlock = kFirstSnapshotBlock - 1;
 
 }  // namespace gyrefs::storage

@@ -11,58 +11,98 @@ namespace {
 constexpr uint64_t kInitialReadAhead = 4;
 constexpr uint64_t kMaxReadAhead = 256;
 
-// Returns the values of the blocks in `indexes`, up to the first absent one.
-Task<std::vector<std::string>> read_consecutive_blocks(Runtime& runtime, block::VersionedStore& store,
-                                                       block::KeySpace ring, Incarnation owner,
-                                                       Range indexes) {
-  std::vector<std::string> values;
-  for (uint64_t read_ahead = kInitialReadAhead; !indexes.is_empty();
-       read_ahead = std::min(2 * read_ahead, kMaxReadAhead)) {
-    std::vector<Task<block::VersionedValue>> reads;
-    while (reads.size() < read_ahead && !indexes.is_empty()) {
-      reads.push_back(store.read({ring, owner, indexes.begin++}));
-    }
-    std::vector<block::VersionedValue> blocks = co_await collect_all(runtime, std::move(reads));
-    for (block::VersionedValue& block : blocks) {
-      if (!block.value) co_return values;
-      values.push_back(std::move(*block.value));
-    }
-  }
-  co_return values;
+// The blocks of a ring in index order. An absent or malformed one is nullopt.
+using LogBlocks = std::vector<std::optional<proto::LogBlock>>;
+
+// Returns the values of the blocks in `indexes`.
+Task<std::vector<block::VersionedValue>> read_blocks(Runtime& runtime, block::VersionedStore& store,
+                                                     block::KeySpace ring, Incarnation owner, Range indexes) {
+  std::vector<Task<block::VersionedValue>> reads;
+  for (; !indexes.is_empty(); ++indexes.begin) reads.push_back(store.read({ring, owner, indexes.begin}));
+  return collect_all(runtime, std::move(reads));
 }
 
-// Appends to `log` the complete records of `blocks` after `trimmed_position`. Returns false at a malformed
-// block.
-bool assemble_records(const Environment& environment, const std::vector<std::string>& blocks,
-                      LogPosition trimmed_position, SealedLog& log) {
-  std::optional<LogPosition> position;
-  std::string record;
-  for (const std::string& bytes : blocks) {
-    proto::LogBlock block;
-    if (!block.ParseFromString(bytes) || block.fragments().empty()) return false;
-    if (position ? block.first_position() != *position : block.first_position() > trimmed_position + 1) {
-      return false;
-    }
-    position = block.first_position();
-    for (int index = 0; index < block.fragments_size(); ++index) {
-      record += block.fragments(index);
-      if (block.is_continued() && index + 1 == block.fragments_size()) break;
-      if ((*position)++ > trimmed_position) log.records.push_back(record);
-      record.clear();
+// Reads the record blocks up to the seal of `header`, or else up to the first absent one that had not been
+// durable. A gap is the end of the ring unless a later block shows that it was durable, or `is_damaged`.
+Task<LogBlocks> read_record_blocks(Runtime& runtime, block::VersionedStore& store, block::KeySpace ring,
+                                   Incarnation owner, const proto::LogHeader& header, bool is_damaged) {
+  const bool is_sealed = header.end_block() != 0;
+  Range indexes{header.begin_block(), is_sealed ? header.end_block() : kLossStampBlock};
+  LogBlocks blocks;
+  std::optional<size_t> first_gap;
+  size_t present_count = 0;
+  for (uint64_t read_ahead = kInitialReadAhead;
+       !indexes.is_empty() &&
+       blocks.size() - present_count < (is_damaged || is_sealed ? kMaxReadAhead : kInitialReadAhead);
+       read_ahead = std::min(2 * read_ahead, kMaxReadAhead)) {
+    const Range step = indexes.intersect({0, indexes.begin + read_ahead});
+    indexes.begin = step.end;
+    for (const block::VersionedValue& stored : co_await read_blocks(runtime, store, ring, owner, step)) {
+      std::optional<proto::LogBlock>& block = blocks.emplace_back();
+      if (!stored.value) {
+        first_gap = first_gap.value_or(blocks.size() - 1);
+        continue;
+      }
+      present_count = blocks.size();
+      if (!block.emplace().ParseFromString(*stored.value) || block->fragments().empty()) block.reset();
+      is_damaged |= block && first_gap && block->durable_end_block() > header.begin_block() + *first_gap;
     }
   }
-  if (!record.empty()) environment.count_event("probe_log_incomplete_record_dropped");
-  return true;
+  if (!is_sealed) blocks.resize(is_damaged ? present_count : first_gap.value_or(blocks.size()));
+  co_return blocks;
+}
+
+// Appends to `log` the complete records of `blocks` after `trimmed_position`. Returns false if some are lost.
+bool assemble_records(const Environment& environment, const LogBlocks& blocks, LogPosition trimmed_position,
+                      SealedLog& log) {
+  bool is_complete = true;
+  std::optional<LogPosition> position;
+  // nullopt while the rest of a record whose start is lost is skipped.
+  std::optional<std::string> record = "";
+  bool follows_gap = false;
+  for (const std::optional<proto::LogBlock>& block : blocks) {
+    if (!block) {
+      is_complete = false;
+      follows_gap = true;
+      continue;
+    }
+    follows_gap |=
+        position ? block->first_position() != *position : block->first_position() > trimmed_position + 1;
+    if (std::exchange(follows_gap, false)) {
+      is_complete = false;
+      record = block->is_continuation() ? std::nullopt : std::optional<std::string>("");
+    }
+    position = block->first_position();
+    for (int index = 0; index < block->fragments_size(); ++index) {
+      if (record) *record += block->fragments(index);
+      if (block->is_continued() && index + 1 == block->fragments_size()) break;
+      if ((*position)++ > trimmed_position && record) log.records.push_back(*std::move(record));
+      record = "";
+    }
+  }
+  if (record != "") environment.count_event("probe_log_incomplete_record_dropped");
+  return is_complete;
+}
+
+// Returns the total loss count of the ring's replica set if the ring has no stamp for it, and otherwise 0.
+Task<uint32_t> find_unstamped_loss(block::VersionedStore& store, block::KeySpace ring, Incarnation owner) {
+  const block::VersionedValue stamp = co_await store.read({ring, owner, kLossStampBlock});
+  co_return stamp.version.counter < stamp.total_loss_count ? stamp.total_loss_count : 0;
 }
 
 }  // namespace
+
+Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner) {
+  if (const uint32_t loss_count = co_await find_unstamped_loss(store, ring, owner); loss_count != 0)
+    co_await store.write({ring, owner, kLossStampBlock}, {0, loss_count}, "");
+}
 
 Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner, Epoch epoch) {
   SealedLog log;
   const auto report_damage = [&](const char* description) {
     log.status = make_error(EIO, absl::StrCat("log ring ", static_cast<int>(ring), " of incarnation ", owner,
-                                              " has a ", description));
+                                              " has ", description));
     environment.logger.error("{}", log.status.ToString());
   };
 
@@ -73,16 +113,17 @@ Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& 
   proto::LogHeader header;
   header.set_begin_block(kFirstRecordBlock);
   if (stored_header.value && (!header.ParseFromString(*stored_header.value) || header.begin_block() == 0)) {
-    report_damage("malformed header");
+    report_damage("a malformed header");
     co_return log;
+  }
+  if (stored_header.total_loss_count != 0) {
+    if (co_await find_unstamped_loss(store, ring, owner) != 0) report_damage("lost every complete replica");
   }
 
   const bool is_sealed = header.end_block() != 0;
-  const std::vector<std::string> blocks = co_await read_consecutive_blocks(
-      environment.runtime, store, ring, owner,
-      {header.begin_block(), is_sealed ? header.end_block() : kFirstSnapshotBlock});
+  const LogBlocks blocks =
+      co_await read_record_blocks(environment.runtime, store, ring, owner, header, !log.status.ok());
   if (!is_sealed) header.set_end_block(header.begin_block() + blocks.size());
-
   // A seal that was found is rewritten as well: a later attempt than its author may have left a different
   // one in doubt.
   if (stored_header.version.epoch < epoch && GYREFS_GUARD(log_seal)) {
@@ -90,21 +131,20 @@ Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& 
     co_await store.write(header_key, {epoch, 1}, header.SerializeAsString());
   }
 
-  const Range snapshot_indexes{header.snapshot_begin_block(), header.snapshot_end_block()};
-  const std::vector<std::string> snapshot_blocks =
-      co_await read_consecutive_blocks(environment.runtime, store, ring, owner, snapshot_indexes);
-  if (snapshot_blocks.size() != snapshot_indexes.get_length()) {
-    report_damage("missing snapshot block");
-    co_return log;
-  }
   log.snapshot = header.snapshot_prefix();
-  for (const std::string& block : snapshot_blocks) log.snapshot += block;
-
-  if (!assemble_records(environment, blocks, header.trimmed_position(), log)) {
-    report_damage("malformed record block");
-  } else if (header.begin_block() + blocks.size() != header.end_block()) {
-    report_damage("missing record block");
+  for (uint64_t index = header.snapshot_begin_block(); index < header.snapshot_end_block();
+       index += kMaxReadAhead) {
+    const Range step{index, std::min(index + kMaxReadAhead, header.snapshot_end_block())};
+    const auto parts = co_await read_blocks(environment.runtime, store, ring, owner, step);
+    if (!std::ranges::all_of(parts, [](const auto& part) { return part.value.has_value(); })) {
+      report_damage("a missing snapshot block");
+      log.snapshot.clear();
+      break;
+    }
+    for (const block::VersionedValue& part : parts) log.snapshot += part.value.value();
   }
+  if (!assemble_records(environment, blocks, header.trimmed_position(), log))
+    report_damage("a missing or malformed record block");
   co_return log;
 }
 

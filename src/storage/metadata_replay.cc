@@ -29,7 +29,7 @@ Task<MetadataLog> seal_metadata_log(const Environment& environment, block::Versi
     proto::MetadataRecord record;
     if (!record.ParseFromString(bytes)) {
       log.status.Update(parse_error);
-      break;
+      continue;
     }
     for (const ObjectId id : record.closed_ids()) log.changes.erase(id);
     for (proto::MetadataChange& change : *record.mutable_changes()) {
@@ -43,10 +43,7 @@ Task<MetadataLog> seal_metadata_log(const Environment& environment, block::Versi
 
 // Rewrites the root block under `epoch`, which supersedes a root write in doubt, and lists as garbage every
 // page that an interrupted checkpoint may have written. Only then is the garbage safe to delete.
-Task<Result<ObjectRoot>> take_over_object(block::VersionedStore& store, ObjectId id, Epoch epoch) {
-  CO_ASSIGN_OR_RETURN(ObjectRoot root, co_await read_object_root(store, id));
-  if (root.is_deleted)
-    co_return make_error(EIO, absl::StrCat("object ", id, " is deleted but has logged changes"));
+Task<Status> take_over_object(block::VersionedStore& store, ObjectId id, ObjectRoot& root, Epoch epoch) {
   if (root.version.epoch > epoch) {
     co_return make_error(ClusterError::kSuperseded,
                          absl::StrCat("object ", id, " has epoch ", root.version.epoch,
@@ -58,40 +55,44 @@ Task<Result<ObjectRoot>> take_over_object(block::VersionedStore& store, ObjectId
   root.inline_garbage.insert(window);
   root.version = {epoch, root.version.counter + 1};
   co_await store.write({block::KeySpace::kObject, id, kRootBlock}, root.version, serialize_object_root(root));
-  co_return root;
-}
-
-Task<Status> apply_logged_change(ObjectState& state, const proto::MetadataChange& change) {
-  if (change.change_counter() != state.get_change_counter() + 1) {
-    co_return make_error(
-        EIO, absl::StrCat("object ", state.get_id(), " has change counter ", state.get_change_counter(),
-                          ", but the next logged change has ", change.change_counter()));
-  }
-  CO_ASSIGN_OR_RETURN(const std::vector<Operation> operations, parse_operations(change.operations()));
-  CO_RETURN_IF_ERROR(state.validate_change(operations));
-  state.defer_change(operations);
   co_return Status();
 }
 
-Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList& changes, Epoch epoch) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Operation> last_operations,
-                      parse_operations(changes.back().operations()));
-  if (!last_operations.empty() && last_operations.back().type == OperationType::kRemove) {
+// Each change that cannot be applied exactly leaves lost keys in the object.
+void apply_logged_change(ObjectState& state, const proto::MetadataChange& change) {
+  const Result<std::vector<Operation>> operations = parse_operations(change.operations());
+  if (!operations.ok() || !state.validate_change(*operations).ok())
+    return state.skip_lost_changes(change.change_counter() + 1);
+  if (change.change_counter() != state.get_change_counter() + 1)
+    state.skip_lost_changes(change.change_counter());
+  state.defer_change(*operations);
+}
+
+Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList& changes, Epoch epoch,
+                           bool is_log_damaged) {
+  const Result<std::vector<Operation>> last_operations = parse_operations(changes.back().operations());
+  if (last_operations.ok() && !last_operations->empty() &&
+      last_operations->back().type == OperationType::kRemove) {
     context.environment.count_event("probe_replay_removal");
     co_await context.store.erase(block::KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
     co_return Status();
   }
 
-  CO_ASSIGN_OR_RETURN(ObjectRoot root, co_await take_over_object(context.store, id, epoch));
+  ObjectRoot root = co_await read_object_root(context.store, id);
+  // A damaged ring may have lost the object's removal or close marker. A change that is not stored proves
+  // that there was no close.
+  if (root.is_deleted || (is_log_damaged && changes.back().change_counter() <= root.change_counter))
+    co_return Status();
+  CO_RETURN_IF_ERROR(co_await take_over_object(context.store, id, root, epoch));
   ObjectState state(context, id, std::move(root));
   co_await state.erase_garbage();
   for (const proto::MetadataChange& change : changes) {
     const bool is_stored = change.change_counter() <= state.get_stored_change_counter();
     context.environment.count_event(is_stored ? "probe_replay_change_skipped"
                                               : "probe_replay_change_applied");
-    if (!is_stored) CO_RETURN_IF_ERROR(co_await apply_logged_change(state, change));
+    if (!is_stored) apply_logged_change(state, change);
   }
-  CO_RETURN_IF_ERROR(co_await state.write_checkpoint());
+  co_await state.write_checkpoint();
   co_await state.erase_garbage();
   co_return Status();
 }
@@ -101,8 +102,6 @@ Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList
 Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
                                  Incarnation owner, Epoch epoch) {
   const MetadataLog log = co_await seal_metadata_log(environment, store, owner, epoch);
-  // The unreadable part may hold close markers, so no part of a damaged ring is safe to apply.
-  CO_RETURN_IF_ERROR(log.status);
 
   ObjectContext context(environment, store);
   Status status;
@@ -110,10 +109,10 @@ Task<Status> replay_metadata_log(const Environment& environment, block::Versione
   co_await run_for_each_index(
       environment.runtime, log.changes.size(), kMaxObjectRequests, [&](size_t) -> Task<> {
         const auto& [id, changes] = *next_object++;
-        const Status object_status = co_await replay_object(context, id, changes, epoch);
+        const Status object_status = co_await replay_object(context, id, changes, epoch, !log.status.ok());
         status.Update(object_status);
       });
-  co_return status;
+  co_return status.ok() ? log.status : status;
 }
 
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "proto/storage.pb.h"
+#include "storage/object_store.h"
 
 namespace gyrefs::storage {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 // Rejects root blocks that would cost an unreasonable number of reads or overflow the page ids.
 constexpr uint64_t kMaxOverflowPageCount = uint64_t{1} << 20;
 constexpr PageId kMaxPageId = uint64_t{1} << 63;
+// Bounds the page ids that the lost successors of a root block have used.
+constexpr uint64_t kLostPageIdCount = 256 * kPageIdWindow;
 
 Status make_block_error(ObjectId id, uint64_t index, const char* description) {
   return make_error(EIO, absl::StrCat("block ", index, " of object ", id, " is ", description));
@@ -51,6 +54,11 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
   root.node = std::move(*node);
   if (block.exists()) root.header = std::move(*block.mutable_header());
   root.change_counter = block.change_counter();
+  root.loss_count = block.loss_count();
+  for (const auto& range : block.lost_keys()) {
+    if (std::max(range.begin().size(), range.end().size()) > Object::kMaxKeySize) return false;
+    root.lost_keys.push_back({range.begin(), range.end()});
+  }
   root.next_page_id = block.next_page_id();
   const Range overflow_pages{block.overflow_begin_page(), block.overflow_end_page()};
   if (!overflow_pages.is_empty()) {
@@ -63,15 +71,34 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
   return true;
 }
 
+// The page ids of the object are unknown, so the new ones are far from them, and depend on the version.
+ObjectRoot make_lost_root(const block::VersionedValue& block) {
+  constexpr uint64_t kChoiceCount = uint64_t{1} << 20;
+  const uint64_t choice = kChoiceCount + (block.version.epoch + block.version.counter) % kChoiceCount;
+  return {.version = block.version,
+          .next_page_id = choice * kLostPageIdCount,
+          .lost_keys = {LostKeyRange()},
+          .loss_count = block.loss_count};
+}
+
+// A root block from before a loss may be outdated, and a page id must never get a second value.
+void skip_lost_page_ids(ObjectRoot& root, uint32_t loss_count) {
+  if (loss_count <= root.loss_count || root.is_deleted) return;
+  const Range skipped{root.next_page_id, root.next_page_id + kLostPageIdCount};
+  root.garbage.pages.insert(skipped);
+  root.inline_garbage.insert(skipped);
+  root.next_page_id = skipped.end;
+  root.loss_count = loss_count;
+}
+
 }  // namespace
 
-Task<Result<ObjectRoot>> read_object_root(block::VersionedStore& store, ObjectId id) {
+Task<ObjectRoot> read_object_root(block::VersionedStore& store, ObjectId id) {
   const block::VersionedValue block = co_await store.read({block::KeySpace::kObject, id, kRootBlock});
   ObjectRoot root;
   root.version = block.version;
   root.is_deleted = !block.value && block.version != block::Version{};
-  if (block.value && !parse_root_block(*block.value, root))
-    co_return make_block_error(id, kRootBlock, "malformed");
+  if (block.value && !parse_root_block(*block.value, root)) co_return make_lost_root(block);
 
   const Range overflow_pages = root.garbage.overflow_pages;
   for (PageId page_id = overflow_pages.begin; page_id < overflow_pages.end; ++page_id) {
@@ -79,10 +106,9 @@ Task<Result<ObjectRoot>> read_object_root(block::VersionedStore& store, ObjectId
     // An overflow page is deleted only after all garbage, so the rest of the list is obsolete too.
     if (!page.value) break;
     proto::PageRangeList list;
-    if (!list.ParseFromString(*page.value) || !decode_garbage(list, root)) {
-      co_return make_block_error(id, page_id, "malformed");
-    }
+    if (!list.ParseFromString(*page.value) || !decode_garbage(list, root)) break;
   }
+  skip_lost_page_ids(root, block.loss_count);
   co_return root;
 }
 
@@ -107,6 +133,12 @@ std::string serialize_object_root(const ObjectRoot& root) {
   *block.mutable_garbage() = encode_ranges(root.inline_garbage.get_ranges());
   block.set_overflow_begin_page(root.garbage.overflow_pages.begin);
   block.set_overflow_end_page(root.garbage.overflow_pages.end);
+  for (const LostKeyRange& range : root.lost_keys) {
+    proto::ObjectRootBlock::KeyRange& message = *block.add_lost_keys();
+    message.set_begin(range.begin);
+    message.set_end(range.end);
+  }
+  block.set_loss_count(root.loss_count);
   return block.SerializeAsString();
 }
 

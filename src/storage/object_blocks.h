@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/range_set.h"
+#include "storage/lost_keys.h"
 #include "storage/tree_node.h"
 
 // The stored form of an object: its root block, tree pages and garbage overflow pages.
@@ -31,10 +32,13 @@ struct ObjectRoot {
   Garbage garbage;
   // The part of garbage.pages that is listed in the root block itself.
   RangeSet inline_garbage;
+  LostKeys lost_keys;
+  uint32_t loss_count = 0;
 };
 
-// Reads a root block and its garbage overflow pages. Fails with EIO if one is malformed.
-Task<Result<ObjectRoot>> read_object_root(block::VersionedStore& store, ObjectId id);
+// Reads a root block and its garbage overflow pages. A malformed root block gives an object that does not
+// exist and has lost all keys. The garbage of a malformed overflow page is leaked.
+Task<ObjectRoot> read_object_root(block::VersionedStore& store, ObjectId id);
 // Fails with EIO unless the page is a non-empty node of `level` whose children are below `end_page_id`.
 Task<Result<TreeNode>> read_tree_page(block::VersionedStore& store, ObjectId id, PageId page_id,
                                       uint8_t level, PageId end_page_id);

@@ -19,6 +19,7 @@ struct ObjectContext {
   block::VersionedStore& store;
   PageCache cache;
   Semaphore request_slots{kMaxObjectRequests};
+  uint64_t unreadable_page_count = 0;
 };
 
 }  // namespace gyrefs::storage

@@ -16,6 +16,10 @@ struct TreeInspector {
     inspection.errors.push_back(absl::StrCat("block ", page_id, " of object ", id, " ", description));
   }
 
+  void add_lost_keys(std::string_view begin_key, std::optional<std::string_view> end_key) {
+    inspection.lost_keys.push_back({std::string(begin_key), std::string(end_key.value_or(""))});
+  }
+
   // The keys of `node` must be in [begin_key, end_key).
   Task<> inspect_node(PageId page_id, const TreeNode& node, std::string_view begin_key,
                       std::optional<std::string_view> end_key) {
@@ -24,6 +28,7 @@ struct TreeInspector {
     if (first_key_index < count && (node.get_entry(first_key_index).key < begin_key ||
                                     (end_key && node.get_entry(count - 1).key >= *end_key))) {
       report_error(page_id, "has a key outside the range that its parent assigns");
+      add_lost_keys(begin_key, end_key);
       co_return;
     }
     if (node.is_leaf()) {
@@ -41,13 +46,16 @@ struct TreeInspector {
     });
     for (size_t index = 0; index < count; ++index) {
       const PageId child_id = node.get_child(index);
-      if (!mark_reachable(child_id)) continue;
-      if (!children[index].ok()) {
+      const std::string_view child_begin = index == 0 ? begin_key : node.get_entry(index).key;
+      const auto child_end = index + 1 == count ? end_key : node.get_entry(index + 1).key;
+      if (!mark_reachable(child_id)) {
+        add_lost_keys(child_begin, child_end);
+      } else if (!children[index].ok()) {
         inspection.errors.emplace_back(children[index].status().message());
-        continue;
+        add_lost_keys(child_begin, child_end);
+      } else {
+        co_await inspect_node(child_id, *children[index], child_begin, child_end);
       }
-      co_await inspect_node(child_id, *children[index], index == 0 ? begin_key : node.get_entry(index).key,
-                            index + 1 == count ? end_key : node.get_entry(index + 1).key);
     }
   }
 
@@ -76,20 +84,19 @@ struct TreeInspector {
 Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& store, ObjectId id,
                                       std::function<void(ObjectEntry)> visit_entry) {
   ObjectInspection inspection;
-  const Result<ObjectRoot> root = co_await read_object_root(store, id);
-  if (!root.ok()) {
-    inspection.errors.emplace_back(root.status().message());
-    co_return inspection;
-  }
-  inspection.exists = root->header.has_value();
-  inspection.header = root->header.value_or("");
-  inspection.depth = root->node.get_level();
-  inspection.garbage_pages = root->garbage.pages;
-  inspection.garbage_pages.insert(root->garbage.overflow_pages);
+  const ObjectRoot root = co_await read_object_root(store, id);
+  inspection.lost_keys = root.lost_keys;
+  if (!root.header && !root.lost_keys.empty())
+    inspection.errors.push_back(absl::StrCat("block ", kRootBlock, " of object ", id, " is malformed"));
+  inspection.exists = root.header.has_value();
+  inspection.header = root.header.value_or("");
+  inspection.depth = root.node.get_level();
+  inspection.garbage_pages = root.garbage.pages;
+  inspection.garbage_pages.insert(root.garbage.overflow_pages);
 
   if (!visit_entry) visit_entry = [&](ObjectEntry entry) { inspection.entries.push_back(std::move(entry)); };
-  TreeInspector inspector{runtime, store, id, root->next_page_id, std::move(visit_entry), inspection};
-  co_await inspector.inspect_node(kRootBlock, root->node, "", std::nullopt);
+  TreeInspector inspector{runtime, store, id, root.next_page_id, std::move(visit_entry), inspection};
+  co_await inspector.inspect_node(kRootBlock, root.node, "", std::nullopt);
   co_return inspection;
 }
 

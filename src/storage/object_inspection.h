@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/range_set.h"
+#include "storage/lost_keys.h"
 #include "storage/object_store.h"
 
 namespace gyrefs::storage {
@@ -13,6 +14,8 @@ struct ObjectInspection {
   std::string header;
   // In ascending key order. Lacks the entries of damaged pages.
   std::vector<ObjectEntry> entries;
+  // The stored ones, and those of the damaged pages.
+  LostKeys lost_keys;
   // Number of page levels below the root block.
   uint32_t depth = 0;
   // Block indexes. Apart from the root block (index 0), a present block that is in neither set is leaked.

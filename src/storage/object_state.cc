@@ -33,10 +33,25 @@ ObjectState::ObjectState(ObjectContext& context, ObjectId id, ObjectRoot root)
       header_(std::move(root.header).value_or("")),
       tree_(context, id, std::move(root.node), root.next_page_id),
       change_counter_(root.change_counter),
+      lost_keys_(std::move(root.lost_keys)),
+      loss_count_(root.loss_count),
       stored_version_(root.version),
       stored_change_counter_(root.change_counter),
       garbage_(std::move(root.garbage)),
       stored_next_page_id_(root.next_page_id) {}
+
+Task<> ObjectState::drop_unreadable_pages() {
+  co_await tree_.drop_unreadable_pages(lost_keys_);
+  has_deferred_loss_ = false;
+  // Bounds the root block.
+  constexpr size_t kMaxLostRangeCount = 512;
+  if (lost_keys_.size() > kMaxLostRangeCount) lost_keys_ = {LostKeyRange()};
+}
+
+void ObjectState::skip_lost_changes(uint64_t change_counter) {
+  change_counter_ = change_counter - 1;
+  lost_keys_ = {LostKeyRange()};
+}
 
 Status ObjectState::validate_change(std::span<const Operation> operations) const {
   bool is_removed = is_removed_;
@@ -54,6 +69,9 @@ void ObjectState::apply_header_operations(std::span<const Operation> operations)
   ++change_counter_;
   for (const Operation& operation : operations) {
     if (operation.type == OperationType::kRemove) is_removed_ = true;
+    if (operation.type == OperationType::kClearLostKeys)
+      std::erase(lost_keys_,
+                 LostKeyRange{std::string(operation.entry.key), std::string(operation.entry.value)});
     if (operation.type != OperationType::kSetHeader) continue;
     exists_ = true;
     header_ = operation.entry.value;
@@ -61,6 +79,7 @@ void ObjectState::apply_header_operations(std::span<const Operation> operations)
   if (is_removed_) {
     exists_ = false;
     header_.clear();
+    lost_keys_.clear();
     tree_.discard();
     deferred_operations_.clear();
   }
@@ -83,7 +102,7 @@ void ObjectState::defer_change(std::span<const Operation> operations) {
 
 // The root block of a step keeps the stored change counter. A replay then repeats the operations that it
 // includes, which gives the same result because none depends on the previous value.
-Task<Status> ObjectState::apply_deferred_operations() {
+Task<> ObjectState::apply_deferred_operations() {
   std::vector<Operation> operations = parse_operations(deferred_operations_).value();
   // In key order, each page is written about once. The operations on one key keep their order.
   std::ranges::sort(operations, {}, [](const Operation& operation) {
@@ -94,7 +113,6 @@ Task<Status> ObjectState::apply_deferred_operations() {
       CO_RETURN_IF_ERROR(co_await tree_.read_pages(std::move(missing), pins));
     co_return Status();
   };
-  Status status;
   PinnedPages pins;
   for (size_t index = 0; index < operations.size(); ++index) {
     if (tree_.get_dirty_bytes() >= context_.store.get_step_size()) {
@@ -109,35 +127,37 @@ Task<Status> ObjectState::apply_deferred_operations() {
       (co_await pin_paths(remainder.first(std::min(remainder.size(), kMaxObjectRequests)), pins))
           .IgnoreError();
     }
-    const Status read_status = co_await pin_paths(remainder.first(1), pins);
-    if (read_status.ok()) tree_.apply(remainder.first(1), pins);
-    status.Update(read_status);
+    while (!(co_await pin_paths(remainder.first(1), pins)).ok()) {
+      co_await drop_unreadable_pages();
+      has_deferred_loss_ = true;
+    }
+    tree_.apply(remainder.first(1), pins);
   }
   deferred_operations_ = {};
-  co_return status;
 }
 
-Task<Status> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
+Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
   const uint64_t change_counter = change_counter_;
   if (is_removed_) {
     if (log != nullptr) co_await log->wait_until_durable(position);
     if (stored_version_ != block::Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
     garbage_ = {};
     stored_change_counter_ = change_counter;
-    co_return Status();
+    co_return;
   }
-  Status status;
   if (has_deferred_operations()) {
     if (log != nullptr) co_await log->wait_until_durable(position);
-    status = co_await apply_deferred_operations();
+    co_await apply_deferred_operations();
   }
   co_await write_snapshot(change_counter, log, position);
-  co_return status;
 }
 
 Task<> ObjectState::write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position) {
   TreeSnapshot snapshot = tree_.take_snapshot();
-  ObjectRoot root{.change_counter = change_counter, .node = std::move(snapshot.root)};
+  ObjectRoot root{.change_counter = change_counter,
+                  .node = std::move(snapshot.root),
+                  .lost_keys = lost_keys_,
+                  .loss_count = loss_count_};
   if (exists_) root.header = header_;
   RangeSet new_garbage = std::move(snapshot.replaced_pages);
   new_garbage.insert(garbage_.overflow_pages);

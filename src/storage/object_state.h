@@ -20,6 +20,14 @@ class ObjectState {
   uint64_t get_stored_change_counter() const { return stored_change_counter_; }
   bool is_dirty() const { return stored_change_counter_ != change_counter_; }
 
+  const LostKeys& get_lost_keys() const { return lost_keys_; }
+  Task<> drop_unreadable_pages();
+  // A checkpoint has dropped pages for deferred operations since the last call of drop_unreadable_pages. The
+  // holder of the object's lock may not know of the lost keys.
+  bool has_deferred_loss() const { return has_deferred_loss_; }
+  // Records that the changes before `change_counter` are lost, so that it is the next one.
+  void skip_lost_changes(uint64_t change_counter);
+
   // Fails with EINVAL if one of `operations` would change a removed object.
   Status validate_change(std::span<const Operation> operations) const;
   // Applies a valid change whose paths are pinned (see Tree::apply), and increments the change counter.
@@ -32,9 +40,8 @@ class ObjectState {
 
   // Stores the state as of the start of the Task, or deletes the blocks of a removed object. Writes nothing
   // before `position` is durable in `log` (optional). One call at a time. After a cancellation the state is
-  // unusable. Fails with EIO, after the checkpoint, if it has skipped a deferred operation whose page is
-  // unreadable.
-  Task<Status> write_checkpoint(RecoveryLog* log = nullptr, LogPosition position = 0);
+  // unusable.
+  Task<> write_checkpoint(RecoveryLog* log = nullptr, LogPosition position = 0);
 
   bool has_garbage() const { return !garbage_.pages.is_empty() || !garbage_.overflow_pages.is_empty(); }
   // Deletes the garbage of the stored root block, which must not have a successor in doubt. May overlap with
@@ -43,7 +50,7 @@ class ObjectState {
 
  private:
   void apply_header_operations(std::span<const Operation> operations);
-  Task<Status> apply_deferred_operations();
+  Task<> apply_deferred_operations();
   // Writes the changed pages and a root block with `change_counter`, once `position` is durable in `log`.
   Task<> write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position);
   Task<> write_root(const ObjectRoot& root);
@@ -58,6 +65,9 @@ class ObjectState {
   uint64_t change_counter_;
   // Encoded as in the log.
   std::string deferred_operations_;
+  LostKeys lost_keys_;
+  bool has_deferred_loss_ = false;
+  uint32_t loss_count_;
 
   // Of the stored root block.
   block::Version stored_version_;

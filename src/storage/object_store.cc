@@ -84,9 +84,10 @@ Task<> Object::wait_for_tree() {
 
 template <typename T>
 Task<T> Object::read_tree(Task<T> read) {
-  if (!state_->has_deferred_operations()) return read;
+  if (!state_->has_deferred_operations() && !state_->has_deferred_loss()) return read;
   return [](Object& object, Task<T> delayed_read) -> Task<T> {
     co_await object.wait_for_tree();
+    if (object.state_->has_deferred_loss()) co_return make_error(EIO, "a checkpoint has dropped a page");
     co_return co_await delayed_read;
   }(*this, std::move(read));
 }
@@ -103,6 +104,17 @@ Task<Status> Object::visit_lower_bounds(std::span<const std::string> keys, Lower
   return read_tree(state_->get_tree().visit_lower_bounds(keys, std::move(visit)));
 }
 
+bool Object::has_unreadable_page() const {
+  return state_->get_tree().has_unreadable_page() || state_->has_deferred_loss();
+}
+
+Task<> Object::drop_unreadable_pages() {
+  co_await wait_for_tree();
+  co_await state_->drop_unreadable_pages();
+}
+
+const LostKeys& Object::get_lost_keys() const { return state_->get_lost_keys(); }
+
 Task<> Object::wait_until_durable() { co_await log_.wait_until_durable(last_position_); }
 
 ObjectStore::ObjectStore(const Environment& environment, block::VersionedStore& store, Incarnation owner)
@@ -115,7 +127,7 @@ ObjectStore::~ObjectStore() = default;
 
 Task<Result<Object*>> ObjectStore::open(ObjectId id) {
   const bool was_open = objects_.contains(id);
-  CO_ASSIGN_OR_RETURN(ObjectRoot root, co_await read_object_root(context_->store, id));
+  ObjectRoot root = co_await read_object_root(context_->store, id);
   if (was_open || objects_.contains(id))
     co_return make_error(EBUSY, absl::StrCat("object ", id, " is already open"));
   const std::shared_ptr<Object> object =
@@ -248,9 +260,7 @@ Task<> ObjectStore::checkpoint_object(std::shared_ptr<Object> object) {
   const uint64_t required_counter = state.get_change_counter();
   const Mutex::Permit permit = co_await object->checkpoint_mutex_.acquire();
   if (state.get_stored_change_counter() >= required_counter) co_return;
-  if (const Status status = co_await state.write_checkpoint(&log_, object->last_position_); !status.ok())
-    context_->environment.logger.error("a change of object {} is incomplete: {}", state.get_id(),
-                                       status.ToString());
+  co_await state.write_checkpoint(&log_, object->last_position_);
   object->checkpoint_finished_.notify_all();
   if (!state.is_dirty()) dirty_ids_.erase(state.get_id());
   start_garbage_collection(object);
@@ -266,6 +276,8 @@ void ObjectStore::request_checkpoints() {
   requested_trim_position_ = log_.get_last_position();
   start_checkpoints_if_due();
 }
+
+uint64_t ObjectStore::get_unreadable_page_count() const { return context_->unreadable_page_count; }
 
 // The rings and reservations of many idle nodes would otherwise fill the metadata areas.
 Task<> ObjectStore::checkpoint_after_delay() {

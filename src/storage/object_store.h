@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/lost_keys.h"
 #include "storage/recovery_log.h"
 
 namespace gyrefs::proto {
@@ -59,6 +60,14 @@ class Object {
   using LowerBoundVisitor = std::function<void(size_t index, std::string_view key, std::string_view value)>;
   Task<Status> visit_lower_bounds(std::span<const std::string> keys, LowerBoundVisitor visit);
 
+  // True after a read has failed with EIO, until drop_unreadable_pages.
+  bool has_unreadable_page() const;
+  // Reads every page, removes the unreadable ones from the tree, and adds their keys to get_lost_keys(). The
+  // caller holds the lock until it has applied a transaction to the object.
+  Task<> drop_unreadable_pages();
+  // The absence of these keys means nothing. They are stored until Transaction::clear_lost_keys.
+  const LostKeys& get_lost_keys() const;
+
   // Waits for the transactions that were applied to this object before the Task started.
   Task<> wait_until_durable();
   // Returns the log position of the last transaction that was applied to this object.
@@ -96,6 +105,8 @@ class Transaction {
   void erase(Object& object, std::string key);
   // Permanently deletes the object, with any remaining entries.
   void remove(Object& object);
+  // Clears the object's present lost keys.
+  void clear_lost_keys(Object& object);
   // Adds `id` to the store's cleanup set.
   void request_cleanup(ObjectId id);
 
@@ -123,7 +134,8 @@ class ObjectStore {
   ObjectStore(const Environment& environment, block::VersionedStore& store, Incarnation owner);
   ~ObjectStore();
 
-  // Loads an object that is not open. The result may be !exists(). It stays valid until close returns.
+  // Loads an object that is not open. The result may be !exists(), and has lost all keys if its root block is
+  // malformed. It stays valid until close returns.
   Task<Result<Object*>> open(ObjectId id);
   // Like open, without I/O, for an id that has never been used.
   Object* open_new(ObjectId id);
@@ -148,6 +160,9 @@ class ObjectStore {
   // The cleanup set holds ids with unfinished background work, open or not. It survives trimming, and
   // read_cleanup_set returns it. Removal is lazy, so that may return removed ids as well.
   void finish_cleanup(ObjectId id) { cleanup_set_.erase(id); }
+
+  // Counts the failed reads of tree pages.
+  uint64_t get_unreadable_page_count() const;
 
  private:
   std::shared_ptr<Object> add_object(std::unique_ptr<ObjectState> state);
@@ -184,7 +199,9 @@ class ObjectStore {
 
 // Seals the metadata ring of the fenced incarnation `owner`, applies it, and rewrites under `epoch` each
 // object that `owner` had changed and not closed, which supersedes its writes in doubt. Touches no other
-// object. Repeatable with a higher epoch until another incarnation opens one of those objects.
+// object. Repeatable with a higher epoch until another incarnation opens one of those objects. An object that
+// has lost pages or changes gets lost keys. Returns EIO, after applying what is readable, if the ring is
+// damaged.
 Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
                                  Incarnation owner, Epoch epoch);
 

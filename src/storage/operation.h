@@ -6,7 +6,7 @@
 
 namespace gyrefs::storage {
 
-enum class OperationType : uint8_t { kPut = 1, kErase = 2, kSetHeader = 3, kRemove = 4 };
+enum class OperationType : uint8_t { kPut = 1, kErase = 2, kSetHeader = 3, kRemove = 4, kClearLostKeys = 5 };
 
 // One step of a change of an object. Encoded as the type (1 byte), then the entry.
 struct Operation {

@@ -74,6 +74,8 @@ Task<> RecoveryLog::write_pending_records() {
 std::string RecoveryLog::build_block() {
   proto::LogBlock block;
   block.set_first_position(get_last_position() - pending_records_.size() + 1);
+  block.set_is_continuation(pending_offset_ > 0);
+  block.set_durable_end_block(durable_end_block_);
   for (size_t size = 0; !pending_records_.empty() && size < block_size_;) {
     std::string& record = pending_records_.front();
     const size_t fragment_size = std::min(record.size() - pending_offset_, block_size_ - size);

@@ -85,7 +85,7 @@ struct SealedLog {
   std::string snapshot;
   // The records after the trimmed position. Includes every record that was reported durable.
   std::vector<std::string> records;
-  // EIO if a block is malformed or lost. `records` then ends before the damage.
+  // EIO if a block is malformed or may be lost. `records` then has those that are readable.
   Status status;
 };
 
@@ -94,6 +94,11 @@ struct SealedLog {
 // Attempts do not overlap: each earlier one has returned, or its process is fenced.
 Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner, Epoch epoch);
+
+// After a loss that left the replica set of a ring without a complete replica, seal_log takes the ring for
+// damaged, because an absent block may be a lost one. Its owner prevents that by this call, while it needs
+// none of its records.
+Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner);
 
 // Deletes a ring that no recovery will read again. Repeatable.
 Task<> delete_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner);

@@ -26,6 +26,11 @@ void Transaction::erase(Object& object, std::string key) {
 
 void Transaction::remove(Object& object) { add_operation(object, OperationType::kRemove, "", ""); }
 
+void Transaction::clear_lost_keys(Object& object) {
+  for (const LostKeyRange& range : object.get_lost_keys())
+    add_operation(object, OperationType::kClearLostKeys, range.begin, range.end);
+}
+
 void Transaction::request_cleanup(ObjectId id) { cleanup_ids_.push_back(id); }
 
 void Transaction::add_operation(Object& object, OperationType type, std::string_view key,
@@ -49,7 +54,7 @@ Result<std::vector<Operation>> parse_operations(std::string_view bytes) {
     const auto type = static_cast<OperationType>(bytes.front());
     bytes.remove_prefix(1);
     const std::optional<EntryView> entry = consume_entry(bytes);
-    if (!entry || type < OperationType::kPut || type > OperationType::kRemove) {
+    if (!entry || type < OperationType::kPut || type > OperationType::kClearLostKeys) {
       return make_error(EIO, absl::StrCat("logged operation ", operations.size(), " is malformed"));
     }
     operations.push_back({type, *entry});

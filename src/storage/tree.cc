@@ -82,8 +82,8 @@ Task<Status> Tree::read_pages(MissingPages missing, PinnedPages& pins) {
   const std::vector<std::pair<PageId, uint8_t>> pages(missing.begin(), missing.end());
   for (const auto& [page_id, level] : pages) {
     if (level != kMisplacedPageLevel) continue;
-    co_return make_error(EIO,
-                         fmt::format("page {} of object {} has keys outside its range", page_id, object_id_));
+    co_return record_unreadable_page(
+        make_error(EIO, fmt::format("page {} of object {} has keys outside its range", page_id, object_id_)));
   }
   Status status;
   co_await run_for_each_index(
@@ -97,7 +97,7 @@ Task<Status> Tree::read_pages(MissingPages missing, PinnedPages& pins) {
         pins[page_id] = std::make_shared<const TreeNode>(*std::move(node));
         context_.cache.insert(object_id_, page_id, pins[page_id]);
       });
-  co_return status;
+  co_return status.ok() ? status : record_unreadable_page(status);
 }
 
 Task<Result<Tree::Leaf>> Tree::read_leaf(std::string_view key, PinnedPages& pins) {
@@ -254,13 +254,7 @@ bool Tree::update_subtree(TreeNode& node, const Operation& operation, const Pinn
   }
 
   const size_t index = node.find_child_index(operation.entry.key);
-  PageId page_id = node.get_child(index);
-  if (!is_mutable(page_id)) {
-    drop_page(page_id);
-    page_id = add_page(pins.at(page_id)->copy_for_update());
-    node.set_child(index, page_id);
-  }
-  TreeNode& child = *unstored_pages_.at(page_id);
+  TreeNode& child = get_mutable_child(node, index, pins);
   const size_t previous_size = child.get_memory_size();
   cursor.keys.restrict_to_child(node, index);
   if (child.is_leaf()) cursor.leaf = &child;
@@ -271,6 +265,16 @@ bool Tree::update_subtree(TreeNode& node, const Operation& operation, const Pinn
     cursor = {};
   }
   return is_leaf_empty;
+}
+
+TreeNode& Tree::get_mutable_child(TreeNode& parent, size_t index, const PinnedPages& pins) {
+  PageId page_id = parent.get_child(index);
+  if (!is_mutable(page_id)) {
+    drop_page(page_id);
+    page_id = add_page(pins.at(page_id)->copy_for_update());
+    parent.set_child(index, page_id);
+  }
+  return *unstored_pages_.at(page_id);
 }
 
 bool Tree::is_oversized(const TreeNode& node) const {

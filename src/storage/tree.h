@@ -39,6 +39,10 @@ class Tree {
   // Drops every entry without listing any page as replaced, for the deletion of the whole object.
   void discard();
 
+  // As in Object.
+  bool has_unreadable_page() const { return has_unreadable_page_; }
+  Task<> drop_unreadable_pages(LostKeys& lost_keys);
+
   // Makes the changed pages immutable. They stay in memory until finish_snapshot.
   TreeSnapshot take_snapshot();
   // Called once the pages of `snapshot` are stored.
@@ -87,6 +91,12 @@ class Tree {
   // Returns true if the leaf is empty afterwards. `cursor` starts with the key range of `node`.
   bool update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins,
                       UpdateCursor& cursor);
+  TreeNode& get_mutable_child(TreeNode& parent, size_t index, const PinnedPages& pins);
+  // Removes the page `subtree_id`, which is on the path of `key`, and narrows `range` to its keys. Returns
+  // true if `node` is empty afterwards.
+  bool erase_subtree(TreeNode& node, std::string_view key, PageId subtree_id, const PinnedPages& pins,
+                     LostKeyRange& range);
+  Status record_unreadable_page(Status error);
   bool is_oversized(const TreeNode& node) const;
   // Moves half of the mutable child at `index` to a new page after it.
   void split_child(TreeNode& parent, size_t index);
@@ -107,6 +117,7 @@ class Tree {
   RangeSet replaced_pages_;
   // Memory size of the mutable pages.
   uint64_t dirty_bytes_ = 0;
+  bool has_unreadable_page_ = false;
 };
 
 }  // namespace gyrefs::storage

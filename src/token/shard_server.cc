@@ -62,6 +62,12 @@ std::vector<WaiterDescription> ShardServer::list_deferred_requests() const {
   return waiters;
 }
 
+size_t ShardServer::count_reported_shards(Incarnation client) const {
+  return std::ranges::count_if(shards_, [&](const Shard& shard) {
+    return shard.is_assigned && !shard.unreported_members.contains(client);
+  });
+}
+
 Task<> ShardServer::watch_view() {
   while (true) {
     streams_.remove_inactive_peers();

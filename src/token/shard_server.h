@@ -31,6 +31,8 @@ class ShardServer {
   // True if `client` is dead and its recovery has reached the release of `kind` (I12).
   bool is_released(Incarnation client, TokenKind kind) const;
   std::vector<WaiterDescription> list_deferred_requests() const;
+  // Returns the number of token shards for which this server knows every token of `client`.
+  size_t count_reported_shards(Incarnation client) const;
 
  private:
   struct DeferredRequest {

@@ -18,6 +18,7 @@ class TokenServer::Implementation {
         service_(environment, server) {
     service_.add_method(this, &Implementation::list_waiters);
     service_.add_method(this, &Implementation::list_holders);
+    service_.add_method(this, &Implementation::list_writable_inodes);
   }
 
  private:
@@ -47,6 +48,16 @@ class TokenServer::Implementation {
           *entry.mutable_claim());
       entry.set_range_count(holder.range_count);
     }
+    co_return reply;
+  }
+
+  Task<Result<proto::ListWritableInodesReply>> list_writable_inodes(
+      const proto::ListWritableInodesRequest& request, rpc::CallContext&) {
+    proto::ListWritableInodesReply reply;
+    const std::set<InodeId> inodes = tokens_.list_writable_inodes(request.holder());
+    if (inodes.size() > request.max_count()) co_return reply;
+    reply.mutable_inodes()->Add(inodes.begin(), inodes.end());
+    reply.set_complete_shard_count(tokens_.count_reported_shards(request.holder()));
     co_return reply;
   }
 

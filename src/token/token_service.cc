@@ -36,6 +36,21 @@ std::vector<HolderDescription> TokenService::list_holders(InodeId inode) const {
   return holders;
 }
 
+std::set<InodeId> TokenService::list_writable_inodes(Incarnation holder) const {
+  std::set<InodeId> inodes;
+  const auto& held = context_.keys_by_holder;
+  for (auto entry = held.lower_bound({holder, {}}); entry != held.end() && entry->first == holder; ++entry) {
+    const TokenKey key = entry->second;
+    if (key.kind != TokenKind::kData && key.kind != TokenKind::kMetanode) continue;
+    std::vector<HolderDescription> descriptions;
+    queues_.at(key).list_holders(descriptions);
+    for (const HolderDescription& description : descriptions) {
+      if (description.holder == holder && description.mode == TokenMode::kWrite) inodes.insert(key.inode);
+    }
+  }
+  return inodes;
+}
+
 void TokenService::handle_message(Incarnation client, const TokenMessage& message) {
   if (message.type == MessageType::kStillWaiting) {
     waiting_holders_.insert(client);

@@ -12,6 +12,9 @@ class TokenService : ShardServer::Handler {
 
   std::vector<WaiterDescription> list_waiters() const;
   std::vector<HolderDescription> list_holders(InodeId inode) const;
+  // Returns the inodes of which `holder` has a data write token or the metanode token.
+  std::set<InodeId> list_writable_inodes(Incarnation holder) const;
+  size_t count_reported_shards(Incarnation holder) const { return shards_.count_reported_shards(holder); }
 
  private:
   void handle_message(Incarnation client, const TokenMessage& message) override;

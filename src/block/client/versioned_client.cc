@@ -36,10 +36,20 @@ auto get_rank(const Reply& reply) {
 
 Reply& find_newest(std::vector<Reply>& replies) { return *std::ranges::max_element(replies, {}, get_rank); }
 
-VersionedValue take_value(Reply& reply) {
-  if (reply.outcome() == Reply::DELETED) return {{kInfinity, kInfinity}, std::nullopt};
-  if (!reply.has_entry()) return {};
-  return {decode_version(reply.entry()), std::move(*reply.mutable_entry()->mutable_value())};
+VersionedValue take_newest_value(std::vector<Reply>& replies) {
+  VersionedValue result;
+  for (const Reply& reply : replies) {
+    result.loss_count = std::max(result.loss_count, reply.loss_count());
+    result.total_loss_count = std::max(result.total_loss_count, reply.total_loss_count());
+  }
+  Reply& newest = find_newest(replies);
+  if (newest.outcome() == Reply::DELETED) {
+    result.version = {kInfinity, kInfinity};
+  } else if (newest.has_entry()) {
+    result.version = decode_version(newest.entry());
+    result.value = std::move(*newest.mutable_entry()->mutable_value());
+  }
+  return result;
 }
 
 Task<> erase_in_set(QuorumClient& quorum, ReplicaSetId replica_set, KeySpace space, uint64_t owner,
@@ -77,9 +87,9 @@ VersionedClient::~VersionedClient() = default;
 Task<VersionedValue> VersionedClient::read(BlockKey key) {
   while (true) {
     std::vector<Reply> replies = co_await quorum_->call_majority(make_request(*quorum_, Request::READ, key));
-    Reply& newest = find_newest(replies);
+    const Reply& newest = find_newest(replies);
     const auto holder_count = std::ranges::count(replies, get_rank(newest), get_rank);
-    VersionedValue result = take_value(newest);
+    VersionedValue result = take_newest_value(replies);
     if (!GYREFS_GUARD(read_write_back) || std::cmp_greater_equal(holder_count, quorum_->get_majority()))
       co_return result;
     if (!result.value) {
@@ -183,7 +193,7 @@ Task<InodeUsage> VersionedClient::fetch_inode_usage() {
 Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ballot, Version& highest_ballot) {
   std::vector<Reply> replies =
       co_await quorum_->call_majority(make_request(*quorum_, Request::RESERVE, key, ballot));
-  if (!QuorumClient::is_refusal(replies.front())) co_return take_value(find_newest(replies));
+  if (!QuorumClient::is_refusal(replies.front())) co_return take_newest_value(replies);
   highest_ballot = decode_version(replies.front().entry());
   co_return make_error(ClusterError::kSuperseded, "a replica has promised a higher ballot");
 }

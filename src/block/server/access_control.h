@@ -32,6 +32,7 @@ class AccessControl {
   Task<> load_fence_table();
   void store_fence_table();
   Task<> apply_fence_table(FenceTable table);
+  const FenceTable& get_fence_table() const { return table_; }
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
 

@@ -1,6 +1,7 @@
 #include "block/server/admin_service.h"
 
 #include "base/timeouts.h"
+#include "block/server/salvage_service.h"
 
 namespace gyrefs::block {
 namespace {
@@ -33,6 +34,7 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
         gauges.add("metadata_log_bytes", usage.log_bytes());
         gauges.add("metadata_reserved_bytes",
                    usage.call_reserved_bytes() + usage.transaction_reserved_bytes());
+        gauges.add("metadata_needs_salvage", needs_salvage(replicas_));
       })),
       tasks_(environment.tasks),
       service_(environment, server) {
@@ -53,6 +55,7 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
   reply.set_is_caught_up(is_caught_up_());
   *reply.mutable_metadata_usage() = store_.get_usage();
   reply.set_has_metadata_loss(has_loss());
+  reply.set_needs_salvage(needs_salvage(replicas_));
   co_return reply;
 }
 

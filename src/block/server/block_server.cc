@@ -7,6 +7,7 @@
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
 #include "block/server/peer_service.h"
+#include "block/server/salvage_service.h"
 #include "block/server/superblock.h"
 #include "block/server/synchronizer.h"
 #include "block/server/versioned_service.h"
@@ -52,6 +53,7 @@ struct BlockServer::Components {
   std::optional<PeerService> peer_service;
   std::optional<VersionedService> versioned_service;
   std::optional<AdminService> admin_service;
+  std::optional<SalvageService> salvage_service;
 };
 
 Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
@@ -96,6 +98,7 @@ void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskL
     synchronizers.emplace_back(environment, rpc, disk, store, replica);
   data_service.emplace(environment, server, disk, layout, store, access);
   peer_service.emplace(environment, server, store, replicas);
+  salvage_service.emplace(environment, server, store, access, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
   admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id,
                         [this] { return is_caught_up(); });

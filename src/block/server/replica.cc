@@ -75,15 +75,19 @@ void Replica::finish_catch_up() {
   set_integrity(proto::ReplicaState::COMPLETE);
   store_state();
   is_caught_up_ = true;
+  salvage_ = Salvage::kUnneeded;
   changed_.notify_all();
 }
 
-void Replica::record_loss() {
+void Replica::record_loss(bool is_total) {
   environment_.count_event("probe_metadata_loss");
   environment_.logger.error(
       "replica set {}: more than fault_tolerance = {} replicas have lost their contents", replica_set_,
       environment_.config.fault_tolerance);
-  state_.set_loss_count(state_.loss_count() + 1);
+  // The time keeps the count rising if the loss has included the previous count.
+  const auto seconds = static_cast<uint32_t>(Duration(environment_.runtime.get_wall_time()) / 1s);
+  state_.set_loss_count(std::max(state_.loss_count() + 1, seconds));
+  if (is_total) state_.set_total_loss_count(state_.loss_count());
 }
 
 void Replica::acknowledge_loss() {
@@ -105,9 +109,10 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
     state_.set_cluster_id(peer.cluster_id());
     is_changed = true;
   }
-  if (peer.loss_count() > state_.loss_count() ||
+  if (peer.loss_count() > state_.loss_count() || peer.total_loss_count() > state_.total_loss_count() ||
       peer.acknowledged_loss_count() > state_.acknowledged_loss_count()) {
     state_.set_loss_count(std::max(state_.loss_count(), peer.loss_count()));
+    state_.set_total_loss_count(std::max(state_.total_loss_count(), peer.total_loss_count()));
     state_.set_acknowledged_loss_count(
         std::max(state_.acknowledged_loss_count(), peer.acknowledged_loss_count()));
     is_changed = true;

@@ -30,13 +30,23 @@ class Replica {
   void check_lost_entries();
   void finish_catch_up();
   // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
-  void record_loss();
+  void record_loss(bool is_total);
   void acknowledge_loss();
   bool is_complete(const proto::ReplicaState& state) const {
     return state.integrity() == proto::ReplicaState::COMPLETE && !is_obsolete(state.generation());
   }
   bool has_loss() const { return state_.loss_count() > state_.acknowledged_loss_count(); }
 
+  // As in VersionedValue.
+  uint32_t get_total_loss_count() const {
+    return state_.total_loss_count() > state_.acknowledged_loss_count() ? state_.total_loss_count() : 0;
+  }
+  // A set without a complete replica ends its catch-up only when an administrator allows it.
+  enum class Salvage : uint8_t { kUnneeded, kNeeded, kAllowed };
+  Salvage get_salvage() const { return salvage_; }
+  void set_salvage(Salvage salvage) {
+    if (std::exchange(salvage_, salvage) != salvage) changed_.notify_all();
+  }
   // Learns the cluster id, boot numbers and losses from a peer. Fails with EXDEV if it belongs to another
   // cluster.
   Status merge_peer_state(const proto::ReplicaState& peer);
@@ -74,6 +84,7 @@ class Replica {
   size_t own_slot_;
   proto::ReplicaState state_;
   bool is_caught_up_ = false;
+  Salvage salvage_ = Salvage::kUnneeded;
   bool needs_synchronization_ = false;
   Condition changed_;
 };

@@ -1,5 +1,7 @@
 #include "block/server/synchronizer.h"
 
+#include <ranges>
+
 #include "base/invariant.h"
 #include "block/disk_peer.h"
 #include "runtime/backoff.h"
@@ -32,7 +34,7 @@ Task<> Synchronizer::run_boot() {
   if (GYREFS_GUARD(catch_up)) co_await catch_up();
   co_await store_.wait_for_space();
   if (!is_boot_current()) co_return;
-  if (is_beyond_fault_tolerance()) replica_.record_loss();
+  if (is_beyond_fault_tolerance()) replica_.record_loss(!has_complete_peer());
   // Together with this replica, the peers that have reported in this boot form a majority.
   GYREFS_CHECK_INVARIANT(
       I2, std::cmp_greater_equal(std::ranges::count_if(reports_, &std::optional<PeerReport>::has_value),
@@ -68,7 +70,14 @@ Task<> Synchronizer::catch_up() {
     environment_.logger.warn("replica set {} is waiting for block servers with intact metadata",
                              replica_.get_set());
   }
-  while (!is_catch_up_complete(true)) co_await replica_.get_condition().wait();
+  while (!is_catch_up_complete(true)) {
+    const bool has_merged_all_peers = std::ranges::all_of(
+        std::views::iota(size_t{0}, replica_count),
+        [&](size_t slot) { return slot == replica_.get_own_slot() || has_current_report(slot); });
+    if (has_merged_all_peers && replica_.get_salvage() == Replica::Salvage::kAllowed) co_return;
+    replica_.set_salvage(has_merged_all_peers ? Replica::Salvage::kNeeded : Replica::Salvage::kUnneeded);
+    co_await replica_.get_condition().wait();
+  }
   if (!is_catch_up_complete(false)) environment_.count_event("probe_catch_up_by_timeout");
 }
 
@@ -138,6 +147,11 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   // Without any complete replica, a damaged one would present older values as current.
   return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
          (heard_count == reports_.size() && (complete_count > 0 || !is_any_damaged));
+}
+
+bool Synchronizer::has_complete_peer() const {
+  return std::ranges::any_of(
+      reports_, [&](const auto& report) { return report && replica_.is_complete(report->state()); });
 }
 
 // Every incomplete replica is still incomplete when the first of them ends its catch-up.

@@ -50,6 +50,9 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   *call.reply.mutable_usage() = store_.get_usage();
   call.reply.set_object_count(store_.get_index().get_object_count(request.replica_set()));
+
+  call.reply.set_loss_count(replica->get_state().loss_count());
+  call.reply.set_total_loss_count(replica->get_total_loss_count());
   co_return std::move(call.reply);
 }
 

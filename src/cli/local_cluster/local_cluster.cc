@@ -187,7 +187,7 @@ Status stop_cluster(const ClusterDirectory& directory) {
   return {};
 }
 
-Result<int> check_cluster(const ClusterDirectory& directory) {
+Result<int> check_cluster(const ClusterDirectory& directory, bool repairs) {
   ASSIGN_OR_RETURN(const Config config, load_cluster_config(directory));
   ASSIGN_OR_RETURN(const auto lock, directory.acquire_lock());
   std::vector<ClusterProcess> servers = directory.list_configured_processes(config);
@@ -196,7 +196,9 @@ Result<int> check_cluster(const ClusterDirectory& directory) {
     resume_processes(servers);
     RETURN_IF_ERROR(start_processes(servers));
     RETURN_IF_ERROR(stop_processes(list_unconfigured_processes(directory, servers)));
-    return run_program({get_executable_path(), "fsck", directory.get_config_path()});
+    std::vector<std::string> command{get_executable_path(), "fsck", directory.get_config_path()};
+    if (repairs) command.emplace_back("--repair");
+    return run_program(command);
   };
   Result<int> exit_code = run_checker();
   RETURN_IF_ERROR(stop_processes(directory.list_started_processes()));

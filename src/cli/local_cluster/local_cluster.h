@@ -13,6 +13,6 @@ Status print_cluster_status(const ClusterDirectory& directory, bool prints_json)
 Status restart_process(const ClusterDirectory& directory, const std::string& name);
 Status stop_cluster(const ClusterDirectory& directory);
 // Stops the cluster, and returns the exit code of `gyrefs fsck`.
-Result<int> check_cluster(const ClusterDirectory& directory);
+Result<int> check_cluster(const ClusterDirectory& directory, bool repairs);
 
 }  // namespace gyrefs::cli

@@ -78,17 +78,30 @@ Task<Result<std::string>> MetadataReader::read_symlink(InodeId id) {
 
 Task<Result<Attributes>> MetadataReader::lookup(InodeId directory, std::string name) {
   if (name.size() > kMaxNameLength) co_return make_error(ENAMETOOLONG);
-  for (InodeId deleted_inode = 0;;) {
+  for (InodeId missing_inode = 0;;) {
     CO_ASSIGN_OR_RETURN(const auto value, co_await get_entry(directory, make_key(KeyPrefix::kName, name)));
     if (!value) co_return make_error(ENOENT);
     CO_ASSIGN_OR_RETURN(const auto entry, parse_stored<proto::DirectoryRecord>(*value));
-    if (entry.inode() == deleted_inode)
-      co_return make_error(EIO, "a directory entry refers to a deleted inode");
+    if (entry.inode() == missing_inode) co_return co_await restore_inode(directory, entry);
     inodes_.get(entry.inode())->record_entry(directory, name, entry.type());
     Result<Attributes> attributes = co_await get_attributes(entry.inode());
-    if (!has_error(attributes, ESTALE)) co_return attributes;
-    deleted_inode = entry.inode();
+    const bool has_lost_type = attributes.ok() && S_ISDIR(entry.type()) && !S_ISDIR(attributes->mode);
+    if (!has_error(attributes, ESTALE) && !has_lost_type) co_return attributes;
+    missing_inode = entry.inode();
   }
+}
+
+// A name can be removed only if its lookup succeeds.
+Task<Result<Attributes>> MetadataReader::restore_inode(InodeId directory, proto::DirectoryRecord entry) {
+  proto::RestoreInodeRequest request;
+  request.set_type(entry.type());
+  request.set_directory(directory);
+  const InodeReference inode = inodes_.get(entry.inode());
+  if ((co_await call_metanode<proto::MetanodeAcknowledgement>(context_, *inode, request)).ok()) {
+    Result<Attributes> attributes = co_await get_attributes(entry.inode());
+    if (!has_error(attributes, ESTALE)) co_return attributes;
+  }
+  co_return make_error(EIO, "a directory entry refers to a deleted inode");
 }
 
 Task<Result<std::vector<DirectoryEntry>>> MetadataReader::read_directory(InodeId directory, uint64_t cookie,

@@ -28,6 +28,7 @@ class MetadataReader {
 
  private:
   Task<std::optional<token::TokenPin>> pin_for_caching(InodeReference inode, token::TokenKind kind);
+  Task<Result<Attributes>> restore_inode(InodeId directory, proto::DirectoryRecord entry);
   Task<Result<std::optional<std::string>>> get_entry(InodeId id, std::string key);
   Task<Result<proto::ReadEntriesReply>> fetch_entries(InodeReference inode, std::string begin,
                                                       std::string end, size_t max_count,

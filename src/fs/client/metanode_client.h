@@ -40,7 +40,7 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
 }
 
 // Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
-// deleted. Retries until it succeeds.
+// deleted. The metanode salvages an unreadable inode, so only a failover or further damage makes it retry.
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
                         std::vector<proto::WriteRecord> records);
 

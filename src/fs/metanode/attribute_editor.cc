@@ -41,7 +41,8 @@ Task<Status> refuse_change(LockedInode& inode, Status error) {
 Task<Result<Attributes>> AttributeEditor::set_attributes(InodeId id, AttributeChanges changes,
                                                          Credentials caller) {
   if (changes.size > kMaxFileSize) co_return make_error(EFBIG);
-  CO_RETURN_IF_ERROR(co_await commit_attributes(id, changes, std::move(caller)));
+  CO_RETURN_IF_ERROR(
+      co_await owner_.retry_after_salvage([&] { return commit_attributes(id, changes, caller); }));
   if (changes.size) co_await inodes_.invalidate_pages(id, {*changes.size, kInfinity});
   co_return co_await metadata_.get_attributes(id);
 }
@@ -78,6 +79,11 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   const Result<Permissions> permissions =
       authorize_attribute_changes(caller, inode.get_attributes(), changes);
   if (!permissions.ok()) co_return co_await refuse_change(inode, permissions.status());
+  if (changes.size == 0) {
+    inode.record.clear_is_damaged();
+    inode.record.set_content_epoch(context_.membership.get_view().epoch);
+  }
+  if (changes.size) CO_RETURN_IF_ERROR(owner_.check_contents(inode));
   if (*permissions != Permissions{inode.record.mode(), inode.record.user_id(), inode.record.group_id()}) {
     set_permissions(inode.record, *permissions);
     inode.record.set_permission_version(inode.record.permission_version() + 1);

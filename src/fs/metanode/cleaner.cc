@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kFreeDelay = 50ms;
 // An unlinked inode lives at least this long, so that an open whose lookup preceded the unlink succeeds.
 constexpr Duration kDeletionDelay = 500ms;
+constexpr int kMaxCleanupFailureCount = 8;
 constexpr size_t kDrainStepEntryCount = 64;
 constexpr size_t kFreeStepMappingCount = 4096;
 
@@ -58,9 +59,13 @@ Task<> Cleaner::run_job(InodeId id) {
     const uint64_t urgency = urgency_;
     job.is_requested = false;
     const Result<bool> is_finished = co_await clean(id, was_orphan || job.served_urgency != urgency);
-    if (!is_finished.ok())
+    if (!is_finished.ok()) {
       context_.logger.error("inode {}: cleanup failed: {}", id, is_finished.status().ToString());
-    was_orphan = !is_finished.value_or(false);
+      // What cannot be salvaged stays allocated, and is left to fsck.
+      job.is_requested |= ++job.failure_count < kMaxCleanupFailureCount;
+      if (has_error(is_finished, EIO)) (co_await owner_.salvage_inode(id)).IgnoreError();
+    }
+    was_orphan = !is_finished.value_or(true);
     job.is_requested |= was_orphan;
     job.served_urgency = urgency;
     attempt_finished_.notify_all();

@@ -26,6 +26,7 @@ class Cleaner {
   struct Job {
     // The inode was scheduled after the current attempt began.
     bool is_requested = true;
+    int failure_count = 0;
     // The value of urgency_ before the last attempt.
     uint64_t served_urgency = 0;
   };

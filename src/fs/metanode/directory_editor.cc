@@ -154,6 +154,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
       status = make_error(EIO);
       if (lease_status.ok()) status = co_await add_change(attempt);
       if (has_error(status, ClusterError::kConflict)) co_return false;
+      if (lease_status.ok() && has_error(status, EIO)) co_return status;
       advance_request_sequence(sender, request.sequence());
       sender.set_result(attempt.new_id);
       *sender.mutable_moved_directories() = attempt.reply.moved_directories();
@@ -230,6 +231,7 @@ Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry
     set_permissions(record, permissions);
     record.set_link_count(S_ISDIR(record.mode()) ? 2 : 1);
     record.set_access_time(attempt.time);
+    record.set_content_epoch(context_.membership.get_view().epoch);
     record_modification(record, attempt.time, record.symlink_target().size());
   }
   add_entry(directory, attempt.change, request.name(), child, attempt.time);

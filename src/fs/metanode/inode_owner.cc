@@ -69,7 +69,11 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
     CO_RETURN_IF_ERROR(co_await lock_consistent(inode));
     inode.lock.reset();
   }
-  for (auto& [id, inode] : locked) CO_RETURN_IF_ERROR(co_await lock_object(inode));
+  for (auto& [id, inode] : locked) {
+    CO_RETURN_IF_ERROR(co_await lock_object(inode));
+    if (!inode.object->get_lost_keys().empty())
+      co_return make_error(EIO, "the salvage of an inode has failed");
+  }
   if (new_id != 0) {
     Slot& slot = slots_[new_id];
     created.object = slot.object = objects_.open_new(new_id);
@@ -143,17 +147,22 @@ Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   co_return Status();
 }
 
-// Locks the inode, after creating it if it is the root of a new file system, and finishing its truncation.
+// Locks the inode, after salvaging it, creating it if it is the root of a new file system, and finishing its
+// truncation.
 Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
   while (true) {
-    CO_RETURN_IF_ERROR(co_await lock_object(inode));
+    const bool is_header_valid = (co_await lock_object(inode)).ok();
     InodeChange change;
-    if (inode.get_id() == kRootInode && !inode.object->exists()) {
+    if (!is_header_valid || !inode.object->get_lost_keys().empty() ||
+        (inode.object->has_unreadable_page() && inode.object->exists())) {
+      co_await add_salvage(inode, change);
+    } else if (inode.get_id() == kRootInode && !inode.object->exists()) {
       inode.record = make_root_record(context_.runtime.get_wall_time());
       change.update(inode);
     } else if (inode.record.is_truncating()) {
       CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
     } else {
+      if (inode.record.is_salvaged()) start_damage_report(inode.get_id());
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await apply(std::move(change)));

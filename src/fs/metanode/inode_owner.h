@@ -76,7 +76,8 @@ class InodeOwner {
       : context_(context),
         inodes_(inodes),
         objects_(objects),
-        schedule_cleanup_(std::move(schedule_cleanup)) {}
+        schedule_cleanup_(std::move(schedule_cleanup)),
+        tasks_(context.tasks) {}
 
   // Fails with kNotMetanode if this node is not the metanode. Waits for no token. The inode may be deleted.
   Task<Result<LockedInode>> lock(InodeId id);
@@ -97,6 +98,26 @@ class InodeOwner {
   // Applies `change` to `inode` alone, and unlocks it durably.
   Task<Status> commit(InodeChange change, LockedInode& inode);
 
+  // Damage. Each lock first salvages an inode whose object has lost blocks (docs/internals/damage.md).
+
+  // Fails with EIO if the contents of the regular file `inode` are lost, or a lost log may have changed them.
+  Status check_contents(const LockedInode& inode) const;
+  // Salvages the inode now, which also removes its malformed entries.
+  Task<Status> salvage_inode(InodeId id);
+  // Gives a damaged placeholder to an entry of `type` in `directory`, if its inode is lost or has lost its
+  // type.
+  Task<Status> restore_inode(InodeId id, uint32_t type, InodeId directory);
+  // Awaits make_task(), and repeats it if it has failed on an unreadable page. The next lock drops that page.
+  template <typename MakeTask>
+  std::invoke_result_t<MakeTask> retry_after_salvage(MakeTask make_task) {
+    while (true) {
+      const uint64_t unreadable_page_count = objects_.get_unreadable_page_count();
+      auto result = co_await make_task();
+      if (!has_error(result, EIO) || objects_.get_unreadable_page_count() == unreadable_page_count)
+        co_return result;
+    }
+  }
+
   // Checkpoints and forgets the inode, before its metanode token is given up (I9).
   Task<> close(InodeId id);
 
@@ -110,12 +131,17 @@ class InodeOwner {
   Task<Status> open(LockedInode& inode);
   Task<Status> lock_object(LockedInode& inode);
   Task<Status> lock_consistent(LockedInode& inode);
+  Task<> add_salvage(LockedInode& inode, InodeChange& change);
+  void start_damage_report(InodeId id);
 
   NodeContext context_;
   InodeCache& inodes_;
   storage::ObjectStore& objects_;
   std::function<void(InodeId)> schedule_cleanup_;
   std::map<InodeId, Slot> slots_;
+  // The inodes that are being added to ClusterView::damage.
+  std::set<InodeId> reported_ids_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fs

@@ -46,6 +46,8 @@ MetanodeService::MetanodeService(const NodeContext& context, rpc::RpcServer& ser
   service_.add_method(
       this,
       &Self::serve<proto::DirectoryChangeRequest, proto::DirectoryChangeReply, &Self::change_directory>);
+  service_.add_method(
+      this, &Self::serve<proto::RestoreInodeRequest, proto::MetanodeAcknowledgement, &Self::restore_inode>);
 }
 
 template <typename Request, typename Reply,
@@ -54,7 +56,8 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, rpc::CallCont
   const TimePoint start_time = context_.runtime.get_time();
   // A handler is cancelled only together with this object.
   ++request_count_;
-  Result<Reply> reply = co_await (this->*handler)(request, call.caller);
+  Result<Reply> reply =
+      co_await owner_.retry_after_salvage([&] { return (this->*handler)(request, call.caller); });
   const TimePoint answer_time = context_.runtime.get_time();
   if (GYREFS_GUARD(metanode_lease)) co_await context_.membership.wait_for_lease();
   GYREFS_CHECK_INVARIANT(I7, answer_time < context_.membership.get_lease_end());
@@ -65,7 +68,13 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, rpc::CallCont
 
 Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::apply_batch(
     const proto::WriteBatchRequest& request, Incarnation caller) {
-  CO_RETURN_IF_ERROR(co_await write_applier_.apply(caller, request));
+  Status status = co_await write_applier_.apply(caller, request);
+  // The writer repeats a batch until it is applied, so whatever is unreadable has to go.
+  if (has_error(status, EIO)) {
+    CO_RETURN_IF_ERROR(co_await owner_.salvage_inode(request.inode()));
+    status = co_await write_applier_.apply(caller, request);
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return proto::MetanodeAcknowledgement();
 }
 
@@ -81,6 +90,7 @@ Task<Result<proto::AppendGroupReply>> MetanodeService::append_group(const proto:
 
 Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapRequest& request, Incarnation) {
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  CO_RETURN_IF_ERROR(owner_.check_contents(inode));
   Range range{request.begin(), request.end()};
   CO_ASSIGN_OR_RETURN(const auto mappings, co_await read_block_map(inode, range, kMaxMapReplyCount));
   if (mappings.size() == kMaxMapReplyCount) range.end = std::min(range.end, mappings.back().range.end);
@@ -131,6 +141,9 @@ Task<Result<proto::ReadEntriesReply>> MetanodeService::read_entries(const proto:
   CO_ASSIGN_OR_RETURN(
       auto entries, co_await inode.object->scan(request.begin(), request.end(),
                                                 std::min<size_t>(request.max_count(), kMaxEntryReplyCount)));
+  // The absence of a name, or the end of a listing, is no answer if entries may be lost.
+  if (entries.empty() && inode.record.is_damaged() && request.begin() < make_end_key(KeyPrefix::kName))
+    co_return make_error(EIO, fmt::format("directory {} may have lost entries", request.inode()));
   proto::ReadEntriesReply reply;
   reply.set_is_stable(is_stable(inode));
   for (storage::ObjectEntry& entry : entries) {
@@ -149,6 +162,12 @@ Task<Result<proto::DrainFreesReply>> MetanodeService::drain_frees(const proto::D
 Task<Result<proto::DirectoryChangeReply>> MetanodeService::change_directory(
     const proto::DirectoryChangeRequest& request, Incarnation caller) {
   return directory_editor_.execute(caller, request);
+}
+
+Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::restore_inode(
+    const proto::RestoreInodeRequest& request, Incarnation) {
+  CO_RETURN_IF_ERROR(co_await owner_.restore_inode(request.inode(), request.type(), request.directory()));
+  co_return proto::MetanodeAcknowledgement();
 }
 
 bool MetanodeService::is_stable(const LockedInode& inode) const {

@@ -39,6 +39,8 @@ class MetanodeService {
                                                    Incarnation caller);
   Task<Result<proto::DirectoryChangeReply>> change_directory(const proto::DirectoryChangeRequest& request,
                                                              Incarnation caller);
+  Task<Result<proto::MetanodeAcknowledgement>> restore_inode(const proto::RestoreInodeRequest& request,
+                                                             Incarnation caller);
   bool is_stable(const LockedInode& inode) const;
 
   NodeContext context_;

@@ -49,6 +49,7 @@ Task<Result<proto::ReportWritesReply>> SizeResolver::accept_report(const proto::
                                                                    Incarnation caller) {
   if (request.commits_time()) co_await owner_.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_report(request));
+  if (request.has_dirty()) CO_RETURN_IF_ERROR(owner_.check_contents(inode));
   const std::shared_ptr<SizeState> state = inode.get_size_state();
   const SizeVersion stored{inode.record.generation(), inode.record.size()};
   proto::ReportWritesReply reply;
@@ -96,6 +97,7 @@ Task<Result<LockedInode>> SizeResolver::lock_for_report(const proto::ReportWrite
 Task<Result<proto::WatchReply>> SizeResolver::add_watcher(const proto::WatchRequest& request,
                                                           Incarnation caller) {
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  CO_RETURN_IF_ERROR(owner_.check_contents(inode));
   SizeState& state = *inode.get_size_state();
   state.announced = state.get_announced_version(kNoIncarnation);
   uint64_t& sequence = state.watchers[caller];

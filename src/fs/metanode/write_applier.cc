@@ -1,6 +1,7 @@
 #include "fs/metanode/write_applier.h"
 
 #include "base/invariant.h"
+#include "fs/inode_salvage.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
@@ -64,6 +65,8 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     co_return Status();
 
   proto::SenderState& sender = merged.senders[writer];
+  if (update.caller != writer && sender.write_sequence() == 0 && writer < inode.record.sender_loss_limit())
+    sender.set_is_uncertain(true);
   for (const proto::WriteRecord& record : update.request->records()) {
     const bool is_append = record.kind() == proto::WriteRecord::APPEND;
     // The sender may have died before it freed the extents of an append that was refused.
@@ -84,7 +87,10 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     merged.time = std::max(merged.time, record.time());
     merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
     for (const auto& message : record.mappings()) {
-      (is_append ? merged.abandoned : merged.mappings).push_back(Mapping::parse(message));
+      Mapping mapping = Mapping::parse(message);
+      // Applying the record again could undo a later write, and omitting it could show older bytes.
+      if (sender.is_uncertain()) mapping = make_lost_mapping(mapping.range);
+      (is_append ? merged.abandoned : merged.mappings).push_back(std::move(mapping));
       merged.byte_count += kEstimatedEntrySize + message.data().size();
     }
   }

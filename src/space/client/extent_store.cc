@@ -107,6 +107,7 @@ Task<> ExtentStore::release_regions() {
 }
 
 Task<Result<BufferList>> ExtentStore::read(Extent extent) {
+  if (extent.region == kLostRegion) co_return make_error(EIO, "the file range is lost");
   CO_RETURN_IF_ERROR(validate_extent(extent));
   co_return co_await components_->cache.read(extent.region, get_byte_range(extent));
 }
@@ -128,16 +129,12 @@ Task<> ExtentStore::free(std::vector<Extent> extents) {
   }
 }
 
-Task<> ExtentStore::release_regions_of(Incarnation owner, std::string snapshot,
+Task<> ExtentStore::release_regions_of(Incarnation owner, std::optional<std::string> snapshot,
                                        std::vector<Extent> logged_extents) {
   proto::SpaceSnapshot message;
-  if (!message.ParseFromString(snapshot)) {
-    // Leaking the regions is safe. Releasing them would free extents that files refer to.
-    components_->environment.logger.error("malformed space snapshot: the regions of {} stay open", owner);
-    co_return;
-  }
   proto::SpaceReleaseOwnerRequest request;
   request.set_owner(owner);
+  request.set_keeps_all_bytes(!snapshot || !message.ParseFromString(*snapshot));
   if (GYREFS_GUARD(kept_extents)) {
     request.mutable_kept_extents()->Swap(message.mutable_extents());
   }

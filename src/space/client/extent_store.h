@@ -51,8 +51,9 @@ class ExtentStore {
   // Durably frees `extents`, to which no durable metadata refers any more. Idempotent. Never fails.
   Task<> free(std::vector<Extent> extents);
   // Releases the regions of the fenced incarnation `owner`, keeping the extents in `snapshot` (from its
-  // make_snapshot, or empty) and in `logged_extents`. Idempotent.
-  Task<> release_regions_of(Incarnation owner, std::string snapshot, std::vector<Extent> logged_extents);
+  // make_snapshot, or empty) and in `logged_extents`, or all bytes if `snapshot` is lost. Idempotent.
+  Task<> release_regions_of(Incarnation owner, std::optional<std::string> snapshot,
+                            std::vector<Extent> logged_extents);
 
   Task<SpaceUsage> get_usage();
 

@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "base/key_encoding.h"
 #include "block/client/block_client.h"
+#include "cluster/damage_reporting.h"
 
 namespace gyrefs::space {
 
@@ -12,14 +13,27 @@ Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environ
                                                              cluster::Membership& membership,
                                                              storage::ObjectStore& objects) {
   CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  CO_ASSIGN_OR_RETURN(RegionTableContents contents,
-                      co_await load_region_table(membership.get_view().disk_table, *object));
+  const cluster::ClusterView& view = membership.get_view();
+  Result<RegionTableContents> loaded = co_await load_region_table(view.disk_table, *object);
+  if (!loaded.ok() || !object->get_lost_keys().empty()) {
+    environment.logger.error("the region table is damaged, and is rebuilt from its readable entries");
+    const cluster::DamageReport damage{.damaged_objects = {kRegionTableObject}};
+    co_await cluster::update_damage_report(environment.runtime, membership, damage);
+    CO_RETURN_IF_ERROR(co_await salvage_region_table(view.disk_table, objects, *object));
+    loaded = co_await load_region_table(view.disk_table, *object);
+  }
+  CO_ASSIGN_OR_RETURN(RegionTableContents contents, std::move(loaded));
   auto table = std::make_unique<RegionTable>(environment, membership, objects, *object);
-  table->next_region_ = contents.next_region;
+  // Each leader has ids of its own, so none is reused even if the table is lost or outdated.
+  table->next_region_ = std::max(contents.next_region, RegionId{membership.get_incarnation()} << 32);
   for (auto& [id, region] : contents.regions) CO_RETURN_IF_ERROR(table->insert_region(std::move(region)));
   for (const Quarantine& quarantine : contents.quarantines) {
     table->quarantines_.insert(quarantine);
     table->get_disk_space(quarantine.disk).pin(quarantine.sectors);
+  }
+  // Only a table that has lost changes has open regions of a recovered owner.
+  for (const auto& [owner, id] : std::set(table->open_regions_)) {
+    if (view.get_state(owner) == cluster::MemberState::kRecovered) table->close_region(id);
   }
   CO_RETURN_IF_ERROR(co_await table->commit());
   co_return table;
@@ -185,7 +199,11 @@ Task<Status> RegionTable::commit() {
         }
       }
       failure_ = co_await objects_.apply(std::move(transaction));
-      if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
+      if (!failure_.ok()) {
+        environment_.logger.error("region table update failed: {}", failure_.ToString());
+        // The next leader salvages the table.
+        co_await membership_.leave();
+      }
     }
     history_.record_logged(std::move(changes));
   }

@@ -195,7 +195,7 @@ auto ReservationService::handle_release_owner(const proto::SpaceReleaseOwnerRequ
   std::map<RegionId, RangeSet> kept_bytes = group_by_region(request.kept_extents());
   for (const RegionId id : table_.get_regions_of(owner)) {
     environment_.count_event("probe_space_dead_owner_region_released");
-    table_.keep_bytes(id, kept_bytes[id]);
+    if (!request.keeps_all_bytes()) table_.keep_bytes(id, kept_bytes[id]);
     close_region(id);
   }
   table_.remove_quarantines({owner}, {owner + 1});

@@ -103,7 +103,7 @@ class FaultSimulation {
     Register& block = owner.registers[key.index];
     const uint64_t minimum_counter = block.visible_counter;
     const bool is_erased = key.index < owner.completed_erase_end;
-    const auto [version, value] = co_await blocks.read(key);
+    const auto [version, value, loss_count, total_loss_count] = co_await blocks.read(key);
     const std::string name = fmt::format("key {}/{}", key.owner, key.index);
     if (!value) {
       check(minimum_counter == 0 || key.index < owner.issued_erase_end, name + " is missing");

@@ -77,15 +77,15 @@ TEST_F(AppendRelayTest, AppendKeepsItsExtentsIfItFailsAfterTheRelayHasDeliveredI
   simulator_.get_network().partition_one_way(relay_.get_host(), sender_.get_host());
   const auto offset = start_append(sender_, large_data);
   simulator_.run_for(200ms);
+  relay_.set_suspect_inodes({inode_});
   sender_.get_process().pause();
   metanode_.shut_down();
-  const std::string root_block = relay_.exchange_root_block(inode_, "malformed");
   sender_.get_process().resume();
   wait_until([&] { return offset->has_value(); });
   EXPECT_ERROR(EIO, **offset);
   EXPECT_EQ(simulator_.get_counter_total("probe_append_failed_in_doubt"), 1);
   simulator_.get_network().heal_all();
-  relay_.exchange_root_block(inode_, root_block);
+  relay_.set_suspect_inodes({});
   EXPECT_TRUE(relay_.read_file(inode_) == contents_ + large_data);
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/damage_reporting.h"
 #include "fsck/fsck.h"
 
 namespace gyrefs::fs {
@@ -55,6 +56,14 @@ std::string TestNode::exchange_root_block(InodeId inode, const std::string& valu
   const block::VersionedValue previous = process_.run(blocks.read(key));
   process_.run(blocks.write(key, {previous.version.epoch, previous.version.counter + 1}, value));
   return previous.value.value_or("");
+}
+
+void TestNode::set_suspect_inodes(std::set<InodeId> inodes) {
+  const cluster::DamageReport damage{.suspect_epoch = inodes.empty() ? 0 : kInfinity,
+                                     .suspect_inodes = std::move(inodes)};
+  process_.run(cluster::update_damage_report(process_, instance_->get_context().membership, damage,
+                                             cluster::DamageUpdate::kReplace));
+  process_.run([](Runtime& runtime) -> Task<> { co_await runtime.sleep_for(20ms); }(process_));
 }
 
 void TestNode::shut_down() {

@@ -48,6 +48,8 @@ class TestNode {
   FileHandle get_handle(InodeId inode, OpenMode mode = OpenMode::kReadable);
   // Replaces the root block of `inode`, which no node may have open, and returns the previous value.
   std::string exchange_root_block(InodeId inode, const std::string& value);
+  // Replaces the damage report, so that exactly the contents of `inodes` give EIO.
+  void set_suspect_inodes(std::set<InodeId> inodes);
   // Leaves the cluster, and ends the process.
   void shut_down();
 

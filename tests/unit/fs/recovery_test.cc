@@ -241,10 +241,10 @@ TEST_F(RecoveryTest, AppendToAnUnreadableInodeFreesItsExtents) {
   const FileHandle file = writer_.get_handle(inode_);
   metanode_.shut_down();
   simulator_.run_for(5s);
-  const std::string root_block = observer_.exchange_root_block(inode_, "malformed");
+  observer_.set_suspect_inodes({inode_});
   EXPECT_ERROR(EIO,
                writer_.run([&](FileSystem& fs) { return fs.append(file, Buffer::copy_from(large_data_)); }));
-  observer_.exchange_root_block(inode_, root_block);
+  observer_.set_suspect_inodes({});
   // The log is trimmed, so that the recovery at the unmount does not free the extents.
   simulator_.run_for(5s);
   EXPECT_EQ(observer_.read_file(inode_), "");
@@ -257,14 +257,14 @@ TEST_F(RecoveryTest, AppendKeepsItsExtentsIfItFailsAfterAnAttemptThatWasApplied)
   const auto offset =
       writer_.start([&](FileSystem& fs) { return fs.append(file, Buffer::copy_from(large_data_)); });
   simulator_.run_for(100ms);
+  observer_.set_suspect_inodes({inode_});
   writer_.get_process().pause();
   metanode_.shut_down();
-  const std::string root_block = observer_.exchange_root_block(inode_, "malformed");
   writer_.get_process().resume();
   wait_until([&] { return offset->has_value(); });
   EXPECT_ERROR(EIO, **offset);
   EXPECT_EQ(simulator_.get_counter_total("probe_append_failed_in_doubt"), 1);
-  observer_.exchange_root_block(inode_, root_block);
+  observer_.set_suspect_inodes({});
   EXPECT_TRUE(observer_.read_file(inode_) == "first " + large_data_);
 }
 

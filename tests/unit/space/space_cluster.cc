@@ -237,7 +237,7 @@ std::vector<std::string> SpaceCluster::check_data(const RegionTableContents& tab
   block::BlockClient blocks(context.environment, context.membership.get_rpc_client());
   std::vector<std::string> problems;
   for (const auto& [id, region] : table.regions) {
-    std::ranges::copy(get_process(0).run(check_region_data(get_process(0), blocks, region)),
+    std::ranges::copy(get_process(0).run(check_region_data(get_process(0), blocks, region)).problems,
                       std::back_inserter(problems));
   }
   return problems;

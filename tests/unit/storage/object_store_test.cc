@@ -268,7 +268,7 @@ TEST_F(ObjectStoreTest, LostPageFailsReadsAndTransactions) {
 
 TEST_F(ObjectStoreTest, InspectionReportsViolatedTreeInvariants) {
   store_object(12);
-  const ObjectRoot intact_root = simulator.run(read_object_root(store, kId)).value();
+  const ObjectRoot intact_root = simulator.run(read_object_root(store, kId));
   const PageId first_child = intact_root.node.get_child(0);
   const auto inspect_damaged_root = [&](const std::function<void(ObjectRoot&)>& damage) {
     ObjectRoot root = intact_root;
@@ -292,7 +292,7 @@ TEST_F(ObjectStoreTest, InspectionReportsViolatedTreeInvariants) {
 
 TEST_F(ObjectStoreTest, MisplacedPageFailsReadsAndTransactions) {
   store_object(12);
-  ObjectRoot root = simulator.run(read_object_root(store, kId)).value();
+  ObjectRoot root = simulator.run(read_object_root(store, kId));
   root.node.set_child(0, root.node.get_child(1));
   store.get_blocks()[kRootKey].value = serialize_object_root(root);
   Object& object = open_object();

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/range_set.h"
+#include "block/versioned_store.h"
+#include "fs/inode_format.h"
+#include "fsck/fsck.h"
+
+namespace gyrefs::fsck {
+
+using RegionBytes = std::map<RegionId, RangeSet>;
+
+struct CheckedInode {
+  // As a salvage would leave it.
+  proto::Inode record;
+  std::vector<proto::DirectoryRecord> entries;
+  std::set<RegionId> regions;
+  // The file ranges that cannot be read.
+  RangeSet lost_ranges;
+  // The first directory entry that leads to it, if it is reachable.
+  InodeId directory = 0;
+  std::string name;
+};
+
+struct EntryReference {
+  InodeId directory = 0;
+  proto::DirectoryRecord entry;
+};
+
+// The file ranges whose extents have to be replaced.
+struct DamagedExtents {
+  RangeSet unreadable_ranges;
+  // Readable, but in rows that cannot be repaired.
+  RangeSet unprotected_ranges;
+};
+
+// The result of one check: the report, and for each problem what a repair has to change.
+struct Findings {
+  void add_problem(InodeId id, std::string_view problem);
+  // Returns the path from the root, or from an unreachable inode, with control characters escaped.
+  std::string get_path(InodeId id) const;
+  std::string get_path(const EntryReference& reference) const;
+
+  FsckReport report;
+  std::map<InodeId, CheckedInode> inodes;
+
+  // Objects.
+  std::set<InodeId> inconsistent_inodes;
+  bool is_region_table_damaged = false;
+  std::map<std::pair<block::KeySpace, uint64_t>, RangeSet> leaked_blocks;
+
+  // Directory entries.
+  std::vector<EntryReference> dangling_entries;
+  std::vector<EntryReference> duplicate_entries;
+  std::vector<EntryReference> mistyped_entries;
+  std::vector<InodeId> unreachable_inodes;
+
+  // Attributes: the right link count of each inode that has a wrong count or parent, or a salvage mark.
+  std::map<InodeId, uint32_t> link_counts;
+  std::set<InodeId> unfinished_inodes;
+
+  // Space.
+  RegionBytes leaked_bytes;
+  std::map<InodeId, DamagedExtents> damaged_extents;
+  std::set<RegionId> regions_with_invalid_sectors;
+};
+
+}  // namespace gyrefs::fsck

@@ -1,0 +1,291 @@
+#include "fsck/repairer.h"
+
+#include <sys/stat.h>
+
+#include "cluster/damage_reporting.h"
+#include "fs/inode_salvage.h"
+#include "fs/metanode/block_map.h"
+#include "fs/metanode/directory.h"
+#include "fsck/checker.h"
+#include "proto/cluster.pb.h"
+#include "space/space_client.h"
+
+namespace gyrefs::fsck {
+namespace {
+
+// A pass repairs one of five stages, and may cause problems of the later ones.
+constexpr int kMaxPassCount = 16;
+constexpr uint64_t kMaxCopySize = 1 * kMiB;
+
+// Repairs the findings of one check. It changes inodes as their metanode, through the node's log.
+class Repairer {
+ public:
+  Repairer(fs::NodeInstance& node, const RepairLog& log, const Findings& findings)
+      : node_(node), context_(node.get_context()), owner_(node.get_owner()), log_(log), findings_(findings) {}
+
+  // Repairs the first stage that has a problem, because each stage relies on the earlier ones: space is freed
+  // only once every block map is readable. Returns false if there is none.
+  Task<Result<bool>> repair_first_stage() {
+    for (const auto stage :
+         {&Repairer::repair_objects, &Repairer::repair_entries, &Repairer::repair_attributes,
+          &Repairer::finish_cleanups, &Repairer::repair_space}) {
+      CO_RETURN_IF_ERROR(co_await (this->*stage)());
+      if (has_changes_) break;
+    }
+    co_return has_changes_;
+  }
+
+ private:
+  template <typename... Arguments>
+  void log_step(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    has_changes_ = true;
+    log_(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  Task<Status> repair_objects() {
+    for (const auto& [owner, indexes] : findings_.leaked_blocks) {
+      const auto [space, id] = owner;
+      log_step("Deleting {} unreferenced blocks of {} {}", indexes.get_total_length(),
+               space == block::KeySpace::kObject ? "object" : "a log of incarnation", id);
+      co_await context_.blocks.erase(space, id, indexes.get_ranges());
+    }
+    for (const InodeId id : findings_.inconsistent_inodes) {
+      log_step("Rebuilding {} from its readable entries", findings_.get_path(id));
+      CO_RETURN_IF_ERROR(co_await owner_.salvage_inode(id));
+    }
+    if (findings_.is_region_table_damaged) {
+      log_step("Restarting the leader, which rebuilds the region table from its readable entries");
+      const cluster::ClusterView& view = context_.membership.get_view();
+      proto::ExpelMemberRequest request;
+      request.set_incarnation(view.leader);
+      (co_await context_.membership.call_member<proto::ExpelMemberReply>(view.leader, request)).IgnoreError();
+    }
+    co_return Status();
+  }
+
+  Task<Status> repair_entries() {
+    for (const EntryReference& reference : findings_.dangling_entries) {
+      log_step("Removing {}, whose inode {} is lost", findings_.get_path(reference), reference.entry.inode());
+      CO_RETURN_IF_ERROR(co_await remove_entry(reference));
+    }
+    for (const EntryReference& reference : findings_.duplicate_entries) {
+      log_step("Removing {}, a second name of the directory {}", findings_.get_path(reference),
+               findings_.get_path(reference.entry.inode()));
+      CO_RETURN_IF_ERROR(co_await remove_entry(reference));
+    }
+    for (const EntryReference& reference : findings_.mistyped_entries) {
+      log_step("Correcting the type of {}", findings_.get_path(reference));
+      CO_RETURN_IF_ERROR(co_await correct_type(reference));
+    }
+    if (has_changes_ || findings_.unreachable_inodes.empty()) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto directory, co_await create_lost_and_found());
+    for (const InodeId id : findings_.unreachable_inodes)
+      CO_RETURN_IF_ERROR(co_await link_inode(directory, id));
+    co_return Status();
+  }
+
+  Task<Status> remove_entry(const EntryReference& reference) {
+    CO_ASSIGN_OR_RETURN(fs::LockedInode directory, co_await owner_.take_over_live(reference.directory));
+    fs::InodeChange change;
+    // The next stage corrects the link count, which must not reach 0 meanwhile.
+    const uint32_t link_count = directory.record.link_count();
+    fs::remove_entry(directory, change, reference.entry.name(), reference.entry,
+                     context_.runtime.get_wall_time());
+    directory.record.set_link_count(link_count);
+    co_return co_await owner_.apply(std::move(change));
+  }
+
+  Task<Status> correct_type(const EntryReference& reference) {
+    const proto::DirectoryRecord& entry = reference.entry;
+    CO_RETURN_IF_ERROR(co_await owner_.restore_inode(entry.inode(), entry.type(), reference.directory));
+    const std::set<InodeId> ids{reference.directory, entry.inode()};
+    CO_ASSIGN_OR_RETURN(fs::LockedInodes locked, co_await owner_.take_over(ids));
+    fs::InodeChange change;
+    fs::add_entry(locked.at(reference.directory), change, entry.name(), locked.at(entry.inode()),
+                  context_.runtime.get_wall_time(), entry.cookie());
+    co_return co_await owner_.apply(std::move(change));
+  }
+
+  // Returns the path and the inode. Only root may read the directory, because the permissions of the lost
+  // ancestors are unknown.
+  Task<Result<std::pair<std::string, InodeId>>> create_lost_and_found() {
+    for (int suffix = 0;; ++suffix) {
+      const std::string name = suffix == 0 ? "lost+found" : fmt::format("lost+found.{}", suffix);
+      Result<fs::Attributes> directory = co_await node_.lookup(kRootInode, name);
+      if (has_error(directory, ENOENT)) {
+        log_step("Creating /{}", name);
+        const fs::NewInode properties{.mode = S_IFDIR | S_IRWXU};
+        directory = co_await node_.create(kRootInode, name, properties, fs::Credentials());
+      }
+      if (!directory.ok()) co_return directory.status();
+      if (S_ISDIR(directory->mode) && directory->user_id == 0)
+        co_return std::pair("/" + name, directory->inode);
+    }
+  }
+
+  Task<Status> link_inode(const std::pair<std::string, InodeId>& lost_and_found, InodeId id) {
+    const std::set<InodeId> ids{lost_and_found.second, id};
+    CO_ASSIGN_OR_RETURN(fs::LockedInodes locked, co_await owner_.take_over(ids));
+    fs::LockedInode& directory = locked.at(lost_and_found.second);
+    for (std::string name = fmt::format("#{}", id);; name += '+') {
+      CO_ASSIGN_OR_RETURN(const fs::OptionalEntry entry, co_await fs::find_entry(directory, name));
+      if (entry) continue;
+      log_step("Linking the unreachable inode {} as {}/{}", id, lost_and_found.first, name);
+      fs::InodeChange change;
+      fs::add_entry(directory, change, name, locked.at(id), context_.runtime.get_wall_time());
+      co_return co_await owner_.apply(std::move(change));
+    }
+  }
+
+  Task<Status> repair_attributes() {
+    for (const auto& [id, link_count] : findings_.link_counts) {
+      CO_ASSIGN_OR_RETURN(fs::LockedInode inode, co_await owner_.take_over_live(id));
+      proto::Inode& record = inode.record;
+      const std::string path = findings_.get_path(id);
+      if (record.link_count() != link_count) log_step("Setting the link count of {} to {}", path, link_count);
+      record.set_link_count(link_count);
+      if (record.is_salvaged()) {
+        log_step("Accepting {} as it is: it may have lost {}extended attributes", path,
+                 S_ISDIR(record.mode()) ? "entries and " : "");
+      }
+      record.clear_is_salvaged();
+      if (S_ISDIR(record.mode())) {
+        const InodeId parent = id == kRootInode ? id : findings_.inodes.at(id).directory;
+        if (record.parent() != parent) log_step("Correcting the parent of {}", path);
+        record.set_parent(parent);
+        record.clear_is_damaged();
+      }
+      fs::InodeChange change;
+      change.update(inode);
+      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+    }
+    co_return Status();
+  }
+
+  Task<Status> finish_cleanups() {
+    for (const InodeId id : findings_.unfinished_inodes) {
+      const proto::Inode& record = findings_.inodes.at(id).record;
+      if (record.link_count() == 0 || record.is_deleted()) {
+        log_step("Deleting the unlinked inode {}, of {} bytes", id, record.size());
+      } else {
+        log_step("Freeing the overwritten or truncated extents of {}", findings_.get_path(id));
+      }
+    }
+    co_await node_.get_cleaner().adopt(findings_.unfinished_inodes);
+    co_return Status();
+  }
+
+  Task<Status> repair_space() {
+    for (const auto& [region, bytes] : findings_.leaked_bytes) {
+      log_step("Freeing {} bytes of region {}, to which no file refers", bytes.get_total_length(), region);
+      std::vector<space::Extent> extents;
+      for (const Range& range : bytes.get_ranges())
+        extents.push_back({region, range.begin, range.get_length()});
+      co_await context_.extents.free(std::move(extents));
+    }
+    for (const auto& [id, damage] : findings_.damaged_extents) {
+      for (const Range& range : damage.unreadable_ranges.get_ranges())
+        CO_RETURN_IF_ERROR(co_await mark_range_lost(id, range));
+    }
+    if (has_changes_) co_return Status();
+    for (const auto& [id, damage] : findings_.damaged_extents) {
+      for (const Range& range : damage.unprotected_ranges.get_ranges()) {
+        CO_RETURN_IF_ERROR(co_await (findings_.inodes.at(id).record.is_damaged() ? mark_range_lost(id, range)
+                                                                                 : copy_range(id, range)));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> mark_range_lost(InodeId id, Range range) {
+    log_step("Marking bytes [{}, {}) of {} as lost", range.begin, range.end, findings_.get_path(id));
+    constexpr size_t kMaxMappingCount = 2048;
+    while (!range.is_empty()) {
+      CO_ASSIGN_OR_RETURN(fs::LockedInode inode, co_await owner_.take_over_live(id));
+      CO_ASSIGN_OR_RETURN(const auto mappings, co_await fs::read_block_map(inode, range, kMaxMappingCount));
+      const Range step = mappings.empty() ? range : range.intersect({0, mappings.back().range.end});
+      fs::InodeChange change;
+      const std::vector<fs::Mapping> lost{fs::make_lost_mapping(step)};
+      CO_RETURN_IF_ERROR(co_await fs::overwrite_block_map(inode, change, lost));
+      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+      range.begin = step.end;
+    }
+    co_return Status();
+  }
+
+  // Overwrites `range` with its own contents, which frees the rows that held them.
+  Task<Status> copy_range(InodeId id, Range range) {
+    log_step("Copying bytes [{}, {}) of {} out of rows that cannot be repaired", range.begin, range.end,
+             findings_.get_path(id));
+    CO_ASSIGN_OR_RETURN(const fs::FileHandle file, co_await node_.open(id, fs::OpenMode::kUnreadable));
+    for (; !range.is_empty(); range.begin += kMaxCopySize) {
+      CO_ASSIGN_OR_RETURN(const BufferList data,
+                          co_await node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
+      CO_RETURN_IF_ERROR(
+          co_await node_.write(file, range.begin, concatenate_buffers(data), fs::WriteMode::kOverwrite));
+    }
+    co_return co_await node_.close(file);
+  }
+
+  fs::NodeInstance& node_;
+  const fs::NodeContext& context_;
+  fs::InodeOwner& owner_;
+  const RepairLog& log_;
+  const Findings& findings_;
+  bool has_changes_ = false;
+};
+
+// Ends the refusal of reads of the suspect inodes. The report stays non-empty until the repair has finished.
+Task<> accept_lost_changes(const fs::NodeContext& context, const RepairLog& log, const FsckReport& report) {
+  if (context.membership.get_view().damage.are_all_inodes_suspect)
+    log("Accepting that any file may lack the last changes of a node whose log is lost");
+  for (const DamagedFile& file : report.damaged_files) {
+    if (file.kind == DamagedFile::Kind::kSuspect)
+      log(fmt::format("Accepting that {} may lack the last changes of a node whose log is lost", file.path));
+  }
+  const cluster::DamageReport unfinished{.needs_repair = true};
+  co_await cluster::update_damage_report(context.runtime, context.membership, unfinished,
+                                         cluster::DamageUpdate::kReplace);
+}
+
+// Has the leader rebuild the invalid sectors that redundancy covers.
+Task<> scrub_regions(const fs::NodeContext& context, const RepairLog& log,
+                     const std::set<RegionId>& regions) {
+  space::SpaceClient leader(context, context.membership);
+  for (const RegionId region : regions) {
+    log(fmt::format("Rebuilding the invalid sectors of region {}", region));
+    proto::SpaceScrubRequest request;
+    request.set_next_region(region);
+    request.set_last_region(region);
+    co_await leader.call<proto::SpaceScrubReply>(request);
+  }
+}
+
+}  // namespace
+
+Task<Result<FsckReport>> run_repair(fs::NodeInstance& node, const RepairLog& log) {
+  const fs::NodeContext& context = node.get_context();
+  const cluster::DamageReport& damage = context.membership.get_view().damage;
+  std::set<RegionId> verified_regions;
+  bool has_scrubbed = false;
+  for (int pass = 0;; ++pass) {
+    CO_ASSIGN_OR_RETURN(Findings findings, co_await run_check(context, verified_regions));
+    if (findings.report.problems.empty() || pass == kMaxPassCount) co_return std::move(findings.report);
+    if (pass == 0 || damage.suspect_epoch != 0) co_await accept_lost_changes(context, log, findings.report);
+    CO_ASSIGN_OR_RETURN(const bool has_changes, co_await Repairer(node, log, findings).repair_first_stage());
+    if (has_changes) {
+      co_await node.store_all_changes();
+    } else if (!findings.regions_with_invalid_sectors.empty()) {
+      // What a scrub leaves is on disks that are down.
+      if (std::exchange(has_scrubbed, true)) co_return std::move(findings.report);
+      co_await scrub_regions(context, log, findings.regions_with_invalid_sectors);
+    } else if (!damage.is_empty()) {
+      co_await cluster::update_damage_report(context.runtime, context.membership, cluster::DamageReport(),
+                                             cluster::DamageUpdate::kReplace);
+    } else {
+      co_return std::move(findings.report);
+    }
+  }
+}
+
+}  // namespace gyrefs::fsck

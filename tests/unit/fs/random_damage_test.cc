@@ -1,0 +1,381 @@
+// Damages a random file system beyond the fault tolerance, and then uses, repairs and empties it.
+#include <sys/stat.h>
+
+#include "file_system_fixture.h"
+#include "fsck/fsck.h"
+#include "simulator/seeds.h"
+
+namespace gyrefs::fs {
+namespace {
+
+class RandomDamageTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  struct FileModel {
+    InodeId directory = 0;
+    std::string name;
+    bool is_directory = false;
+    // The contents after each change.
+    std::vector<std::string> versions{""};
+  };
+
+  enum class DamageKind : uint8_t { kBlocks, kLogs, kDataSectors, kWipedDisks, kCorruptDisks };
+
+  static constexpr uint64_t kDiskSize = 32 * kMiB;
+
+  RandomDamageTest() {
+    Config& config = simulator_.get_config();
+    config.fault_tolerance = 1 + simulator_.get_random_below(2);
+    config.page_size = uint64_t{128} << simulator_.get_random_below(4);
+    config.log_size = 64 * kKiB;
+    if (simulator_.get_random_bool(0.5)) config.flush_interval = 1h;
+    cluster_.emplace(simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(4), kDiskSize,
+                     2);
+  }
+
+  ~RandomDamageTest() override {
+    for (const auto& process : simulator_.get_processes()) {
+      if (!process->is_crashed()) process->crash();
+    }
+  }
+
+  TestNode& mount_node() { return nodes_.emplace_back(add_process("node")); }
+
+  SimulatedProcess& add_process(const std::string& role) {
+    return simulator_.add_process(fmt::format("{}-{}", role, simulator_.get_processes().size()));
+  }
+
+  std::string make_random_data(size_t size) {
+    std::string data(size, '\0');
+    for (char& byte : data) byte = static_cast<char>(1 + simulator_.get_random_below(255));
+    return data;
+  }
+
+  InodeId choose_inode(bool is_directory) {
+    std::vector<InodeId> ids;
+    for (const auto& [id, file] : files_) {
+      if (file.is_directory == is_directory) ids.push_back(id);
+    }
+    return ids.at(simulator_.get_random_below(ids.size()));
+  }
+
+  void create_inode(TestNode& node, bool is_directory) {
+    const FileModel file{choose_inode(true), fmt::format("name-{}", files_.size()), is_directory};
+    const NewInode properties{.mode = is_directory ? S_IFDIR | 0755U : S_IFREG | 0644U};
+    files_[node.run([=](FileSystem& fs) { return fs.create(file.directory, file.name, properties); })
+               ->inode] = file;
+  }
+
+  void change_random_file(TestNode& node) {
+    const InodeId id = choose_inode(false);
+    std::string contents = files_.at(id).versions.back();
+    if (simulator_.get_random_bool(0.05)) {
+      contents.resize(simulator_.get_random_below(contents.size() + 1));
+      ASSERT_OK(truncate_file(node, id, contents.size()));
+    } else {
+      const size_t offset = simulator_.get_random_below(contents.size() + 100);
+      const std::string data =
+          make_random_data(1 + simulator_.get_random_below(simulator_.get_random_bool(0.25) ? 40'000 : 100));
+      node.write(id, offset, data);
+      contents.resize(std::max(contents.size(), offset + data.size()));
+      contents.replace(offset, data.size(), data);
+    }
+    files_.at(id).versions.push_back(std::move(contents));
+  }
+
+  static Status truncate_file(TestNode& node, InodeId id, uint64_t size) {
+    return node.run([=](FileSystem& fs) { return fs.set_attributes(id, {.size = size}); }).status();
+  }
+
+  void run_workload(size_t operation_count) {
+    const std::array writers{&mount_node(), &mount_node()};
+    create_inode(*writers[0], false);
+    for (size_t index = 0; index < operation_count; ++index) {
+      TestNode& node = *writers.at(simulator_.get_random_below(2));
+      simulator_.get_random_bool(0.15) ? create_inode(node, simulator_.get_random_bool(0.3))
+                                       : change_random_file(node);
+    }
+  }
+
+  void unmount_nodes() {
+    for (TestNode& node : nodes_) node.shut_down();
+    simulator_.run_for(5s);
+  }
+
+  static void restart_processes(const std::vector<SimulatedProcess*>& processes) {
+    for (SimulatedProcess* process : processes) {
+      if (!process->is_crashed()) process->crash();
+      process->restart();
+    }
+  }
+
+  // Replaces some blocks of `space` by malformed ones, or deletes them, on every replica.
+  void damage_blocks(TestNode& editor, block::KeySpace space) {
+    block::VersionedStore& store = editor.get_instance().get_context().blocks;
+    SimulatedProcess& process = editor.get_process();
+    const double probability = 0.3 / static_cast<double>(1 + simulator_.get_random_below(10));
+    for (const block::BlockKey& key : process.run(store.list_keys(space))) {
+      const bool is_object = space == block::KeySpace::kObject;
+      if (!simulator_.get_random_bool(probability) || (!is_object && key.owner == editor.get_incarnation()))
+        continue;
+      const block::VersionedValue stored = process.run(store.read(key));
+      if (!stored.value) continue;
+      if (is_object && key.index != 0 && simulator_.get_random_bool(0.5)) {
+        process.run(store.erase(space, key.owner, {{key.index, key.index + 1}}));
+      } else {
+        process.run(store.write(key, {stored.version.epoch, stored.version.counter + 1}, "\xff"));
+      }
+      if (is_object) damaged_ids_.insert(key.owner);
+    }
+  }
+
+  void corrupt_sectors(SimulatedDisk& disk, Range offsets, double probability) {
+    for (const auto& [sector, bytes] : disk.take_snapshot()) {
+      if (offsets.contains(Range{sector * kSectorSize, sector * kSectorSize + 1}) &&
+          simulator_.get_random_bool(probability))
+        disk.corrupt_sector(sector);
+    }
+  }
+
+  void damage_disks() {
+    for (SimulatedProcess* process : cluster_->managers) process->crash();
+    for (SimulatedProcess* process : cluster_->block_servers) process->crash();
+    const std::vector<SimulatedDisk*>& disks = cluster_->disks;
+    const size_t tolerance = simulator_.get_config().fault_tolerance;
+    const size_t count = tolerance + 1 + simulator_.get_random_below(disks.size() - tolerance);
+    const size_t first = simulator_.get_random_below(disks.size());
+    const double probability = 0.5 / static_cast<double>(1 + simulator_.get_random_below(20));
+    constexpr uint64_t kDataOffset = kDiskSize / 8;
+    for (size_t index = first; index < first + count; ++index) {
+      SimulatedDisk& disk = *disks[index % disks.size()];
+      if (kind_ == DamageKind::kWipedDisks) disk.wipe();
+      if (kind_ == DamageKind::kDataSectors) corrupt_sectors(disk, {kDataOffset, kDiskSize}, 0.5);
+      if (kind_ == DamageKind::kCorruptDisks)
+        corrupt_sectors(disk, {4 * kSectorSize, kDiskSize}, probability);
+    }
+    restart_processes(cluster_->block_servers);
+    restart_processes(cluster_->managers);
+  }
+
+  void inject_damage() {
+    if (simulator_.get_random_bool(0.5) && kind_ != DamageKind::kLogs) unmount_nodes();
+    // Every replica receives the last writes, so a replica that survives is not outdated.
+    simulator_.run_for(50ms);
+    for (TestNode& node : nodes_) {
+      if (!node.get_process().is_crashed()) node.get_process().crash();
+    }
+    if (kind_ != DamageKind::kBlocks && kind_ != DamageKind::kLogs) return damage_disks();
+    if (kind_ == DamageKind::kBlocks) {
+      damage_blocks(*editor_, block::KeySpace::kObject);
+    } else {
+      damage_blocks(*editor_, block::KeySpace::kWriteLog);
+      damage_blocks(*editor_, block::KeySpace::kMetadataLog);
+    }
+    if (simulator_.get_random_bool(0.5) || damaged_ids_.contains(kRegionTableObject))
+      restart_processes(cluster_->managers);
+  }
+
+  // Returns nullopt if the process is killed after `time_limit`.
+  std::optional<Result<fsck::FsckReport>> run_fsck(bool repairs, Duration time_limit = 1h) {
+    SimulatedProcess& process = add_process("fsck");
+    std::optional<Result<fsck::FsckReport>> report;
+    const fsck::RepairLog log = [&](const std::string& line) {
+      process.get_environment().logger.info("{}", line);
+      may_be_outdated_ |= line.starts_with("Merging") || line.starts_with("Accepting that");
+    };
+    process.start([&](Environment environment) -> Task<> {
+      const auto server = create_server(process);
+      report = co_await (repairs ? fsck::repair_file_system(environment, *server, log)
+                                 : fsck::check_file_system(environment, *server));
+    });
+    simulator_.run_until([&] { return report.has_value(); }, time_limit);
+    process.crash();
+    return report;
+  }
+
+  fsck::FsckReport expect_clean_fsck(bool repairs) {
+    const Result<fsck::FsckReport> report = run_fsck(repairs).value();
+    EXPECT_OK(report);
+    EXPECT_THAT(report.value().problems, testing::IsEmpty());
+    return report.value();
+  }
+
+  static Result<std::string> read_range(TestNode& node, InodeId id, Range range) {
+    return node.run([=](FileSystem& fs) -> Task<Result<std::string>> {
+      CO_ASSIGN_OR_RETURN(const FileHandle file, co_await fs.open(id));
+      const Result<BufferList> data = co_await fs.read(file, range.begin, range.get_length());
+      CO_RETURN_IF_ERROR(co_await fs.close(file));
+      if (!data.ok()) co_return data.status();
+      co_return std::string(concatenate_buffers(*data).get_view());
+    });
+  }
+
+  // Returns false if the read has failed, which it may only with EIO.
+  bool check_read(TestNode& node, InodeId id, Range range) {
+    const TimePoint start_time = node.get_process().get_time();
+    const Result<std::string> data = read_range(node, id, range);
+    EXPECT_LT(node.get_process().get_time() - start_time, simulator_.get_config().operation_timeout);
+    if (!data.ok()) {
+      EXPECT_EQ(get_error_number(data.status()), EIO) << data.status();
+      return false;
+    }
+    const std::vector<std::string>& versions = files_.at(id).versions;
+    const std::string& expected = versions.back();
+    if (*data == expected.substr(std::min<size_t>(range.begin, expected.size()), range.get_length()))
+      return true;
+    EXPECT_TRUE(may_be_outdated_) << "inode " << id << " has wrong bytes from offset " << range.begin;
+    for (size_t index = 0; index < data->size(); ++index) {
+      const auto has_byte = [&](const std::string& version) {
+        return range.begin + index < version.size() && version[range.begin + index] == (*data)[index];
+      };
+      if ((*data)[index] == '\0' || std::ranges::any_of(versions, has_byte)) continue;
+      ADD_FAILURE() << "inode " << id << " has never had the byte at offset " << range.begin + index;
+      break;
+    }
+    return true;
+  }
+
+  // Adds the path of each regular file that can be looked up below `directory`.
+  void list_files(TestNode& node, InodeId directory, const std::string& path,
+                  std::map<std::string, InodeId>& paths) {
+    const auto entries =
+        node.run([=](FileSystem& fs) { return fs.read_directory(directory, kParentCookie, 1000); });
+    if (!entries.ok()) {
+      EXPECT_ERROR(EIO, entries);
+      return;
+    }
+    for (const DirectoryEntry& entry : *entries) {
+      const auto attributes = node.run([=](FileSystem& fs) { return fs.lookup(directory, entry.name); });
+      if (!attributes.ok()) {
+        EXPECT_ERROR(EIO, attributes);
+      } else if (S_ISDIR(attributes->mode)) {
+        list_files(node, entry.inode, path + "/" + entry.name, paths);
+      } else {
+        paths[path + "/" + entry.name] = entry.inode;
+      }
+    }
+  }
+
+  // Returns the paths of the files, and sets `readable_ids_`.
+  std::map<std::string, InodeId> check_files(TestNode& node) {
+    std::map<std::string, InodeId> paths;
+    list_files(node, kRootInode, "", paths);
+    readable_ids_.clear();
+    for (const auto& [path, id] : paths) {
+      if (!files_.contains(id)) continue;
+      const uint64_t size = files_.at(id).versions.back().size();
+      if (check_read(node, id, {0, size + 1})) {
+        readable_ids_.insert(id);
+        continue;
+      }
+      for (int count = 0; count < 8; ++count) {
+        const uint64_t offset = simulator_.get_random_below(size + 1);
+        check_read(node, id, {offset, offset + 1 + simulator_.get_random_below(300)});
+      }
+    }
+    return paths;
+  }
+
+  // A repair makes a file reachable even if one of its ancestors is damaged.
+  void expect_undamaged_files_readable(bool is_repaired) {
+    if (kind_ != DamageKind::kBlocks || damaged_ids_.contains(kRegionTableObject)) return;
+    for (const auto& [id, file] : files_) {
+      bool is_damaged = damaged_ids_.contains(id);
+      for (InodeId ancestor = file.directory; ancestor != 0 && !is_repaired;
+           ancestor = files_.at(ancestor).directory)
+        is_damaged |= damaged_ids_.contains(ancestor);
+      EXPECT_TRUE(file.is_directory || is_damaged || readable_ids_.contains(id)) << "inode " << id;
+    }
+  }
+
+  void expect_new_file_works(TestNode& node) {
+    const std::string name = fmt::format("new-{}", files_.size());
+    const InodeId id = node.create_file(name);
+    ASSERT_FALSE(files_.contains(id));
+    files_[id] = {kRootInode, name, false, {"", make_random_data(50'000)}};
+    node.write(id, 0, files_[id].versions.back());
+    EXPECT_TRUE(check_read(node, id, {0, 50'000}));
+  }
+
+  // The report lists exactly the bytes that give EIO, and writing them makes the file readable.
+  void check_damaged_file(TestNode& node, InodeId id, const fsck::DamagedFile& file) {
+    if (file.kind == fsck::DamagedFile::Kind::kLostContents) {
+      EXPECT_ERROR(EIO, read_range(node, id, {0, 1}));
+      ASSERT_OK(truncate_file(node, id, 0));
+    }
+    for (const Range& range : file.ranges) {
+      EXPECT_ERROR(EIO, read_range(node, id, {range.begin, range.begin + 1}));
+      EXPECT_ERROR(EIO, read_range(node, id, {range.end - 1, range.end}));
+      node.write(id, range.begin, make_random_data(range.get_length()));
+    }
+    EXPECT_OK(read_range(node, id, {0, kMiB}));
+  }
+
+  void remove_tree(TestNode& node, InodeId directory) {
+    const auto entries =
+        node.run([=](FileSystem& fs) { return fs.read_directory(directory, kParentCookie, 1000); });
+    for (const DirectoryEntry& entry : entries.value()) {
+      if (S_ISDIR(entry.type)) remove_tree(node, entry.inode);
+      ASSERT_OK(node.run([=](FileSystem& fs) {
+        return S_ISDIR(entry.type) ? fs.remove_directory(directory, entry.name)
+                                   : fs.unlink(directory, entry.name);
+      }));
+    }
+  }
+
+  Simulator simulator_{GetParam()};
+  const DamageKind kind_ = static_cast<DamageKind>(GetParam() % 5);
+  std::optional<SimulatedCluster> cluster_;
+  std::deque<TestNode> nodes_;
+  std::optional<TestNode> editor_;
+  std::map<InodeId, FileModel> files_{{kRootInode, {.is_directory = true}}};
+  std::set<ObjectId> damaged_ids_;
+  std::set<InodeId> readable_ids_;
+  // A repair has said that files may lack changes.
+  bool may_be_outdated_ = false;
+};
+
+TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
+  run_workload(150);
+  unmount_nodes();
+  run_workload(simulator_.get_random_below(60));
+  if (kind_ == DamageKind::kBlocks || kind_ == DamageKind::kLogs) editor_.emplace(add_process("editor"));
+  inject_damage();
+  simulator_.run_for(1min);
+  if (editor_) editor_->shut_down();
+
+  // Only a replica set without a complete replica keeps the cluster from mounting.
+  const Result<fsck::FsckReport> first_report = run_fsck(false).value();
+  if (first_report.ok()) {
+    TestNode& node = mount_node();
+    check_files(node);
+    expect_undamaged_files_readable(false);
+    expect_new_file_works(node);
+    unmount_nodes();
+  } else {
+    EXPECT_ERROR(EUCLEAN, first_report);
+    ASSERT_EQ(kind_, DamageKind::kCorruptDisks);
+  }
+
+  if (simulator_.get_random_bool(0.5)) run_fsck(true, simulator_.get_random_duration(0ms, 300ms));
+  const fsck::FsckReport report = expect_clean_fsck(true);
+  TestNode& node = mount_node();
+  const std::map<std::string, InodeId> paths = check_files(node);
+  expect_undamaged_files_readable(true);
+  for (const fsck::DamagedFile& file : report.damaged_files) {
+    EXPECT_FALSE(readable_ids_.contains(paths.at(file.path)) && !may_be_outdated_) << file.path;
+    check_damaged_file(node, paths.at(file.path), file);
+  }
+  for (const auto& [path, id] : paths) EXPECT_OK(read_range(node, id, {0, kMiB})) << path;
+  expect_new_file_works(node);
+  remove_tree(node, kRootInode);
+  unmount_nodes();
+  const fsck::FsckReport last_report = expect_clean_fsck(false);
+  EXPECT_EQ(last_report.inode_count, 1);
+  EXPECT_EQ(last_report.region_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::ValuesIn(list_seeds(1, 50)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace gyrefs::fs
