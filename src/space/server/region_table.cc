@@ -19,19 +19,29 @@ TablePrefix get_index_prefix(RegionIndex index) {
 
 Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environment,
                                                              cluster::Membership& membership,
-                                                             storage::ObjectStore& objects) {
-  CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  CO_ASSIGN_OR_RETURN(proto::SpaceTableHeader header, object->exists()
-                                                          ? parse_table_header(object->get_header())
-                                                          : make_empty_table_header());
-  auto table = std::make_unique<RegionTable>(environment, membership, objects, *object, std::move(header));
-  if (!object->exists()) table->object_.mark_changed();
+                                                             storage::ObjectStore& objects,
+                                                             storage::Object& object) {
+  CO_ASSIGN_OR_RETURN(proto::SpaceTableHeader header,
+                      object.exists() ? parse_table_header(object.get_header()) : make_empty_table_header());
+  if (!object.exists()) header.set_table_id(environment.runtime.get_random_number());
+  // Each leader has region ids and shard versions of its own, so none is reused even if the table is
+  // outdated.
+  const uint64_t first_number = uint64_t{membership.get_incarnation()} << 32;
+  header.set_next_region(std::max(header.next_region(), first_number));
+  header.set_move_count(std::max(header.move_count(), first_number));
+  auto table = std::make_unique<RegionTable>(environment, membership, objects, object, std::move(header));
+  table->object_.mark_changed();
   CO_RETURN_IF_ERROR(co_await table->object_.visit_entries(
       make_table_key(TablePrefix::kDiskCounter),
       std::bind_front(&RegionCounters::load_disk_counter, &table->counters_)));
   if (!table->header_.has_indexes()) CO_RETURN_IF_ERROR(co_await table->build_indexes());
   CO_RETURN_IF_ERROR(co_await table->visit_regions(
       RegionIndex::kOpen, 0, std::bind_front(&RegionTable::add_open_region, table.get())));
+  // Only a table that has lost changes has open regions of a recovered owner.
+  for (const auto& [key, region] : OpenRegions(table->open_regions_)) {
+    if (membership.get_view().get_state(key.first) == cluster::MemberState::kRecovered)
+      table->close_region(region);
+  }
   CO_RETURN_IF_ERROR(co_await table->commit());
   co_return table;
 }
@@ -194,8 +204,8 @@ Task<Status> RegionTable::visit_regions(RegionIndex index, RegionId after,
     CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids, co_await list_regions(index, after, kListStepCount));
     for (const RegionId id : ids) {
       CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await load_region(id));
-      if (region == nullptr)
-        co_return make_malformed_entry_error(make_table_key(get_index_prefix(index), {id}));
+      if (region == nullptr || (index == RegionIndex::kOpen && !region->is_open()))
+        co_return record_damage(make_malformed_entry_error(make_table_key(get_index_prefix(index), {id})));
       visit(region);
     }
     if (ids.size() < kListStepCount) co_return Status();
@@ -213,7 +223,7 @@ Task<Result<std::vector<RegionId>>> RegionTable::list_ids(std::string prefix, Re
                                                                   make_table_end_key(prefix), step_count));
     for (const storage::ObjectEntry& entry : entries) {
       if (entry.key.size() < prefix.size() + sizeof(RegionId))
-        co_return make_malformed_entry_error(entry.key);
+        co_return record_damage(make_malformed_entry_error(entry.key));
       const RegionId id = decode_key_number(entry.key, prefix.size());
       if (std::exchange(after, id) != id) ids.push_back(id);
     }

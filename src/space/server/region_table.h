@@ -46,15 +46,17 @@ class RegionMove {
 // The leader's access to the region table. Only the open regions and the counters are always in memory.
 //
 // A change takes effect in memory at once, and is durable after the next commit. A change of a deleted region
-// has no effect. Reads fail with EIO if the entries that they need are unreadable or malformed.
+// has no effect. Once an entry is found unreadable or malformed, reads and commits fail with EIO.
 class RegionTable {
  public:
   using OpenRegions = std::map<std::pair<Incarnation, RegionId>, RegionHandle>;
 
-  // Creates the table if it does not exist, and builds its indexes if it has none.
+  // Creates the table if `object` does not exist, and builds its indexes if it has none. Fails if it is
+  // damaged.
   static Task<Result<std::unique_ptr<RegionTable>>> open(Environment environment,
                                                          cluster::Membership& membership,
-                                                         storage::ObjectStore& objects);
+                                                         storage::ObjectStore& objects,
+                                                         storage::Object& object);
   RegionTable(const Environment& environment, cluster::Membership& membership, storage::ObjectStore& objects,
               storage::Object& object, proto::SpaceTableHeader header);
 
@@ -69,6 +71,7 @@ class RegionTable {
   // Returns the open regions of `owner` whose id is above `last_region`.
   std::vector<RegionHandle> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
   RegionId get_next_region() const { return header_.next_region(); }
+  uint64_t get_table_id() const { return header_.table_id(); }
   // Notified after closes and frees.
   Condition& get_change_condition() { return changed_; }
 
@@ -113,6 +116,8 @@ class RegionTable {
 
   // See TableObject.
   Task<Status> commit() { return object_.commit(); }
+  Status record_damage(Status damage) { return object_.record_damage(std::move(damage)); }
+  Task<> wait_for_damage() { return object_.wait_for_damage(); }
   Task<> wait_for_buffer_space() { return object_.wait_for_buffer_space(); }
   uint64_t get_change_count() const { return object_.get_change_count(); }
   bool is_durable(uint64_t change_count) const { return object_.is_durable(change_count); }

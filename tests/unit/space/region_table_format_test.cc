@@ -44,7 +44,7 @@ class RegionTableFormatTest : public testing::Test {
     for (const auto& [key, value] : entries_) entries.push_back({key, value});
     return parse_region_table(disks_, header_.SerializeAsString(), entries);
   }
-  std::vector<std::string> check() const { return check_region_table(disks_, parse().value()); }
+  std::vector<std::string> check() const { return check_table_consistency(parse().value()); }
 
   DiskTable disks_;
   proto::SpaceTableHeader header_ = make_empty_table_header();
@@ -124,9 +124,10 @@ TEST_F(RegionTableFormatTest, DetectsInvalidPlacement) {
   add_region(oversized, {{0, oversized.get_size()}});
   add_region(make_layout(2, 1, 2), {});
   disks_.entries[1].failure_group = "a";
-  EXPECT_THAT(check(), Contains(HasSubstr("more live rows than sectors")));
+  const std::vector<std::string> problems = check_table_placement(disks_, parse().value());
+  EXPECT_THAT(problems, Contains(HasSubstr("more live rows than sectors")));
   EXPECT_THAT(check(), Contains(HasSubstr("has no live bytes")));
-  EXPECT_THAT(check(), Contains(HasSubstr("two shards in failure group a")));
+  EXPECT_THAT(problems, Contains(HasSubstr("two shards in failure group a")));
 }
 
 }  // namespace
