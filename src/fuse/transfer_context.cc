@@ -3,6 +3,11 @@
 namespace gyrefs::fuse {
 
 Task<Result<TransferCall>> TransferContext::identify_call(const Request& request, Transfer transfer) {
+  // Before Linux 5.7, execve holds a lock that the inspection needs. The flag is the kernel's __FMODE_EXEC.
+  constexpr uint32_t kExecutionFlag = 0x20;
+  if (request.header.opcode == FUSE_READ &&
+      (request.get_argument<fuse_read_in>().flags & kExecutionFlag) != 0)
+    co_return TransferCall{.interface = Interface::kKernel, .size = transfer.size};
   // The offset -1 does no harm until a second request uses the same position.
   const std::pair key(transfer.file_number, transfer.direction);
   const auto previous = replaced_entry_offsets_.find(key);

@@ -6,7 +6,7 @@ import os
 import random
 
 import pytest
-from harness import KIB, MIB, open_descriptor
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
                           IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry,
                           submit_io_uring)
@@ -48,6 +48,24 @@ def test_read_across_the_end_is_short(cluster):
                 # These calls look like the continuation of a short read.
                 for size in [read_size, read_size, read_size - file_size]:
                     assert os.pread(descriptor, size, 0) == data[:size]
+
+
+def test_read_across_the_end_is_not_torn_by_an_extending_write(cluster):
+    local, remote = cluster.get_paths("file")
+    buffer = ctypes.create_string_buffer(100)
+    with open_descriptor(local) as reader, open_descriptor(remote) as writer:
+
+        def replace_contents():
+            for _ in range(100):
+                os.ftruncate(writer, 0)
+                os.pwrite(writer, b"a" * 5, 0)
+                os.pwrite(writer, b"b" * 100, 0)
+
+        def check_contents():
+            size = submit_io_uring(False, reader, buffer, len(buffer), 0)
+            assert size >= 0 and len(set(buffer[:size])) <= 1
+
+        run_concurrently([replace_contents], [check_contents])
 
 
 def test_read_after_a_short_pread_is_no_continuation(cluster):

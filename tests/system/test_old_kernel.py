@@ -3,6 +3,8 @@
 import errno
 import os
 import random
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -43,6 +45,15 @@ def test_large_write_of_an_untraceable_caller_fails_without_effect(cluster):
     with open_descriptor(local) as descriptor, expect_error(errno.EMSGSIZE):
         os.write(descriptor, bytes(MIB))
     assert remote.read_bytes() == b""
+
+
+def test_execution_is_not_inspected(cluster):
+    """An inspection would deadlock on a real Linux 4.18. Here it would fail."""
+    local, remote = cluster.get_paths("program")
+    shutil.copy(shutil.which("true"), remote)
+    cluster.restart_without_tracing("node-0")
+    subprocess.run([local], check=True)
+    assert "caller_inspection_failure_count" not in cluster.get_stats(0)
 
 
 def test_position_after_a_remote_append_is_a_known_limit(cluster):
