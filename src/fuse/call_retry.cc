@@ -35,8 +35,9 @@ void CallRetry::record_stale_reply(TimePoint now) {
   retry_time_ = now;
 }
 
-Status CallRetry::refuse_rename_target() {
+Status CallRetry::refuse_rename_target(bool is_directory) {
   is_refusing_lookups_ |= use_retry();
+  if (is_refusing_lookups_ && is_directory) request_move_permit();
   return make_error(is_refusing_lookups_ ? ESTALE : ENOENT);
 }
 

@@ -25,7 +25,7 @@ class CallRetry {
   void count_retained_file() { --retained_lookup_count_; }
   // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
   // the source up again. After ENOENT it leaves the decision to the RENAME request.
-  Status refuse_rename_target();
+  Status refuse_rename_target(bool is_directory);
 
   // The current LOOKUP has found `directory` in a new parent, which gives ESTALE if the kernel's rename locks
   // are busy. `update` is set once its entry is there.
@@ -33,7 +33,7 @@ class CallRetry {
   // For a GETATTR of `node`. Returns that event if the request may begin a retry, and otherwise null.
   std::shared_ptr<Event> take_directory_update(NodeId node);
 
-  // The current RENAME fails with ESTALE because the MovePermit is in use.
+  // The current rename fails with ESTALE. Its retry has to wait for the MovePermit before it takes a lock.
   void request_move_permit() { needs_move_permit_ = true; }
   bool take_move_permit_request() { return std::exchange(needs_move_permit_, false); }
   // Keeps `permit` for as long as the thread's requests can belong to a rename.

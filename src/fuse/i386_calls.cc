@@ -34,6 +34,7 @@ constexpr std::array kI386Calls = std::to_array<I386Call>({
     {298, SYS_fchownat},    {39, SYS_mkdir},         {296, SYS_mkdirat},
     {14, SYS_mknod},        {297, SYS_mknodat},      {9, SYS_link},
     {303, SYS_linkat},      {83, SYS_symlink},       {304, SYS_symlinkat},
+    {38, SYS_rename},       {302, SYS_renameat},     {353, SYS_renameat2},
 });
 
 }  // namespace

@@ -9,12 +9,11 @@
 namespace gyrefs::fuse {
 namespace {
 
-bool is_creating_call(int64_t number) {
+constexpr std::array kCreatingCalls{
 #ifdef SYS_mkdir
-  if (number == SYS_mkdir || number == SYS_mknod || number == SYS_link || number == SYS_symlink) return true;
+    SYS_mkdir,   SYS_mknod,   SYS_link,   SYS_symlink,
 #endif
-  return number == SYS_mkdirat || number == SYS_mknodat || number == SYS_linkat || number == SYS_symlinkat;
-}
+    SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat};
 
 }  // namespace
 
@@ -69,9 +68,7 @@ Task<bool> LookupRequests::is_creation_at_moved_directory(const Request& request
       context_.is_agent_request(request)) {
     co_return false;
   }
-  const Result<SystemCall> call =
-      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
-  co_return call.ok() && is_creating_call(call->number);
+  co_return co_await context_.is_in_system_call(request, kCreatingCalls);
 }
 
 // The kernel ends a rename without a request if its two lookups give one id, or if RENAME_NOREPLACE finds a
@@ -86,8 +83,10 @@ Task<Result<bool>> LookupRequests::check_rename_target(const Request& request, I
   if (source_node == nullptr || directory == nullptr) co_return false;
   const Result<fs::Attributes> current_source = co_await context_.call(
       request, &fs::FileSystem::lookup, directory->attributes.inode, source.location.name);
-  if (has_error(current_source.status(), ENOENT))
-    co_return context_.threads.get_state(request).retry.refuse_rename_target();
+  if (has_error(current_source, ENOENT)) {
+    CallRetry& retry = context_.threads.get_state(request).retry;
+    co_return retry.refuse_rename_target(S_ISDIR(source_node->attributes.mode));
+  }
   if (!current_source.ok()) co_return current_source.status();
   const bool are_hard_links =
       current_source->inode == target && !S_ISDIR(current_source->mode) && current_source->link_count > 1;

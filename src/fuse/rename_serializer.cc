@@ -1,12 +1,18 @@
 #include "fuse/rename_serializer.h"
 
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 namespace gyrefs::fuse {
 namespace {
 
 // For a thread that may have needed no retry, and then holds a lock which the update needs.
 constexpr Duration kLockedUpdateTimeout = 200ms;
+constexpr std::array kRenamingCalls{
+#ifdef SYS_rename
+    SYS_rename,
+#endif
+    SYS_renameat, SYS_renameat2};
 
 }  // namespace
 
@@ -58,12 +64,16 @@ Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::acquire_permit(
 Task<> RenameSerializer::wait_before_retry(const Request& request) {
   const std::shared_ptr<Event> update = get_retry(request).take_directory_update(request.header.nodeid);
   if (get_retry(request).take_move_permit_request()) {
-    const auto permit =
-        co_await context_.call(request, &fs::FileSystem::get_move_permit, fs::KernelLocks::kFree);
-    get_retry(request).set_move_permit(permit.value_or(nullptr));
+    co_await reserve_permit(request, fs::KernelLocks::kFree);
   } else if (update != nullptr) {
     co_await wait_for_directory_update(request, update);
   }
+}
+
+Task<> RenameSerializer::reserve_permit(const Request& request, fs::KernelLocks locks) {
+  if (get_retry(request).has_move_permit()) co_return;
+  const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, locks);
+  get_retry(request).set_move_permit(permit.value_or(nullptr));
 }
 
 // After a successful lookup under a lock, the kernel checks the permissions of a parent next. That request
@@ -76,6 +86,9 @@ Task<> RenameSerializer::wait_for_directory_update(const Request& request, std::
   const bool is_updated = co_await update->wait_until(
       may_hold_lock ? context_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
   if (!is_updated) context_.count_event("directory_update_timeout_count");
+  // A rename has no retry left with which to wait for the permit.
+  if (co_await context_.is_in_system_call(request, kRenamingCalls))
+    co_await reserve_permit(request, may_hold_lock ? fs::KernelLocks::kHeld : fs::KernelLocks::kFree);
 }
 
 }  // namespace gyrefs::fuse

@@ -25,6 +25,8 @@ class RenameSerializer {
  private:
   Task<Result<std::shared_ptr<fs::MovePermit>>> acquire_permit(const Request& request,
                                                                fs::MovableDirectories directories);
+  // Acquires the permit for the RENAME that follows `request`.
+  Task<> reserve_permit(const Request& request, fs::KernelLocks locks);
   Task<> wait_for_directory_update(const Request& request, std::shared_ptr<Event> update);
   // The reference is valid until the caller suspends.
   CallRetry& get_retry(const Request& request) { return context_.threads.get_state(request).retry; }

@@ -9,6 +9,9 @@ namespace gyrefs::fuse {
 
 // The state of one mount that its request handlers share. Copied freely.
 struct SessionContext : Environment {
+  // Before Linux 5.7, /proc/TID/syscall blocks for as long as the thread is in execve.
+  static constexpr Duration kPathInspectionTimeout = 1s;
+
   // Node::run within the deadline of `request`.
   template <typename Operation>
   auto run(const Request& request, Operation operation) const {
@@ -27,6 +30,16 @@ struct SessionContext : Environment {
                                 [=, this, &request](const fs::Credentials& caller) {
                                   return call(request, method, arguments..., caller);
                                 });
+  }
+  // Returns true if the thread of `request`, which resolves a path, is known to be in one of the system calls
+  // `numbers`.
+  Task<bool> is_in_system_call(const Request& request, std::span<const int> numbers) const {
+    const Request bounded_request{
+        .header = request.header,
+        .deadline = std::min(request.deadline, runtime.get_time() + kPathInspectionTimeout)};
+    const Result<SystemCall> call =
+        co_await callers.inspect_caller(bounded_request, std::mem_fn(&CallerThread::get_system_call));
+    co_return call.ok() && std::ranges::find(numbers, call->number) != numbers.end();
   }
   bool is_agent_request(const Request& request) const {
     return cache.is_agent_request(request) || directories.is_agent_request(request);

@@ -24,12 +24,14 @@ TEST_F(CallRetryTest, EachCallHasOneRetry) {
 }
 
 TEST_F(CallRetryTest, RenameTargetIsStaleOnlyInTheFirstAttempt) {
-  EXPECT_TRUE(has_error(retry_.refuse_rename_target(), ESTALE));
+  EXPECT_TRUE(has_error(retry_.refuse_rename_target(true), ESTALE));
   retry_.begin_request(FUSE_LOOKUP, now_);
-  EXPECT_TRUE(has_error(retry_.refuse_rename_target(), ESTALE));
+  EXPECT_TRUE(has_error(retry_.refuse_rename_target(true), ESTALE));
   retry_.begin_request(FUSE_GETATTR, now_);
+  EXPECT_TRUE(retry_.take_move_permit_request());
   retry_.begin_request(FUSE_LOOKUP, now_);
-  EXPECT_TRUE(has_error(retry_.refuse_rename_target(), ENOENT));
+  EXPECT_TRUE(has_error(retry_.refuse_rename_target(true), ENOENT));
+  EXPECT_FALSE(retry_.take_move_permit_request());
 }
 
 TEST_F(CallRetryTest, MovedDirectoryUsesTheRetryUnlessTheCallEntersIt) {
