@@ -68,6 +68,6 @@ another PID namespace have the id 0.
 
 - The kernel's refusal of a new owner's `fchmod` comes from `setattr_prepare`, before any request, and no notification
   carries an owner. It is a clean failure, and `fstat` ends it. A `chown` refreshes the other node ids of its own mount through
-  the kernel agent. Doing so on other mounts would need a message to each node that has the file open, and was not built.
+  the kernel agent. Other mounts [are told](local-kernel-locks.md#the-cached-owner) if they have the file open.
 - A write clears set-id bits and then writes, without a lock across both. Holding the attribute token while the write
   acquires its data token would invert the token order.

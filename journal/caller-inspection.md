@@ -55,3 +55,16 @@ One inspection takes a median of 10 to 40 us to reach its thread, 11 to 16 us th
 explain the row for 8 mounts, where the median append went from 460 to 980 us. The likely cause is that the appends no
 longer arrive together, so most wait for a commit that has begun without them; it was not traced. A time slice of 100 us
 for the threads (`sched_setattr`) gained nothing. The fio row predates the overlap of a small read with its inspection.
+
+## 32-bit programs
+
+`/proc/TID/syscall` shows a number without its interface, so the `write` of an i386 program looked like `stat`. Such callers were traceable, but got the
+results of untraceable ones: a vector of 1,024 buffers became 32 writes, and `RWF_APPEND` overwrote a hole.
+
+| How to recognize the interface | Verdict |
+|---|---|
+| The ELF class of `/proc/TID/exe` | Reads a file that may be on this mount. |
+| `PTRACE_GET_SYSCALL_INFO` | Needs a stopped thread, and fails under a debugger. |
+| The instruction before the program counter, if the stack is below 4 GiB | Kept. A 64-bit program pays one comparison. |
+
+The test program uses `int $0x80` itself. Calls through the vDSO, which return behind the same instruction, and 32-bit libaio and io_uring were not run.

@@ -42,11 +42,58 @@ rename waited for a dead node. The belief was wrong: a rename can be refused *be
 
 Renames of directories that other nodes watch now take a cluster-wide permit. A RENAME that finds it in use fails with ESTALE, and the
 retry waits for the permit at its first request, when the kernel holds no lock. A directory that no other node has looked up needs no
-permit. The early answer remains for notices without one:
+such permit.
 
-- `rmdir`, which would otherwise be serialized across 700 nodes. The kernel drops the entry before it needs a lock, so only a further
-  notice behind that one is late.
-- A rename whose one retry is used up, or whose thread has no id. `unserialized_rename_count` counts those.
+The early answer at first remained for `rmdir`, for a rename without a retry or a thread id, and, unnoticed, for a rename whose first watcher appeared
+between the listing and the commit. We believed that an early answer to `rmdir` was nearly harmless, because the kernel drops the entry before it
+needs a lock. But the one agent then blocked on the parent, and the next notice waited behind it. Tests with three removing nodes, and with two mounts
+in their own PID namespaces, both saw a stale path in their first run. No notice is answered early now.
+
+| Case | Option | Verdict |
+|---|---|---|
+| `rmdir` | Take the permit | Serializes the removals of 700 nodes, and one dead watcher stalls them all. |
+| | `NOTIFY_INVAL_ENTRY` or `NOTIFY_DELETE` | Both take the parent's lock first. |
+| | An agent for each blocked lookup | A process for each concurrent notice |
+| | A thread for the lookup, while the agent polls `getcwd` in the directory | Kept. It waits 5 ms before it polls, so that an unblocked thread has released the mount before the `rmdir` returns. |
+| A new watcher | The cluster-wide permit for every rename of a directory | Exact, but serializes the directories that only one node uses. |
+| | Pin the directory's own token for writing | Kept. It replaces the first listing. The metanode checks that it moves no other directory. |
+| No retry left | Fail at once | Would fail most renames from another PID namespace under contention. |
+| | Wait for the permit, and fail only if a notice is blocked meanwhile | Kept |
+
+The last choice gave ESTALE in 1 of 4,141 differential rounds. A lookup of a moved directory had used the retry, and the permit was in use. Such a retry
+now waits for the permit too, if `/proc` shows a rename. That round then passed 955 times in a row.
+
+## Messages to the token server
+
+An `rmdir` acquired a watch for its own lookup, and listed the watchers: two round trips, and 1.8 times the duration of `d6dd66b`. Skipping the watch if
+`/proc` shows an `rmdir` would keep the listing, and add an inspection to every first lookup. Instead, the creating metanode acquires the token for writing
+in the background, and a holder of that mode lists nobody.
+
+Median microseconds of 400 calls, in three alternating runs with disks in memory and a load average near 50 on 32 cores.
+
+| Call | `d6dd66b` | Before | After |
+|---|---|---|---|
+| `rmdir` by the creator | 658, 669, 498 | 1,067, 982, 1,158 | 729, 622, 801 |
+| Rename by the creator | 380, 526, 614 | 1,431, 895, 1,465 | 450, 971, 688 |
+| `mkdir` | 905, 791, 606 | 751, 730, 748 | 842, 658, 851 |
+| First `stat` on another node | 501, 881, 925 | 753, 598, 720 | 1,204, 1,410, 718 |
+| `rmdir` by another node | 3,230, 3,894, 2,063 | 3,625, 3,883, 3,896 | 4,153, 4,081, 4,486 |
+| `rmdir` of a directory that another node watches | 1,489, 1,150, 1,066 | 2,370, 2,669, 2,609 | 3,544, 2,360, 3,274 |
+
+The price is in the last three rows. The first other node to look a directory up waits for one more revoke, and a removal starts a thread in the agent.
+
+## A node that is out of the cluster
+
+We planned to let the supervisor invalidate the watched entries before the lease ends, so that `getcwd` fails. It was not built.
+
+| Option | Verdict |
+|---|---|
+| `NOTIFY_INVAL_ENTRY` for each directory | Waits for the parent's lock, which a call that stalled when the node was cut off holds for 55 s. The supervisor cannot fail that call, because its change might still take effect. |
+| Lookups that the supervisor itself fails | Needs no lock, but ends in `d_invalidate` too. A test on a minimal server showed a tmpfs below the directory vanish, and its path resolve in the FUSE mount. A late renewal would cause that without any rename. |
+| The same, except above the mount points in `/proc/*/mountinfo` | Misses namespaces without a process, and mounts made through a descriptor meanwhile, and leaves the limit for the others. Every outage above 9 s would also give ENOENT to all jobs, although nothing was renamed. |
+| Let the rename wait for the node, or fail | For ever, if the node is dead |
+
+The audit used to discard these results. It now requires a path that was current at some time since the node's fault.
 
 ## Found by tests
 
@@ -58,3 +105,11 @@ permit. The early answer remains for notices without one:
   finished.
 - `mkdir`, `mknod`, `link` and `symlink` are not repeated after an ESTALE from their last lookup, so they gave it in place of
   EEXIST, in 2 of 5,744 differential rounds. These calls now get a private id for a directory that the kernel would have to move.
+
+## Found by reading
+
+- A lookup checked its result with further calls before it entered the table, so a notice in between found no node. The check is now part of the loop that
+  repeats a lookup after a notice.
+- A `watch_directory` call that timed out lost its handle, and kept the token. The handle now releases it when it is destroyed.
+- A node that died between its commit and its notices left the watchers stale for good. They now check their directories when any member has ended. That
+  costs an attribute read and a lookup for each watched directory, both normally cached.

@@ -22,7 +22,7 @@ refuses them on FUSE directories. That is a measurement: we did not have its `fs
 | An INIT flag, open flag or mount option | None changes the tables of operations. `sys_flock` gives EBADF without `FMODE_READ` and `FMODE_WRITE`, but `fuse_dir_open` clears neither. |
 | Another inode type | `vfs_setlease` refuses all but regular files, and only regular files have `flock`. Each is the opposite of what `stat` and path resolution need. |
 | A false owner | `vfs_setlease` gives EACCES to other users, but not with `CAP_LEASE`, and `stat` and the permission checks use the same field. |
-| `fs.leases-enable=0` | A clean EINVAL from `generic_add_lease`, for every file system of the machine. The manual names it. |
+| `fs.leases-enable=0` | A clean EINVAL from `generic_add_lease`, for every file system of the machine. [Used](#leases-without-the-hooks) where the hooks are refused. |
 | A proxy `flock` on a directory while another node has it open | The daemon cannot know whether that node locks it or lists it. A program that keeps a directory open would cause EWOULDBLOCK or an endless wait. |
 | Poll `/proc/locks`, and mirror each lock on the other nodes | The call has returned before the poll, so two nodes still succeed. |
 | Let only one node have a directory open | Exact, but `find` on one node would wait for an idle descriptor on another, or fail. |
@@ -77,7 +77,7 @@ that it does.
 ## Measurements
 
 The development machine's 7.3 kernel has the module enabled, but refuses even an empty program of this type with EPERM, for
-root and before the verifier runs. We do not know why, and left it so. There the limits remain, and the tests demonstrate them.
+root and before the verifier runs. We do not know why, and left it so. There the limit for directories remains, and the tests demonstrate it.
 The filter was tested on Debian's unmodified 6.1.0-61 and 6.12.124 in QEMU with software emulation, which is why
 `scripts/test-in-guest` exists.
 
@@ -95,12 +95,35 @@ hardware. A mount skips that if it finds the links.
 
 `F_SETDELEG` is refused by its command number. No kernel that we ran grants it, even on ext4, so that branch is unverified.
 
+## Leases without the hooks
+
+RHEL 8 and the development machine still granted leases. `vfs_setlease` and `generic_add_lease` refuse one in only these ways, apart from the hook.
+
+| Condition | Verdict |
+|---|---|
+| Another owner, or no regular file | See above. |
+| A conflicting open, as a permanent proxy | Only `i_writecount` above 0 refuses a read lease, and the same gives ETXTBSY to `execve`. The proxy's close would also send `IN_CLOSE_WRITE` for a file that was only read. |
+| A conflicting open, as a proxy that follows the other nodes | Breaks a lease correctly, but only through an `open` on the holder's mount, which a paused daemon does not answer. After the expulsion, the lease would outlive a remote write. It also has the costs listed above. |
+| Another lease with `FL_UNLOCK_PENDING`, held by the agent | Refuses both kinds, and lets `execve` work. But `__break_lease` makes each local writer wait for it for up to 45 s, or gives EWOULDBLOCK, before any request, and does not signal the holder again. |
+| `leases_enable` is 0 | Complete, independent of the daemon, and free for `open`. Chosen. |
+
+The price is that other file systems of the machine lose their leases too, with the error that NFS 3 gives. The mount already raises
+`fs.fuse.max_pages_limit` and never lowers it. This setting takes a feature away, so the last mount restores it. A lock on the sysctl file itself could not
+remember the old value after a kill, and any user could hold it, so the state is a file in `/run`. Containers with their own `/run` do not see each
+other: one can restore the setting while another still has a mount.
+
 ## The cached owner
 
 `fuse_do_setattr` calls `setattr_prepare`, which compares the caller with the cached owner. After a remote `chown`, the new
-owner's `fchmod` on an older descriptor therefore fails with EPERM until an `fstat`. The call has no effect, and the server
-receives no request. A security hook can refuse a call but cannot permit one. Two remedies exist, and neither was built:
+owner's `fchmod` on an older descriptor therefore failed with EPERM until an `fstat`, and the server
+received no request. A security hook can refuse a call but cannot permit one.
 
-- Without `default_permissions` the kernel sets `ATTR_FORCE`. [Authorization](authorization.md) says what that loses.
-- `chown` could wait until the agent of every node that holds the open token has refreshed its attributes. It would then
-  wait for dead nodes, and still miss `O_PATH` descriptors.
+| Option | Verdict |
+|---|---|
+| No `default_permissions`, so that the kernel sets `ATTR_FORCE` | [Authorization](authorization.md) says what that loses. |
+| Tell the readers, whom the metanode knows from size announcements | Misses `O_WRONLY` descriptors and directories. |
+| Tell the holders of the open token | Kept. A `chown` costs a listing, and waits for a dead node that has had the file open. It misses FIFOs and `O_PATH`, for which the kernel sends no OPEN. |
+
+A node that acquires the token after the listing reads the permissions in its `open`. A `chown` that changes nothing notifies too, since it could
+otherwise return before the notices of an equal one. Without its allowance, the differential test found the refusal in 2 of 252 rounds before the change,
+and in none of 4,141 after it. The median `chown` went from 570, 394 and 713 us to 664, 767 and 701 us, on a busy machine.
