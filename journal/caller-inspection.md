@@ -67,4 +67,4 @@ results of untraceable ones: a vector of 1,024 buffers became 32 writes, and `RW
 | `PTRACE_GET_SYSCALL_INFO` | Needs a stopped thread, and fails under a debugger. |
 | The instruction before the program counter, if the stack is below 4 GiB | Kept. A 64-bit program pays one comparison. |
 
-The test program uses `int $0x80` itself. Calls through the vDSO, which return behind the same instruction, and 32-bit libaio and io_uring were not run.
+The tests passed both with `int $0x80` and with the vDSO, whose calls return behind the same instruction. 32-bit libaio and io_uring were not run.

@@ -1,8 +1,8 @@
 """/proc shows the system calls of a 32-bit x86 program with other numbers, and with split 64-bit values."""
 
+import errno
 import os
 import platform
-import signal
 import stat
 import subprocess
 from pathlib import Path
@@ -29,10 +29,9 @@ def call_as_i386(tmp_path_factory):
     subprocess.run(["gcc", "-m32", "-nostdlib", "-static", "-fno-pie", "-fno-stack-protector", "-Wall",
                     "-Werror", "-o", program, Path(__file__).parent / "programs/i386_call.c"], check=True)
     try:
-        exit_code = subprocess.run([program, "1", "0"]).returncode
-    except OSError:
-        exit_code = -signal.SIGSEGV
-    if exit_code == -signal.SIGSEGV:
+        subprocess.run([program, "1", "0"], check=True)
+    except OSError as error:
+        assert error.errno == errno.ENOEXEC
         pytest.skip("the kernel runs no 32-bit programs")
 
     def call_on_descriptor(number, descriptor, *arguments):

@@ -160,6 +160,22 @@ def test_late_renewal_ends_no_program_and_loses_no_request(cluster, start_reader
 
 
 @pytest.mark.sanitizer
+def test_mapped_page_stays_if_both_processes_are_stopped(cluster, start_readers):
+    """A known limit: a load from a present page runs no kernel code, and only a process can remove it."""
+    [reader] = start_readers(cluster, 1)
+    assert reader.run("mapping", OFFSETS[1]) == "old"
+    supervisor = cluster.find_supervisor("node-0")
+    os.kill(supervisor, signal.SIGSTOP)
+    cluster.pause("node-0")
+    try:
+        write_remotely(cluster)
+        assert reader.run("mapping", OFFSETS[1]) == "old"
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+        cluster.resume("node-0")
+    wait_until(lambda: reader.run("mapping", OFFSETS[1]) in CORRECT_RESULTS)
+
+
 def test_killed_daemon_leaves_no_pages_and_no_waiting_call(cluster, start_readers):
     blocked_reader, mapping_reader, sendfile_reader = start_readers(cluster, 3)
     assert mapping_reader.run("mapping", OFFSETS[1]) == "old"

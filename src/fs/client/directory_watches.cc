@@ -168,7 +168,8 @@ Task<> DirectoryWatches::report_recovered_members() {
     co_await membership.get_view_condition().wait();
     const size_t count = count_recovered_members(membership.get_view());
     KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
-    if (std::exchange(known_count, count) != count && listener != nullptr) listener->start_directory_check();
+    if (std::exchange(known_count, count) != count && listener != nullptr && GYREFS_GUARD(directory_check))
+      listener->start_directory_check();
   }
 }
 

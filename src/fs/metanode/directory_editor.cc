@@ -275,7 +275,8 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   if (S_ISDIR(entry.type())) moved_directories.insert(entry.inode());
   if (target && S_ISDIR(target->type())) moved_directories.insert(target->inode());
   const MovableDirectories& movable_directories = attempt.caller.movable_directories;
-  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories))
+  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories) &&
+      GYREFS_GUARD(move_permit))
     co_return make_error(ClusterError::kMissingMovePermit);
   attempt.reply.mutable_moved_directories()->Add(moved_directories.begin(), moved_directories.end());
   InodeChange& change = attempt.change;

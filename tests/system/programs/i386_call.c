@@ -1,9 +1,17 @@
 // Usage: i386_call NUMBER ARGUMENT...
 // Makes one system call of the 32-bit x86 interface, and exits with 0 or with its errno value. An argument is
 // a decimal number, or a letter for an address: "b" is a buffer of 1 MiB that holds the letter x, and "v" is
-// an array of 1,024 iovec with 10 bytes of it each. Needs no 32-bit C library.
-enum { kExitNumber = 1, kBufferSize = 1 << 20, kVectorCount = 1024, kVectorElementSize = 10 };
+// an array of 1,024 iovec with 10 bytes of it each. Like the C library, which it does not need,
+// it enters the kernel through the vDSO.
+enum {
+  kEntryPointTag = 32,
+  kExitNumber = 1,
+  kBufferSize = 1 << 20,
+  kVectorCount = 1024,
+  kVectorElementSize = 10
+};
 
+const char* kernel_entry_point;
 static char buffer[kBufferSize];
 static struct {
   char* address;
@@ -13,9 +21,9 @@ static struct {
 // `values` has the number and six arguments.
 int invoke_system_call(const unsigned* values);
 __asm__(
-    "invoke_system_call: pushal; mov 36(%esp), %eax; mov 4(%eax), %ebx; mov 8(%eax), %ecx;"
+    ".text; invoke_system_call: pushal; mov 36(%esp), %eax; mov 4(%eax), %ebx; mov 8(%eax), %ecx;"
     "mov 12(%eax), %edx; mov 16(%eax), %esi; mov 20(%eax), %edi; mov 24(%eax), %ebp; mov (%eax), %eax;"
-    "int $0x80; mov %eax, 28(%esp); popal; ret;"
+    "call *kernel_entry_point; mov %eax, 28(%esp); popal; ret;"
     ".globl _start; _start: lea 8(%esp), %eax; push %eax; call run_program");
 
 static unsigned parse_argument(const char* text) {
@@ -33,7 +41,11 @@ void run_program(char** arguments) {
     vector[index].address = buffer;
     vector[index].size = kVectorElementSize;
   }
-  for (int index = 0; arguments[index] != 0; ++index) values[index] = parse_argument(arguments[index]);
+  for (int index = 0; *arguments != 0; ++index) values[index] = parse_argument(*arguments++);
+  // The environment follows, and then the pairs of the auxiliary vector.
+  for (++arguments; *arguments != 0;) ++arguments;
+  for (++arguments; (unsigned)*arguments != kEntryPointTag;) arguments += 2;
+  kernel_entry_point = arguments[1];
   const int result = invoke_system_call(values);
   values[0] = kExitNumber;
   values[1] = result < 0 ? -result : 0;
