@@ -11,9 +11,6 @@ namespace {
 
 void check_placement(const DiskTable& disks, const Region& region, std::vector<std::string>& problems) {
   const RegionId id = region.layout.id;
-  if (!region.is_open() && region.live_bytes.is_empty()) {
-    problems.push_back(fmt::format("region {} is closed and has no live bytes", id));
-  }
   std::set<std::string> groups;
   for (const Shard& shard : region.layout.shards) {
     const DiskEntry& disk = disks.entries[shard.disk];
@@ -33,8 +30,7 @@ bool drops_live_rows(const RegionTableContents& table, const PendingTrim& trim) 
   return region.layout.has_shard(trim.disk, trim.shard.version) && region.get_live_rows().overlaps(trim.rows);
 }
 
-void check_derived_entries(const DiskTable& disks, const RegionTableContents& table,
-                           std::vector<std::string>& problems) {
+void check_derived_entries(const RegionTableContents& table, std::vector<std::string>& problems) {
   RegionCounters counters;
   std::map<std::string, std::string> expected_entries;
   for (const auto& [id, region] : table.regions) {
@@ -55,25 +51,38 @@ void check_derived_entries(const DiskTable& disks, const RegionTableContents& ta
   if (stored_counters.get_totals() != counters.get_totals()) {
     problems.emplace_back("the totals of the region table do not match the regions");
   }
+}
+
+}  // namespace
+
+std::vector<std::string> check_table_consistency(const RegionTableContents& table) {
+  std::vector<std::string> problems;
+  for (const auto& [id, region] : table.regions) {
+    if (region.is_open() || !region.live_bytes.is_empty()) continue;
+    problems.push_back(fmt::format("region {} is closed and has no live bytes", id));
+  }
+  for (const PendingTrim& trim : table.pending_trims) {
+    if (!drops_live_rows(table, trim)) continue;
+    problems.push_back(
+        fmt::format("region {} has a pending trim of live rows on disk {}", trim.shard.region, trim.disk));
+  }
+  check_derived_entries(table, problems);
+  return problems;
+}
+
+std::vector<std::string> check_table_placement(const DiskTable& disks, const RegionTableContents& table) {
+  std::vector<std::string> problems;
+  RegionCounters counters;
+  for (const auto& [id, region] : table.regions) {
+    check_placement(disks, region, problems);
+    counters.add_region(region);
+  }
   for (DiskId disk = 0; disk < disks.entries.size(); ++disk) {
     if (counters.get_disk_totals(disk).sector_count >
         block::get_data_sector_count(disks.entries[disk].size)) {
       problems.push_back(fmt::format("disk {} has more live rows than sectors", disks.entries[disk].name));
     }
   }
-}
-
-}  // namespace
-
-std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table) {
-  std::vector<std::string> problems;
-  for (const auto& [id, region] : table.regions) check_placement(disks, region, problems);
-  for (const PendingTrim& trim : table.pending_trims) {
-    if (!drops_live_rows(table, trim)) continue;
-    problems.push_back(
-        fmt::format("region {} has a pending trim of live rows on disk {}", trim.shard.region, trim.disk));
-  }
-  check_derived_entries(disks, table, problems);
   return problems;
 }
 

@@ -7,6 +7,7 @@
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
 #include "block/server/peer_service.h"
+#include "block/server/salvage_service.h"
 #include "block/server/shard_service.h"
 #include "block/server/superblock.h"
 #include "block/server/synchronizer.h"
@@ -58,6 +59,7 @@ struct BlockServer::Components {
   std::optional<PeerService> peer_service;
   std::optional<VersionedService> versioned_service;
   std::optional<AdminService> admin_service;
+  std::optional<SalvageService> salvage_service;
 };
 
 Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
@@ -108,6 +110,7 @@ void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskL
   data_service.emplace(environment, server, disk, layout, store, access, shards);
   shard_service.emplace(environment, server, store, access, shards);
   peer_service.emplace(environment, server, store, replicas);
+  salvage_service.emplace(environment, server, store, access, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
   admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id,
                         [this] { return is_caught_up(); });

@@ -40,7 +40,9 @@ Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
     CO_RETURN_IF_ERROR(co_await blocks_.complete_shard_table(disk, table_instance, 0));
     CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {}));
   }
-  if (list.reconciled_boot_id == boot_id) co_return Status();
+  // A salvaged table has lost its pending trims.
+  const uint64_t reconciliation_id = boot_id ^ context_.table.get_table_id();
+  if (list.reconciled_boot_id == reconciliation_id) co_return Status();
   while (!list.shards.empty() && GYREFS_GUARD(reconciliation)) {
     for (const block::ShardRows& shard : list.shards) {
       // A record that cannot be read may still refer to the shard.
@@ -52,7 +54,7 @@ Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
   }
   CO_RETURN_IF_ERROR(co_await context_.table.commit());
   context_.environment.count_event("probe_space_disk_reconciled");
-  co_return co_await blocks_.complete_shard_table(disk, table_instance, boot_id);
+  co_return co_await blocks_.complete_shard_table(disk, table_instance, reconciliation_id);
 }
 
 Task<Status> DiskReconciler::adopt_format_1_shards(DiskId disk) {

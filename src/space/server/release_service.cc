@@ -47,7 +47,9 @@ auto ReleaseService::handle_release_owner(const proto::SpaceReleaseOwnerRequest&
   for (const RegionHandle& region : table_.get_regions_of(owner)) {
     co_await table_.wait_for_buffer_space();
     environment_.count_event("probe_space_dead_owner_region_released");
-    if (region->is_open()) release_region(region, kept_bytes[region->layout.id], true);
+    if (!region->is_open()) continue;
+    release_region(region, request.keeps_all_bytes() ? region->live_bytes : kept_bytes[region->layout.id],
+                   true);
   }
   co_return co_await commit_table();
 }

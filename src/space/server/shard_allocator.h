@@ -35,7 +35,8 @@ class ShardAllocator {
   const cluster::ClusterView& view_;
   RegionTable& table_;
   block::BlockClient blocks_;
-  uint64_t call_count_ = 0;
+  // Starts above the count of an earlier allocator of this process.
+  uint64_t call_count_ = environment_.runtime.get_time().time_since_epoch().count();
   ShardTrimmer trimmer_;
   // The open regions that await their allocation. A disk has an entry while allocate_queued_regions runs.
   std::map<DiskId, std::deque<RegionHandle>> queues_;

@@ -1,8 +1,11 @@
 #include "space/server/space_manager.h"
 
+#include "cluster/damage_reporting.h"
+#include "runtime/backoff.h"
 #include "space/server/lookup_service.h"
 #include "space/server/reclamation_service.h"
 #include "space/server/reservation_service.h"
+#include "space/server/table_salvage.h"
 
 namespace gyrefs::space {
 
@@ -24,6 +27,7 @@ struct SpaceManager::Components {
         lookups(environment, membership, server, *table),
         service(environment, server) {
     service.add_method(this, &Components::handle_status);
+    service.add_method(this, &Components::handle_salvage);
   }
   ~Components() { tasks.cancel(); }
 
@@ -32,6 +36,13 @@ struct SpaceManager::Components {
     const proto::SpaceStatusReply status = make_status();
     CO_RETURN_IF_ERROR(co_await table->commit());
     co_return status;
+  }
+
+  // The reply comes first, because the salvage destroys this service.
+  Task<Result<proto::SpaceEmptyReply>> handle_salvage(const proto::SpaceSalvageRequest& /*request*/,
+                                                      rpc::CallContext& /*context*/) {
+    table->record_damage(make_error(EIO, "fsck has found inconsistent entries")).IgnoreError();
+    co_return proto::SpaceEmptyReply();
   }
 
   proto::SpaceStatusReply make_status() {
@@ -46,6 +57,7 @@ struct SpaceManager::Components {
     status.set_region_count(table->get_totals().region_count);
     status.set_open_region_count(table->get_open_regions().size());
     status.set_lost_bytes(table->get_totals().lost_bytes);
+    status.set_table_change_count(table->get_change_count());
     mover.fill_status(status);
     return status;
   }
@@ -100,12 +112,50 @@ Task<Result<std::unique_ptr<SpaceManager>>> SpaceManager::open(Environment envir
                                                                cluster::Membership& membership,
                                                                rpc::RpcServer& server,
                                                                storage::ObjectStore& objects) {
-  CO_ASSIGN_OR_RETURN(auto table, co_await RegionTable::open(environment, membership, objects));
-  co_return std::unique_ptr<SpaceManager>(
-      new SpaceManager(std::make_unique<Components>(environment, membership, server, std::move(table))));
+  CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
+  std::unique_ptr<SpaceManager> manager(new SpaceManager(environment, membership, server, objects, *object));
+  if (needs_salvage(*object) || !(co_await manager->start_components()).ok()) {
+    CO_RETURN_IF_ERROR(co_await manager->restart_after_salvage());
+  }
+  manager->tasks_.spawn(manager->salvage_on_damage());
+  co_return manager;
 }
 
-SpaceManager::SpaceManager(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+SpaceManager::SpaceManager(const Environment& environment, cluster::Membership& membership,
+                           rpc::RpcServer& server, storage::ObjectStore& objects, storage::Object& object)
+    : environment_(environment),
+      membership_(membership),
+      server_(server),
+      objects_(objects),
+      object_(object),
+      tasks_(environment.tasks) {}
+
+Task<Status> SpaceManager::start_components() {
+  CO_ASSIGN_OR_RETURN(auto table, co_await RegionTable::open(environment_, membership_, objects_, object_));
+  components_ = std::make_unique<Components>(environment_, membership_, server_, std::move(table));
+  co_return Status();
+}
+
+Task<Status> SpaceManager::restart_after_salvage() {
+  components_.reset();
+  environment_.logger.error("the region table is rebuilt from its readable entries");
+  const cluster::DamageReport damage{.damaged_objects = {kRegionTableObject}};
+  co_await cluster::update_damage_report(environment_.runtime, membership_, damage);
+  const size_t disk_count = membership_.get_view().disk_table.entries.size();
+  CO_RETURN_IF_ERROR(co_await salvage_region_table(environment_.runtime, disk_count, objects_, object_));
+  co_return co_await start_components();
+}
+
+Task<> SpaceManager::salvage_on_damage() {
+  for (;;) {
+    co_await components_->table->wait_for_damage();
+    for (Backoff backoff(environment_.runtime, kSlowRetry);; co_await backoff.wait_for_retry()) {
+      const Status status = co_await restart_after_salvage();
+      if (status.ok()) break;
+      environment_.logger.error("cannot salvage the region table: {}", status.ToString());
+    }
+  }
+}
 
 SpaceManager::~SpaceManager() = default;
 

@@ -13,7 +13,7 @@ namespace gyrefs::space {
 // incarnation ends.
 class SpaceManager {
  public:
-  // Creates the region table if it does not exist.
+  // Creates the region table if it does not exist, and salvages it whenever it is found damaged.
   static Task<Result<std::unique_ptr<SpaceManager>>> open(Environment environment,
                                                           cluster::Membership& membership,
                                                           rpc::RpcServer& server,
@@ -22,9 +22,21 @@ class SpaceManager {
 
  private:
   struct Components;
-  explicit SpaceManager(std::unique_ptr<Components> components);
+  SpaceManager(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
+               storage::ObjectStore& objects, storage::Object& object);
 
+  Task<Status> start_components();
+  // Drops the changes that are only in memory, none of which has been acknowledged.
+  Task<Status> restart_after_salvage();
+  Task<> salvage_on_damage();
+
+  Environment environment_;
+  cluster::Membership& membership_;
+  rpc::RpcServer& server_;
+  storage::ObjectStore& objects_;
+  storage::Object& object_;
   std::unique_ptr<Components> components_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::space

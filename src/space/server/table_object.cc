@@ -51,7 +51,7 @@ Task<Status> TableObject::visit_entries(std::string prefix, EntryVisitor visit) 
   const std::string end = make_table_end_key(prefix);
   for (size_t max_count = kFirstStepEntryCount;; max_count = kStepEntryCount) {
     CO_ASSIGN_OR_RETURN(const auto entries, co_await read_entries(std::move(prefix), end, max_count));
-    for (const storage::ObjectEntry& entry : entries) CO_RETURN_IF_ERROR(visit(entry));
+    for (const storage::ObjectEntry& entry : entries) CO_RETURN_IF_ERROR(record_damage(visit(entry)));
     if (entries.size() < max_count) co_return Status();
     prefix = entries.back().key + '\0';
   }
@@ -68,6 +68,14 @@ Task<Status> TableObject::commit() {
   if (GYREFS_GUARD(region_table_lease)) co_await membership_.wait_for_lease();
   GYREFS_CHECK_INVARIANT(I7, answer_time < membership_.get_lease_end());
   co_return failure_;
+}
+
+Status TableObject::record_damage(Status damage) {
+  if (damage.ok() || !failure_.ok()) return damage;
+  environment_.logger.error("the region table is damaged: {}", damage.ToString());
+  failure_ = damage;
+  damage_found_.set();
+  return damage;
 }
 
 bool TableObject::is_durable(uint64_t change_count) const {
@@ -88,10 +96,7 @@ Task<> TableObject::run_transactions() {
     for (const auto& [key, value] : std::exchange(changed_entries_, {})) {
       value ? transaction.put(object_, key, *value) : transaction.erase(object_, key);
     }
-    if (failure_.ok()) {
-      failure_ = co_await objects_.apply(std::move(transaction));
-      if (!failure_.ok()) environment_.logger.error("region table update failed: {}", failure_.ToString());
-    }
+    if (failure_.ok()) record_damage(co_await objects_.apply(std::move(transaction))).IgnoreError();
     permit.reset();
     while (!logged_transactions_.empty() && object_.is_durable(logged_transactions_.front().position)) {
       logged_transactions_.pop_front();
@@ -119,7 +124,8 @@ Task<Result<std::vector<storage::ObjectEntry>>> TableObject::read_entries(std::s
   // The object lacks the changes of the failed transaction.
   CO_RETURN_IF_ERROR(failure_);
   auto entries = co_await object_.scan(std::move(begin), std::move(end), max_count);
-  read_entry_count_ += kFirstStepEntryCount + (entries.ok() ? entries->size() : 0);
+  CO_RETURN_IF_ERROR(record_damage(entries.status()));
+  read_entry_count_ += kFirstStepEntryCount + entries->size();
   co_return entries;
 }
 

@@ -35,8 +35,12 @@ class TableObject {
   // Waits while the write buffer is full. Loops call it, to bound the size of a transaction.
   Task<> wait_for_buffer_space();
 
-  // Returns once all earlier changes are durable, with a valid lease. A failure is permanent.
+  // Returns once all earlier changes are durable, with a valid lease.
   Task<Status> commit();
+  // Makes all later reads and commits fail with `damage`, and returns it. A failed read or transaction does
+  // too.
+  Status record_damage(Status damage);
+  Task<> wait_for_damage() { return damage_found_.wait(); }
   // The count of changes so far, and whether that many are durable. For assertions: this asks the log.
   uint64_t get_change_count() const { return change_count_; }
   bool is_durable(uint64_t change_count) const;
@@ -66,6 +70,7 @@ class TableObject {
   // The entries that were read since a reader last yielded.
   size_t read_entry_count_ = 0;
   Status failure_;
+  Event damage_found_;
   Condition change_added_;
   Condition transaction_applied_;
   TaskGroup tasks_;

@@ -29,7 +29,9 @@ Task<Result<std::vector<PendingTrim>>> TrimQueue::list_trims(DiskId disk, size_t
     CO_ASSIGN_OR_RETURN(const auto entries,
                         co_await object_.scan(begin, make_table_end_key(prefix), step_count));
     for (const storage::ObjectEntry& entry : entries) {
-      CO_ASSIGN_OR_RETURN(const PendingTrim trim, parse_trim_key(entry.key));
+      const Result<PendingTrim> parsed = parse_trim_key(entry.key);
+      if (!parsed.ok()) co_return object_.record_damage(parsed.status());
+      const PendingTrim& trim = *parsed;
       // A move that finishes during the scan removes the trims of its target, whose shards are then in use.
       const bool is_removed = GYREFS_GUARD(trim_removal) && object_.has_buffered_erasure(entry.key);
       if (!suspended_trims_.contains(trim) && !is_removed) trims.push_back(trim);

@@ -219,7 +219,8 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   std::map<RegionId, RangeSet> live_bytes;
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
   EXPECT_THAT(list_extents(live_bytes), testing::ContainerEq(list_extents(expected_bytes)));
-  EXPECT_THAT(check_region_table(fixture_.get_node(0).get_membership().get_view().disk_table, table),
+  EXPECT_THAT(check_table_consistency(table), testing::IsEmpty());
+  EXPECT_THAT(check_table_placement(fixture_.get_node(0).get_membership().get_view().disk_table, table),
               testing::IsEmpty());
   EXPECT_THAT(data_problems, testing::IsEmpty());
   expect_readable(options_.node_count - 1, writes);
@@ -300,7 +301,7 @@ std::vector<std::string> SpaceCluster::check_data(const RegionTableContents& tab
   block::BlockClient blocks(context.environment, context.membership.get_rpc_client());
   std::vector<std::string> problems;
   for (const auto& [id, region] : table.regions) {
-    std::ranges::copy(get_process(0).run(check_region_data(get_process(0), blocks, region)),
+    std::ranges::copy(get_process(0).run(check_region_data(get_process(0), blocks, region)).problems,
                       std::back_inserter(problems));
   }
   return problems;

@@ -1,0 +1,81 @@
+#include "space/server/table_salvage.h"
+
+#include "space/region_table_format.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr size_t kSalvageStepCount = 1024;
+
+// Visits the entries of a table in ascending order, and erases all but those of valid regions.
+class EntryFilter {
+ public:
+  EntryFilter(size_t disk_count, storage::Object& object) : disk_count_(disk_count), object_(object) {}
+
+  void visit_entry(const storage::ObjectEntry& entry, storage::Transaction& transaction) {
+    const bool is_region_entry =
+        entry.key.size() > sizeof(RegionId) && TablePrefix{entry.key[0]} == TablePrefix::kRegion;
+    if (!is_region_entry || get_key_number(entry.key, 0) != region_.layout.id) finish_region(transaction);
+    if (!is_region_entry || !parse_region_entry(entry, disk_count_, region_).ok())
+      transaction.erase(object_, entry.key);
+  }
+
+  void finish_region(storage::Transaction& transaction) {
+    const Region region = std::exchange(region_, {});
+    last_region_ = std::max(last_region_, region.layout.id);
+    if (region.layout.id == 0 || region.is_open() || !region.live_bytes.is_empty()) return;
+    transaction.erase(object_, make_table_key(TablePrefix::kRegion, {region.layout.id}));
+  }
+
+  RegionId get_last_region() const { return last_region_; }
+
+ private:
+  size_t disk_count_;
+  storage::Object& object_;
+  Region region_;
+  RegionId last_region_ = 0;
+};
+
+}  // namespace
+
+Task<Status> salvage_region_table(Runtime& runtime, size_t disk_count, storage::ObjectStore& objects,
+                                  storage::Object& object) {
+  const auto old_header = parse_table_header(object.get_header()).value_or(make_empty_table_header());
+  proto::SpaceTableHeader header;
+  header.set_next_region(old_header.next_region());
+  header.set_move_count(old_header.move_count());
+  header.set_table_id(runtime.get_random_number());
+  header.set_needs_salvage(true);
+  EntryFilter filter(disk_count, object);
+  for (std::string begin; header.needs_salvage(); co_await runtime.sleep_for(1us)) {
+    co_await objects.wait_for_space();
+    const Mutex::Permit permit = co_await object.lock();
+    if (begin.empty()) co_await object.drop_unreadable_pages();
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await object.scan(begin, std::string(storage::Object::kMaxKeySize + 1, '\xff'),
+                                             kSalvageStepCount));
+    storage::Transaction transaction;
+    transaction.set_header(object, header.SerializeAsString());
+    for (const storage::ObjectEntry& entry : entries) filter.visit_entry(entry, transaction);
+    if (entries.size() == kSalvageStepCount) {
+      begin = entries.back().key + '\0';
+    } else {
+      filter.finish_region(transaction);
+      header.set_next_region(std::max(header.next_region(), filter.get_last_region() + 1));
+      header.set_needs_salvage(false);
+      transaction.set_header(object, header.SerializeAsString());
+      transaction.clear_lost_keys(object);
+    }
+    CO_RETURN_IF_ERROR(co_await objects.apply(std::move(transaction)));
+  }
+  co_return Status();
+}
+
+bool needs_salvage(const storage::Object& object) {
+  if (!object.get_lost_keys().empty()) return true;
+  if (!object.exists()) return false;
+  const auto header = parse_table_header(object.get_header());
+  return !header.ok() || header->needs_salvage();
+}
+
+}  // namespace gyrefs::space
