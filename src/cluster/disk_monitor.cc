@@ -66,7 +66,7 @@ void DiskMonitor::record_boot(DiskId disk) {
     environment_.logger.warn("disk {} has write_counter {} instead of {}; all of its data will be verified",
                              disk, record.report.write_counter, state.write_counter);
   }
-  if (has_lost_writes || state.content_id == 0)
+  if ((has_lost_writes && GYREFS_GUARD(write_counter)) || state.content_id == 0)
     state.content_id = environment_.runtime.get_random_number() | 1;
   state.boot_id = record.report.boot_id;
   state.write_counter = record.report.write_counter;

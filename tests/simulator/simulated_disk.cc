@@ -111,6 +111,7 @@ void SimulatedDisk::complete(uint64_t operation_id) {
   const auto entry = operations_.extract(operation_id);
   if (entry.empty()) return;
   Operation& operation = *entry.mapped();
+  const bool is_write = operation.write.has_value();
   if (operation.write && !operation.has_failed)
     unreadable_sectors_.erase(get_sector_range(operation.write->offset, operation.write->data.size()));
   if (operation.write && operation.write->is_durable && !operation.has_failed) {
@@ -120,6 +121,7 @@ void SimulatedDisk::complete(uint64_t operation_id) {
     unsynced_writes_.push_back(*std::move(operation.write));
     ++write_count_;
   }
+  if (is_write && write_observer_) write_observer_();
   operation.completed.set();
 }
 

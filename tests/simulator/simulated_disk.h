@@ -43,6 +43,9 @@ class SimulatedDisk final : public Disk {
   uint64_t get_write_count() const { return write_count_ + durable_write_count_; }
   uint64_t get_sync_count() const { return sync_count_; }
 
+  // `observer` is called after each write has taken effect.
+  void set_write_observer(std::function<void()> observer) { write_observer_ = std::move(observer); }
+
   // Keeps, drops or tears each sector of the writes that are unsynced or in flight. Operations in flight
   // fail with EIO.
   void lose_power();
@@ -84,6 +87,7 @@ class SimulatedDisk final : public Disk {
   EventQueue& events_;
   uint64_t size_;
   DiskOptions options_;
+  std::function<void()> write_observer_;
   const Runtime* owner_ = nullptr;
   Snapshot durable_sectors_;
   RangeSet unreadable_sectors_;

@@ -67,7 +67,8 @@ Task<Result<proto::AdvanceWriteCounterReply>> AdminService::advance_write_counte
   if (request.boot_id() != boot_id_)
     co_return make_error(ClusterError::kSuperseded, "boot_id is not that of the current boot");
   MetadataLog& log = store_.get_log();
-  CO_RETURN_IF_ERROR(co_await log.advance_write_counter(request.epoch() << kEpochShift));
+  CO_RETURN_IF_ERROR(co_await log.advance_write_counter(
+      GYREFS_GUARD(write_counter_epoch) ? request.epoch() << kEpochShift : 0));
   proto::AdvanceWriteCounterReply reply;
   reply.set_write_counter(log.get_write_counter());
   co_return reply;

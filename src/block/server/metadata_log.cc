@@ -139,7 +139,7 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
   }
   if (end_ < anchor_.durable_end) damage_end_ = end_ = anchor_.durable_end;
   // The damage may include logged sectors.
-  if (damage_end_ != 0) anchor_.write_counter = 0;
+  if (damage_end_ != 0 && GYREFS_GUARD(write_counter_reset)) anchor_.write_counter = 0;
   durable_end_ = end_;
   CO_RETURN_IF_ERROR(co_await write_anchors(anchor_.tail));
   tasks_.spawn(run_commits());

@@ -113,6 +113,7 @@ void RegionTable::close_region(RegionId id) {
   for (const Shard& shard : region.layout.shards) --open_shard_counts_[shard.disk];
   region.owner = kNoIncarnation;
   store_region(region);
+  for (const Shard& shard : region.layout.shards) shard_listener_(id, shard);
   delete_region_if_dead(region);
 }
 
@@ -125,6 +126,7 @@ void RegionTable::replace_shard(RegionId id, size_t shard_index, const Shard& sh
   }
   stored = shard;
   store_region(region);
+  shard_listener_(id, shard);
 }
 
 void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
@@ -135,6 +137,7 @@ void RegionTable::replace_layout(const RegionLayout& layout, bool is_narrowed) {
   region.is_narrowed = is_narrowed;
   GYREFS_CHECK(occupy_live_rows(region).ok());
   store_region(region);
+  for (const Shard& shard : layout.shards) shard_listener_(layout.id, shard);
 }
 
 void RegionTable::pin_copy_target(const Shard& shard, Range rows) {

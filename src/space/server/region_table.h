@@ -38,6 +38,11 @@ class RegionTable {
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
 
+  // `listener` is called for each shard that is stored in a closed region, and when its region is closed.
+  void set_shard_listener(std::function<void(RegionId, const Shard&)> listener) {
+    shard_listener_ = std::move(listener);
+  }
+
   // Assigns the id and the checksum seed. The sectors of `layout` are available.
   const Region& create_region(RegionLayout layout, Incarnation owner, bool is_narrowed);
   // Ignores dead bytes and unknown regions. Deletes a closed region without live bytes.
@@ -82,6 +87,7 @@ class RegionTable {
   storage::ObjectStore& objects_;
   storage::Object& object_;
 
+  std::function<void(RegionId, const Shard&)> shard_listener_ = [](RegionId, const Shard&) {};
   RegionId next_region_ = 1;
   std::map<RegionId, Region> regions_;
   std::set<std::pair<Incarnation, RegionId>> open_regions_;

@@ -2,6 +2,7 @@
 
 #include "space/repair/repair_service.h"
 #include "space/server/reservation_service.h"
+#include "space/server/shard_confirmer.h"
 
 namespace gyrefs::space {
 
@@ -14,6 +15,7 @@ struct SpaceManager::Components {
         table(std::move(region_table)),
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
+        confirmer(environment, membership, *table),
         widener(environment, membership, *table, placement),
         reservations(environment, membership, server, *table, placement, widener),
         repairs(environment, membership, server, *table, placement, disk_watcher),
@@ -100,6 +102,7 @@ struct SpaceManager::Components {
   std::unique_ptr<RegionTable> table;
   RegionPlacement placement;
   DiskWatcher disk_watcher;
+  ShardConfirmer confirmer;
   RegionWidener widener;
   ReservationService reservations;
   RepairService repairs;

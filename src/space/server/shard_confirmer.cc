@@ -1,0 +1,70 @@
+#include "space/server/shard_confirmer.h"
+
+#include "base/timeouts.h"
+#include "block/disk_peer.h"
+#include "proto/block.pb.h"
+
+namespace gyrefs::space {
+
+ShardConfirmer::ShardConfirmer(const Environment& environment, cluster::Membership& membership,
+                               RegionTable& table)
+    : environment_(environment), membership_(membership), table_(table), tasks_(environment.tasks) {
+  table.set_shard_listener(std::bind_front(&ShardConfirmer::add_shard, this));
+  for (const auto& [id, region] : table.get_regions()) {
+    if (region.is_open()) continue;
+    for (const Shard& shard : region.layout.shards) add_shard(id, shard);
+  }
+}
+
+void ShardConfirmer::add_shard(RegionId region, const Shard& shard) {
+  if (shard.verified_boot_id != membership_.get_view().disks[shard.disk].boot_id) return;
+  DiskQueue& queue = queues_[shard.disk];
+  queue.regions.insert(region);
+  if (!std::exchange(queue.is_running, true)) tasks_.spawn(run_rounds(shard.disk));
+}
+
+Task<> ShardConfirmer::run_rounds(DiskId disk) {
+  DiskQueue& queue = queues_[disk];
+  while (!queue.regions.empty()) {
+    co_await environment_.runtime.sleep_for(kWriteCounterInterval);
+    while (!membership_.get_view().disks[disk].is_up()) co_await membership_.get_view_condition().wait();
+    std::set<RegionId> regions = std::exchange(queue.regions, {});
+    if (!co_await confirm_writes(disk, membership_.get_view().disks[disk].boot_id)) {
+      queue.regions.merge(regions);
+      continue;
+    }
+    for (const RegionId id : regions) {
+      if (!queue.regions.contains(id)) confirm_shard(id, disk, membership_.get_view().disks[disk]);
+    }
+    // A failure is permanent, and every later request reports it.
+    (co_await table_.commit()).IgnoreError();
+  }
+  queue.is_running = false;
+}
+
+Task<bool> ShardConfirmer::confirm_writes(DiskId disk, uint64_t boot_id) {
+  const cluster::ClusterView& view = membership_.get_view();
+  proto::AdvanceWriteCounterRequest request;
+  request.set_boot_id(boot_id);
+  request.set_epoch(view.epoch);
+  const auto reply = co_await membership_.get_rpc_client().call<proto::AdvanceWriteCounterReply>(
+      block::get_disk_peer(environment_, disk), request, {.timeout = kMaxDiskLatency});
+  if (!reply.ok()) co_return false;
+  while (GYREFS_GUARD(write_counter_commit) && view.disks[disk].boot_id == boot_id &&
+         view.disks[disk].write_counter < reply->write_counter()) {
+    co_await membership_.get_view_condition().wait();
+  }
+  co_return view.disks[disk].boot_id == boot_id;
+}
+
+void ShardConfirmer::confirm_shard(RegionId id, DiskId disk, const cluster::DiskState& state) {
+  const Region* region = table_.find_region(id);
+  if (region == nullptr) return;
+  const std::vector<Shard>& shards = region->layout.shards;
+  const auto shard = std::ranges::find(shards, disk, &Shard::disk);
+  if (shard == shards.end() || shard->verified_boot_id != state.boot_id) return;
+  table_.replace_shard(id, shard - shards.begin(), {disk, shard->base_sector, state.content_id});
+  environment_.count_event("confirmed_shard_count");
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "space/server/region_table.h"
+
+namespace gyrefs::space {
+
+// Saves the verification of a disk's shards after a restart.
+//
+// A shard is first stored with the boot id of its disk, so any restart makes it unverified. Once its region
+// is closed, this class has the disk raise its write counter. When the cluster record has that value, a
+// rollback to before the shard's writes would change the disk's content id, so the shard takes the content id
+// instead.
+class ShardConfirmer {
+ public:
+  ShardConfirmer(const Environment& environment, cluster::Membership& membership, RegionTable& table);
+
+ private:
+  struct DiskQueue {
+    // The regions whose shard on the disk was completed after the current round began.
+    std::set<RegionId> regions;
+    bool is_running = false;
+  };
+
+  void add_shard(RegionId region, const Shard& shard);
+  Task<> run_rounds(DiskId disk);
+  // Returns true once the view has a write counter that covers the writes acknowledged before the call.
+  Task<bool> confirm_writes(DiskId disk, uint64_t boot_id);
+  void confirm_shard(RegionId id, DiskId disk, const cluster::DiskState& state);
+
+  Environment environment_;
+  cluster::Membership& membership_;
+  RegionTable& table_;
+  std::map<DiskId, DiskQueue> queues_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space
