@@ -43,10 +43,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     request.set_boot_id(block_server.get_boot_id());
     request.set_latency(block_server.get_disk_latency().count());
     request.set_write_counter(block_server.get_write_counter());
-    if (Duration(request.latency()) >= kSlowDiskLatency) {
-      for (const Incarnation writer : block_server.list_waiting_writers())
-        request.add_waiting_writers(writer);
-    }
+    request.set_has_pending_writes(block_server.has_pending_writes());
     request.set_fence_epoch(applied_epoch);
     request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
     return request;

@@ -101,9 +101,8 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
     work_added_.notify_all();
   // The writers of a disk that is out of service have abandoned their writes.
-  if (view_.disks[disk].is_up()) {
-    for (const Incarnation writer : request.waiting_writers()) arbiter_.record_disk_wait(writer);
-  }
+  if (request.has_pending_writes() && report.latency >= kSlowDiskLatency && view_.disks[disk].is_up())
+    arbiter_.record_disk_wait();
   for (const DiskId unavailable : view_.list_unavailable_disks()) reply.add_unavailable_disks(unavailable);
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
   while (request.fence_epoch() >= leases_.get_fence_epoch()) {

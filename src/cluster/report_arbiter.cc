@@ -37,7 +37,7 @@ void ReportArbiter::report_unreachable(Incarnation reporter, Incarnation peer) {
 }
 
 void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
-  if (!leases_.is_renewing(reporter) || !leases_.is_renewing(peer) || disk_wait_ends_.contains(peer) ||
+  if (!leases_.is_renewing(reporter) || !leases_.is_renewing(peer) ||
       environment_.runtime.get_time() < last_impairment_time_ + timing_.node.duration) {
     return;
   }
@@ -45,13 +45,12 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
   expel_(peer, fmt::format("{} reports that it blocks other members", view_.describe_member(reporter)));
 }
 
-void ReportArbiter::record_disk_wait(Incarnation member) {
-  disk_wait_ends_[member] = environment_.runtime.get_time() + timing_.node.duration;
+void ReportArbiter::record_disk_wait() {
+  if (GYREFS_GUARD(disk_wait)) last_impairment_time_ = environment_.runtime.get_time();
 }
 
 void ReportArbiter::sample_impairment() {
   const TimePoint now = environment_.runtime.get_time();
-  std::erase_if(disk_wait_ends_, [now](const auto& entry) { return entry.second <= now; });
   const bool is_recovering = std::ranges::any_of(view_.members, [](const auto& entry) {
     return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
   });

@@ -21,8 +21,8 @@ class ReportArbiter {
   void report_unreachable(Incarnation reporter, Incarnation peer);
   // Expels `peer`, unless the cluster was impaired during the last lease period.
   void report_stalled(Incarnation reporter, Incarnation peer);
-  // A slow disk delays a write of `member`, which is then not the cause of a stall.
-  void record_disk_wait(Incarnation member);
+  // Writes wait for a disk with a high latency, which can stall any member.
+  void record_disk_wait();
   // Notes whether the cluster is impaired now. Called periodically.
   void sample_impairment();
 
@@ -41,8 +41,6 @@ class ReportArbiter {
   TimePoint last_impairment_time_;
   // The last time at which no member was being recovered.
   TimePoint recovery_start_time_;
-  // Until these times, the members are not expelled for a stall.
-  std::map<Incarnation, TimePoint> disk_wait_ends_;
   TaskGroup tasks_;
 };
 

@@ -61,12 +61,6 @@ void AccessControl::extend_lease(TimePoint deadline) {
   lease_extended_.notify_all();
 }
 
-std::set<Incarnation> AccessControl::list_writers() const {
-  std::set<Incarnation> writers;
-  for (const AcceptedWrite& write : accepted_writes_) writers.insert(write.get_caller());
-  return writers;
-}
-
 Task<> AccessControl::wait_for_lease(Incarnation caller) {
   if (has_lease() || table_.is_fenced(caller)) co_return;
   co_await lease_extended_.wait_until(environment_.runtime.get_time() + kAdmissionTimeout);

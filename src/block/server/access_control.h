@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "base/timeouts.h"
 #include "block/fence_table.h"
 #include "block/lease.h"
@@ -36,8 +34,7 @@ class AccessControl {
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
 
-  // Returns the callers of the accepted writes.
-  std::set<Incarnation> list_writers() const;
+  bool has_accepted_writes() const { return !accepted_writes_.empty(); }
   // Waits briefly if the server has no lease and `caller` is not fenced.
   Task<> wait_for_lease(Incarnation caller);
   // Called without a suspension before a write is submitted, and again before any reply.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "block/fence_table.h"
 #include "rpc/rpc_server.h"
 #include "runtime/disk.h"
@@ -37,8 +35,8 @@ class BlockServer {
   void start_disk_probes();
   // The longest time that a disk operation has taken recently, or has been outstanding.
   Duration get_disk_latency() const;
-  // The incarnations whose writes to the data area are in progress.
-  std::set<Incarnation> list_waiting_writers() const;
+  // True while writes to the data area are in progress.
+  bool has_pending_writes() const;
   // The disk has every write that it acknowledged before the AdvanceWriteCounterRequest for this value.
   uint64_t get_write_counter() const;
 

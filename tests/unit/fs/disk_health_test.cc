@@ -179,6 +179,26 @@ TEST_P(SlowDiskTest, OneDiskExpelsNoNodeOnAMostlyFullFileSystem) {
   test.run_coherent_rounds(10);
 }
 
+// The queue of a slow disk can delay a flush, and so a revoke, without a limit.
+TEST(DiskHealthTest, StalledNodeIsExpelledOnlyWhileNoWriteWaitsForASlowDisk) {
+  DiskHealthCluster test(6, 16 * kMiB);
+  test.store_file(38 * kMiB);
+  const InodeId inode = test.nodes[0].create_file("file");
+  test.set_latency(0, 4s);
+  const auto report_stall = [&] {
+    test.nodes[1].get_instance().get_context().membership.report_stalled(test.nodes[0].get_incarnation());
+    test.simulator.run_for(3s);
+  };
+  for (int round = 0; round < 3; ++round) {
+    test.nodes[0].write(inode, 0, std::string(100 * kKiB, 'a'));
+    report_stall();
+  }
+  EXPECT_EQ(test.get_counter("forced_expulsion_count"), 0);
+  test.simulator.run_for(20s);
+  report_stall();
+  EXPECT_EQ(test.get_counter("probe_expel_stalled_member"), 1);
+}
+
 TEST(DiskHealthTest, DisksBeyondTheFaultToleranceStayInServiceWhileTheyMakeProgress) {
   DiskHealthCluster test(6);
   for (const DiskId disk : {0, 1, 2}) test.set_latency(disk, 6s);
