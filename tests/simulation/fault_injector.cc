@@ -12,7 +12,8 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   for (const Fault fault :
        {&FaultInjector::crash_process, &FaultInjector::crash_many_processes, &FaultInjector::pause_process,
         &FaultInjector::partition_processes, &FaultInjector::partition_processes,
-        &FaultInjector::reset_connections, &FaultInjector::slow_down_disk}) {
+        &FaultInjector::reset_connections, &FaultInjector::slow_down_disk, &FaultInjector::stall_disks,
+        &FaultInjector::fail_disk_reads, &FaultInjector::overload_process}) {
     faults_.insert(faults_.end(), simulator.get_random_below(3), fault);
   }
   const uint32_t tolerance = simulator.get_config().fault_tolerance;
@@ -33,7 +34,9 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   if (simulator.get_random_bool(0.3)) network.reset_probability = 0.002;
   if (simulator.get_random_bool(0.3)) network.bit_flip_probability = 0.002;
   if (simulator.get_random_bool(0.3)) network.refusal_probability = 0.05;
+  if (simulator.get_random_bool(0.3)) base_cpu_time_ = simulator.get_random_duration(1us, 200us);
   for (const auto& process : simulator.get_processes()) {
+    process->set_cpu_time(base_cpu_time_);
     process->set_clock_drift((static_cast<double>(simulator.get_random_below(201)) - 100) / 10000);
     process->set_wall_clock_offset(simulator.get_random_duration(0s, 2s));
   }
@@ -42,6 +45,11 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
 void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
 
 std::set<std::string> FaultInjector::inject_lasting_fault() {
+  if (simulator_.get_config().fault_tolerance > 0 && simulator_.get_random_bool(0.3)) {
+    const DiskId disk = simulator_.get_random_below(cluster_.disks.size());
+    simulator_.get_random_bool(0.7) ? stall_disk(disk, 24h) : start_crash_loop(*cluster_.block_servers[disk]);
+    return {};
+  }
   std::vector<SimulatedProcess*> candidates = nodes_;
   if (cluster_.managers.size() > 1)
     candidates.insert(candidates.end(), cluster_.managers.begin(), cluster_.managers.end());
@@ -60,6 +68,7 @@ std::set<std::string> FaultInjector::inject_lasting_fault() {
 
 void FaultInjector::heal() {
   log("heal");
+  ++heal_count_;
   for (const auto& [id, action] : std::exchange(pending_ends_, {})) action();
   simulator_.get_network().get_options() = {};
 }
@@ -132,15 +141,21 @@ void FaultInjector::damage_disk() {
   SimulatedDisk& disk = *cluster_.disks[id];
   SimulatedProcess& process = *cluster_.block_servers[id];
   if (lost_block_servers_.contains(&process)) return;
-  const uint64_t choice = simulator_.get_random_below(only_wipes_ ? 2 : 5);
-  log(fmt::format("{} disk {}", std::array{"lose", "wipe", "roll back", "snapshot", "corrupt"}[choice], id));
+  const uint64_t choice = simulator_.get_random_below(only_wipes_ ? 2 : 6);
+  log(fmt::format(
+      "{} disk {}",
+      std::array{"lose", "wipe", "roll back", "snapshot", "corrupt", "make sectors unreadable on"}[choice],
+      id));
   if (choice == 3) {
     snapshot = disk.take_snapshot();
-  } else if (choice == 4) {
+  } else if (choice >= 4) {
     has_corrupted_sectors_ = true;
     // The first sectors hold the superblock, without which a disk counts as foreign.
     for (const auto& [sector, data] : disk.take_snapshot()) {
-      if (sector >= 2 && simulator_.get_random_bool(0.02)) disk.corrupt_sector(sector);
+      if (sector < 2 || !simulator_.get_random_bool(0.02)) continue;
+      // The next sector may be unused.
+      choice == 4 ? disk.corrupt_sector(sector)
+                  : disk.make_unreadable(sector + simulator_.get_random_below(2));
     }
   } else {
     crash(process, pick_duration());
@@ -153,6 +168,66 @@ void FaultInjector::slow_down_disk() {
   SimulatedDisk& disk = *pick(cluster_.disks);
   disk.get_options().maximum_latency = simulator_.get_random_duration(5ms, 300ms);
   schedule_end(pick_duration(), [&disk] { disk.get_options() = {}; });
+}
+
+void FaultInjector::stall_disks() {
+  for (uint64_t count = 1 + simulator_.get_random_below(2); count > 0; --count) {
+    const auto server = std::ranges::find(cluster_.block_servers, pick(failing_block_servers_));
+    stall_disk(server - cluster_.block_servers.begin(), pick_duration());
+  }
+}
+
+void FaultInjector::stall_disk(DiskId id, Duration duration) {
+  SimulatedDisk& disk = *cluster_.disks[id];
+  if (simulator_.get_random_bool(0.5)) {
+    log(fmt::format("hang disk {}", id));
+    disk.set_hung(true);
+  } else {
+    DiskOptions& options = disk.get_options();
+    options.maximum_latency = simulator_.get_random_duration(1s, 15s);
+    options.minimum_latency = simulator_.get_random_bool(0.5) ? options.maximum_latency : 0s;
+    log(fmt::format("delay the operations of disk {} by {} to {} ms", id, options.minimum_latency / 1ms,
+                    options.maximum_latency / 1ms));
+  }
+  schedule_end(duration, [this, id, &disk] {
+    log(fmt::format("end of the stall of disk {}", id));
+    disk.get_options() = {};
+    disk.set_hung(false);
+  });
+}
+
+// The errors are transient, so all disks may have them at once.
+void FaultInjector::fail_disk_reads() {
+  const double probability = pick<double>({0.1, 0.5, 1.0, 1.0});
+  const std::vector<SimulatedDisk*> disks =
+      simulator_.get_random_bool(0.5) ? cluster_.disks : std::vector{pick(cluster_.disks)};
+  log(fmt::format("fail reads of {} disks with probability {}", disks.size(), probability));
+  for (SimulatedDisk* disk : disks) disk->get_options().read_error_probability = probability;
+  schedule_end(pick_duration(), [this, disks] {
+    log("end of the read errors");
+    for (SimulatedDisk* disk : disks) disk->get_options().read_error_probability = 0;
+  });
+}
+
+void FaultInjector::overload_process() {
+  SimulatedProcess& process = pick_process();
+  const Duration cpu_time = simulator_.get_random_duration(0ms, pick<Duration>({5ms, 50ms, 500ms}));
+  log(fmt::format("overload {} with up to {} us for each resumption", process.get_host(), cpu_time / 1us));
+  process.set_cpu_time(cpu_time);
+  schedule_end(pick_duration(), [this, &process] {
+    log("end of the overload of " + process.get_host());
+    process.set_cpu_time(base_cpu_time_);
+  });
+}
+
+// Lasts until heal.
+void FaultInjector::start_crash_loop(SimulatedProcess& process) {
+  const Duration downtime = pick_duration();
+  crash(process, downtime);
+  const uint64_t heal_count = heal_count_;
+  simulator_.schedule_after(downtime + pick_duration(), [this, &process, heal_count] {
+    if (heal_count == heal_count_) start_crash_loop(process);
+  });
 }
 
 SimulatedProcess& FaultInjector::pick_process() {

@@ -36,6 +36,12 @@ class FaultInjector {
   void reset_connections();
   void damage_disk();
   void slow_down_disk();
+  void stall_disks();
+  // Makes a disk hang, or take seconds for each operation.
+  void stall_disk(DiskId disk, Duration duration);
+  void fail_disk_reads();
+  void overload_process();
+  void start_crash_loop(SimulatedProcess& process);
 
   template <typename T>
   T pick(const std::vector<T>& values) {
@@ -56,10 +62,13 @@ class FaultInjector {
   // The disks that may be wiped, rolled back, corrupted or lost, with an earlier state of each.
   std::map<DiskId, SimulatedDisk::Snapshot> victims_;
   bool only_wipes_ = false;
+  // The CPU time of one resumption in every process, while none is overloaded.
+  Duration base_cpu_time_{};
   bool has_corrupted_sectors_ = false;
   std::set<SimulatedProcess*> lost_block_servers_;
   std::map<uint64_t, std::function<void()>> pending_ends_;
   uint64_t end_count_ = 0;
+  uint64_t heal_count_ = 0;
 };
 
 }  // namespace gyrefs

@@ -107,6 +107,7 @@ void SimulatedProcess::crash(CrashKind kind) {
   ++crash_count_;
   steps_until_pause_.reset();
   simulator_.get_network().handle_crash(*this);
+  busy_end_ = {};
   tasks_->cancel();
   callbacks_.clear();
   for (const auto& disk : simulator_.get_disks()) {
@@ -198,6 +199,7 @@ void SimulatedProcess::on_deadline_changed() {
     const Duration delay = std::min<Duration>(deadline - now, 1000h);
     step_time += std::max(1ns, scale_duration(delay, 1 / (1 + clock_drift_)));
   }
+  step_time = std::max(step_time, busy_end_);
   if (next_step_) {
     if (next_step_->first <= step_time) return;
     simulator_.cancel_event(*next_step_);
@@ -232,12 +234,15 @@ void SimulatedProcess::run_step() {
   for (const auto& callback : std::exchange(callbacks_, {})) callback();
   IntrusiveList<Waiter> waiters = take_ready_waiters(get_time());
   delay_random_waiters(waiters);
+  busy_end_ = simulator_.get_time();
+  for (size_t count = max_cpu_time_ > 0ns ? waiters.size() : 0; count > 0; --count)
+    busy_end_ += simulator_.get_random_duration(0ns, max_cpu_time_);
   resume_waiters(std::move(waiters));
   is_in_step_ = false;
   if (callbacks_.empty() && get_next_deadline() > get_time()) {
     immediate_step_count_ = 0;
   } else if (++immediate_step_count_ % kMaxImmediateSteps == 0) {
-    next_step_ = simulator_.schedule_after(kBusyDelay, [this] { run_step(); });
+    next_step_ = simulator_.schedule_at(busy_end_ + kBusyDelay, [this] { run_step(); });
     return;
   }
   on_deadline_changed();

@@ -63,6 +63,10 @@ class SimulatedProcess final : public Runtime, private Network {
   bool is_powered_off() const { return crash_kind_ == CrashKind::kPowerLoss; }
   bool is_paused() const { return steps_until_pause_ == 0; }
 
+  // Each resumption of a coroutine occupies the event loop for a random time of up to `maximum`, which delays
+  // the next turn. The default is 0.
+  void set_cpu_time(Duration maximum) { max_cpu_time_ = maximum; }
+
   // From now on, the clocks advance by 1 + `drift` seconds in each true second. The monotonic clock starts
   // at a random value.
   void set_clock_drift(double drift);
@@ -108,6 +112,9 @@ class SimulatedProcess final : public Runtime, private Network {
                         {{.read = [this] { return Duration(get_wall_time()); }}}};
 
   bool is_in_step_ = false;
+  Duration max_cpu_time_{};
+  // The true time at which the event loop has finished its last turn.
+  TimePoint busy_end_;
   std::optional<EventQueue::EventId> next_step_;
   uint64_t immediate_step_count_ = 0;
   std::vector<std::function<void()>> callbacks_;
