@@ -40,7 +40,7 @@ class Checker {
         space_(context, context.membership),
         verified_regions_(verified_regions) {}
 
-  // Fails with kConflict if a member has joined or a region was widened, which may have changed what it read.
+  // Fails with kConflict if a member has joined or the leader has changed the region table meanwhile.
   Task<Result<Findings>> run_checks() {
     CO_RETURN_IF_ERROR(co_await wait_until_quiet());
     const Incarnation next_incarnation = view_.next_incarnation;
@@ -66,11 +66,11 @@ class Checker {
   }
 
  private:
-  // The leader, and the number of regions that it has widened.
+  // The leader, and the number of regions that it has widened and of shards that it has confirmed.
   using WideningProgress = std::pair<Incarnation, uint64_t>;
 
   WideningProgress get_widening_progress(const proto::SpaceStatusReply& status) const {
-    return {view_.leader, status.widened_region_count()};
+    return {view_.leader, status.widened_region_count() + status.confirmed_shard_count()};
   }
 
   // A node that has died is a member until its lease ends, and its recovery follows.

@@ -64,7 +64,7 @@ void ShardConfirmer::confirm_shard(RegionId id, DiskId disk, const cluster::Disk
   const auto shard = std::ranges::find(shards, disk, &Shard::disk);
   if (shard == shards.end() || shard->verified_boot_id != state.boot_id) return;
   table_.replace_shard(id, shard - shards.begin(), {disk, shard->base_sector, state.content_id});
-  environment_.count_event("confirmed_shard_count");
+  ++confirmed_count_;
 }
 
 }  // namespace gyrefs::space

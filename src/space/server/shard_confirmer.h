@@ -14,6 +14,8 @@ class ShardConfirmer {
  public:
   ShardConfirmer(const Environment& environment, cluster::Membership& membership, RegionTable& table);
 
+  uint64_t get_confirmed_count() const { return confirmed_count_; }
+
  private:
   struct DiskQueue {
     // The regions whose shard on the disk was completed after the current round began.
@@ -31,6 +33,7 @@ class ShardConfirmer {
   cluster::Membership& membership_;
   RegionTable& table_;
   std::map<DiskId, DiskQueue> queues_;
+  uint64_t& confirmed_count_ = environment_.metrics.get_counter("confirmed_shard_count");
   TaskGroup tasks_;
 };
 

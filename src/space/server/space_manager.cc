@@ -68,6 +68,7 @@ struct SpaceManager::Components {
                                    quarantine.sectors.get_length() * kSectorSize);
     }
     status.set_widened_region_count(widener.get_widened_count());
+    status.set_confirmed_shard_count(confirmer.get_confirmed_count());
     repairs.fill_status(status);
     return status;
   }
