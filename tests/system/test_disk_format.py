@@ -17,10 +17,9 @@ IMAGE_SHA256 = "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f
 INODE_COUNT = 16
 
 
-def extract_image(cluster):
-    """Returns the description of the expected files."""
-    assert hashlib.sha256(IMAGE_PATH.read_bytes()).hexdigest() == IMAGE_SHA256
-    with tarfile.open(IMAGE_PATH) as archive:
+def extract_archive(cluster, path, sha256):
+    assert hashlib.sha256(path.read_bytes()).hexdigest() == sha256
+    with tarfile.open(path) as archive:
         archive.extractall(cluster.directory)
     config = cluster.load_config()
     key_path = cluster.directory / f"{config['cluster_name']}.key"
@@ -30,6 +29,11 @@ def extract_image(cluster):
     old_host = config["manager"][0]["address"].split(":")[0]
     new_host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
     cluster.config_path.write_text(cluster.config_path.read_text().replace(old_host, new_host))
+
+
+def extract_image(cluster):
+    """Returns the description of the expected files."""
+    extract_archive(cluster, IMAGE_PATH, IMAGE_SHA256)
     return json.loads((cluster.directory / "expected.json").read_text())
 
 
