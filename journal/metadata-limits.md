@@ -12,7 +12,8 @@ heuristics applied, and a punch can add a block map entry, a region table entry 
 | Let the block server admit only the log records of removals | Not built. Records are acknowledged in order, so one refused record would block the removals behind it. |
 | A second level, 73%, at which punches are refused too | Chosen. It replaces both heuristics with one bit in each reply. |
 
-`NodeContext::ensure_metadata_space` is the only wait. A directory change calls it only after it has found, under its locks,
+[Reservations](metadata-reservations.md) have since replaced these levels. `NodeContext::ensure_metadata_space` was the only wait.
+A directory change called it only after it had found, under its locks,
 that it would add bytes, so EEXIST and a rename that adds nothing no longer wait for three lease periods. A write checks once,
 with its token pinned, and discards its payload if it is refused.
 

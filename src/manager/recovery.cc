@@ -13,6 +13,7 @@ Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
       context_(node.get_context()),
       manager_(manager),
       self_(context_.membership.get_incarnation()),
+      replay_step_bytes_(context_.blocks.get_step_size()),
       tasks_(context_.tasks) {
   tasks_.spawn(dispatch_members());
   tasks_.spawn(run_reservation_releases(context_));
@@ -71,7 +72,8 @@ Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
   GYREFS_CHECK_INVARIANT(I12,
                          context_.membership.get_view().get_state(member) >= cluster::MemberState::kFenced);
   co_return co_await accept_lost_log(
-      member, co_await storage::replay_metadata_log(context_, context_.blocks, member, epoch));
+      member,
+      co_await storage::replay_metadata_log(context_, context_.blocks, member, epoch, &replay_step_bytes_));
 }
 
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {

@@ -38,6 +38,7 @@ class Recovery {
   std::map<Incarnation, cluster::MemberState> dispatched_states_;
   // The first epoch in which this leader saw each member fenced.
   std::map<Incarnation, Epoch> fence_epochs_;
+  Semaphore replay_step_bytes_;
   TaskGroup tasks_;
 };
 

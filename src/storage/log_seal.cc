@@ -1,5 +1,6 @@
 #include <absl/strings/str_cat.h>
 
+#include "base/check.h"
 #include "proto/storage.pb.h"
 #include "runtime/combinators.h"
 #include "storage/log_layout.h"
@@ -124,11 +125,12 @@ Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& 
   const LogBlocks blocks =
       co_await read_record_blocks(environment.runtime, store, ring, owner, header, !log.status.ok());
   if (!is_sealed) header.set_end_block(header.begin_block() + blocks.size());
+  log.header = {std::max(stored_header.version, block::Version{epoch, 1}), header.SerializeAsString()};
   // A seal that was found is rewritten as well: a later attempt than its author may have left a different
   // one in doubt.
   if (stored_header.version.epoch < epoch && GYREFS_GUARD(log_seal)) {
     if (is_sealed) environment.count_event("probe_log_resealed");
-    co_await store.write(header_key, {epoch, 1}, header.SerializeAsString());
+    co_await store.write(header_key, log.header.version, *log.header.value);
   }
 
   log.snapshot = header.snapshot_prefix();
@@ -143,9 +145,30 @@ Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& 
     }
     for (const block::VersionedValue& part : parts) log.snapshot += part.value.value();
   }
+  log.snapshot += header.snapshot_suffix();
+  log.base_position = header.trimmed_position();
+  for (uint64_t index = header.begin_block(); const std::optional<proto::LogBlock>& block : blocks) {
+    if (block) log.blocks.emplace_back(index, block->first_position() + block->fragments_size() - 1);
+    ++index;
+  }
   if (!assemble_records(environment, blocks, header.trimmed_position(), log))
     report_damage("a missing or malformed record block");
   co_return log;
+}
+
+Task<> trim_sealed_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner, SealedLog& log,
+                       size_t record_count, std::string snapshot_suffix) {
+  proto::LogHeader header;
+  GYREFS_CHECK(log.status.ok() && header.ParseFromString(log.header.value.value()));
+  header.set_trimmed_position(log.base_position + record_count);
+  for (const auto& [index, last_position] : log.blocks) {
+    if (last_position <= header.trimmed_position()) header.set_begin_block(index + 1);
+  }
+  *header.mutable_snapshot_suffix() += snapshot_suffix;
+  ++log.header.version.counter;
+  log.header.value = header.SerializeAsString();
+  co_await store.write({ring, owner, kLogHeaderBlock}, log.header.version, *log.header.value);
+  co_await store.erase(ring, owner, std::vector<Range>(1, {kFirstRecordBlock, header.begin_block()}));
 }
 
 }  // namespace gyrefs::storage

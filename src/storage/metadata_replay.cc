@@ -7,36 +7,47 @@
 namespace gyrefs::storage {
 namespace {
 
-using ChangeList = std::vector<proto::MetadataChange>;
+struct LoggedChange {
+  size_t record_index = 0;
+  proto::MetadataChange change;
+};
+using ChangeList = std::vector<LoggedChange>;
 
 struct MetadataLog {
+  SealedLog sealed;
   // The changes after each object's last close marker, in log order.
   std::map<ObjectId, ChangeList> changes;
   std::set<ObjectId> cleanup_set;
+  // By record index: the cleanup ids that first occur in it.
+  std::multimap<size_t, ObjectId> new_cleanup_ids;
   Status status;
 };
 
 Task<MetadataLog> seal_metadata_log(const Environment& environment, block::VersionedStore& store,
                                     Incarnation owner, Epoch epoch) {
-  const SealedLog sealed = co_await seal_log(environment, store, block::KeySpace::kMetadataLog, owner, epoch);
-  MetadataLog log{.status = sealed.status};
+  MetadataLog log{.sealed =
+                      co_await seal_log(environment, store, block::KeySpace::kMetadataLog, owner, epoch)};
+  const SealedLog& sealed = log.sealed;
+  log.status = sealed.status;
   const Status parse_error =
       make_error(EIO, absl::StrCat("the metadata ring of incarnation ", owner, " is malformed"));
   proto::MetadataSnapshot snapshot;
   if (!snapshot.ParseFromString(sealed.snapshot)) log.status.Update(parse_error);
   log.cleanup_set.insert(snapshot.cleanup_ids().begin(), snapshot.cleanup_ids().end());
-  for (const std::string& bytes : sealed.records) {
+  for (size_t index = 0; index < sealed.records.size(); ++index) {
     proto::MetadataRecord record;
-    if (!record.ParseFromString(bytes)) {
+    if (!record.ParseFromString(sealed.records[index])) {
       log.status.Update(parse_error);
       continue;
     }
     for (const ObjectId id : record.closed_ids()) log.changes.erase(id);
     for (proto::MetadataChange& change : *record.mutable_changes()) {
       ChangeList& changes = log.changes[change.object_id()];
-      changes.push_back(std::move(change));
+      changes.push_back({index, std::move(change)});
     }
-    log.cleanup_set.insert(record.cleanup_ids().begin(), record.cleanup_ids().end());
+    for (const ObjectId id : record.cleanup_ids()) {
+      if (log.cleanup_set.insert(id).second) log.new_cleanup_ids.emplace(index, id);
+    }
   }
   co_return log;
 }
@@ -68,51 +79,135 @@ void apply_logged_change(ObjectState& state, const proto::MetadataChange& change
   state.defer_change(*operations);
 }
 
-Task<Status> replay_object(ObjectContext& context, ObjectId id, const ChangeList& changes, Epoch epoch,
-                           bool is_log_damaged) {
-  const Result<std::vector<Operation>> last_operations = parse_operations(changes.back().operations());
-  if (last_operations.ok() && !last_operations->empty() &&
-      last_operations->back().type == OperationType::kRemove) {
-    context.environment.count_event("probe_replay_removal");
-    co_await context.store.erase(block::KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
+// One attempt to replay a sealed ring.
+class MetadataReplay {
+ public:
+  MetadataReplay(const Environment& environment, block::VersionedStore& store, Incarnation owner, Epoch epoch,
+                 MetadataLog log)
+      : context_(environment, store), owner_(owner), epoch_(epoch), log_(std::move(log)) {}
+
+  Task<Status> run(Semaphore* step_bytes) {
+    // This comes first for all objects, because it frees the pages of an interrupted checkpoint.
+    Status status;
+    auto next_object = log_.changes.begin();
+    co_await run_for_each_index(context_.environment.runtime, log_.changes.size(), kMaxObjectRequests,
+                                [&](size_t) -> Task<> {
+                                  const auto& [id, changes] = *next_object++;
+                                  const Status object_status = co_await open_object(id, changes);
+                                  status.Update(object_status);
+                                });
+    // A ring of disk format 1 has no reservations, so its pages may fit only in place of its records.
+    const bool is_space_short = context_.store.is_congested() && status.ok() && log_.status.ok();
+    const std::vector<std::string>& records = log_.sealed.records;
+    for (size_t begin = 0, end = 0; begin < records.size(); begin = end) {
+      uint64_t byte_count = 0;
+      do {
+        byte_count += records[end++].size();
+      } while (end < records.size() && (!is_space_short || byte_count < context_.store.get_step_size()));
+      const std::vector<ObjectState*> states = defer_changes(end, byte_count);
+      Semaphore::Permit permit{nullptr, {}};
+      if (is_space_short && step_bytes != nullptr) permit = co_await step_bytes->acquire(byte_count);
+      co_await write_checkpoints(states, is_space_short && byte_count > context_.store.get_step_size());
+      if (is_space_short) co_await trim_records(end);
+    }
+    co_return status.ok() ? log_.status : status;
+  }
+
+ private:
+  struct ReplayedObject {
+    std::unique_ptr<ObjectState> state;
+    // Those that are not applied yet.
+    std::span<const LoggedChange> changes;
+  };
+
+  // Deletes a removed object. Otherwise takes it over, deletes its garbage, and adds it to `objects_`.
+  Task<Status> open_object(ObjectId id, const ChangeList& changes) {
+    const proto::MetadataChange& last_change = changes.back().change;
+    const Result<std::vector<Operation>> last_operations = parse_operations(last_change.operations());
+    if (last_operations.ok() && !last_operations->empty() &&
+        last_operations->back().type == OperationType::kRemove) {
+      context_.environment.count_event("probe_replay_removal");
+      co_await context_.store.erase(block::KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
+      co_return Status();
+    }
+
+    ObjectRoot root = co_await read_object_root(context_.store, id);
+    // A damaged ring may have lost the object's removal or close marker. A change that is not stored proves
+    // that there was no close.
+    if (root.is_deleted || (!log_.status.ok() && last_change.change_counter() <= root.change_counter))
+      co_return Status();
+    CO_RETURN_IF_ERROR(co_await take_over_object(context_.store, id, root, epoch_));
+    auto state = std::make_unique<ObjectState>(context_, id, std::move(root));
+    co_await state->erase_garbage();
+    objects_.push_back({std::move(state), changes});
     co_return Status();
   }
 
-  ObjectRoot root = co_await read_object_root(context.store, id);
-  // A damaged ring may have lost the object's removal or close marker. A change that is not stored proves
-  // that there was no close.
-  if (root.is_deleted || (is_log_damaged && changes.back().change_counter() <= root.change_counter))
-    co_return Status();
-  CO_RETURN_IF_ERROR(co_await take_over_object(context.store, id, root, epoch));
-  ObjectState state(context, id, std::move(root));
-  co_await state.erase_garbage();
-  for (const proto::MetadataChange& change : changes) {
-    const bool is_stored = change.change_counter() <= state.get_stored_change_counter();
-    context.environment.count_event(is_stored ? "probe_replay_change_skipped"
-                                              : "probe_replay_change_applied");
-    if (!is_stored) apply_logged_change(state, change);
+  // Applies the changes of the records before `end_index`, and returns their objects. Adds an upper bound of
+  // the pages that they copy to `byte_count`.
+  std::vector<ObjectState*> defer_changes(size_t end_index, uint64_t& byte_count) {
+    // The encoded size of the erasure of a block map entry, which is about the shortest operation.
+    constexpr uint64_t kMinOperationSize = 16;
+    std::vector<ObjectState*> states;
+    for (auto& [state, changes] : objects_) {
+      if (!changes.empty() && changes.front().record_index < end_index) states.push_back(state.get());
+      for (; !changes.empty() && changes.front().record_index < end_index; changes = changes.subspan(1)) {
+        const proto::MetadataChange& change = changes.front().change;
+        const bool is_stored = change.change_counter() <= state->get_stored_change_counter();
+        context_.environment.count_event(is_stored ? "probe_replay_change_skipped"
+                                                   : "probe_replay_change_applied");
+        if (is_stored) continue;
+        apply_logged_change(*state, change);
+        if (state->get_tree().has_pages())
+          byte_count += change.operations().size() / kMinOperationSize * context_.get_page_size();
+      }
+    }
+    return states;
   }
-  co_await state.write_checkpoint();
-  co_await state.erase_garbage();
-  co_return Status();
-}
+
+  // With `is_sequential`, only one object at a time copies pages.
+  Task<> write_checkpoints(const std::vector<ObjectState*>& states, bool is_sequential) {
+    Mutex mutex;
+    co_await run_for_each_index(context_.environment.runtime, states.size(), kMaxObjectRequests,
+                                [&](size_t index) -> Task<> {
+                                  ObjectState& state = *states[index];
+                                  Mutex::Permit lock{nullptr, {}};
+                                  if (is_sequential && state.get_tree().has_pages())
+                                    lock = co_await mutex.acquire();
+                                  co_await state.write_checkpoint();
+                                  co_await state.erase_garbage();
+                                });
+  }
+
+  // The trimmed records' cleanup ids extend the snapshot, because concatenated messages merge.
+  Task<> trim_records(size_t end_index) {
+    proto::MetadataSnapshot snapshot;
+    const auto end = log_.new_cleanup_ids.lower_bound(end_index);
+    for (auto entry = log_.new_cleanup_ids.begin(); entry != end; ++entry)
+      snapshot.add_cleanup_ids(entry->second);
+    // The header must fit in a versioned block on the smallest disk.
+    if (log_.sealed.header.value->size() + snapshot.ByteSizeLong() > block::VersionedStore::kMaxValueSize / 2)
+      co_return;
+    log_.new_cleanup_ids.erase(log_.new_cleanup_ids.begin(), end);
+    context_.environment.count_event("probe_sealed_log_trimmed");
+    co_await trim_sealed_log(context_.store, block::KeySpace::kMetadataLog, owner_, log_.sealed, end_index,
+                             snapshot.SerializeAsString());
+  }
+
+  ObjectContext context_;
+  Incarnation owner_;
+  Epoch epoch_;
+  MetadataLog log_;
+  std::vector<ReplayedObject> objects_;
+};
 
 }  // namespace
 
 Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
-                                 Incarnation owner, Epoch epoch) {
-  const MetadataLog log = co_await seal_metadata_log(environment, store, owner, epoch);
-
-  ObjectContext context(environment, store);
-  Status status;
-  auto next_object = log.changes.begin();
-  co_await run_for_each_index(
-      environment.runtime, log.changes.size(), kMaxObjectRequests, [&](size_t) -> Task<> {
-        const auto& [id, changes] = *next_object++;
-        const Status object_status = co_await replay_object(context, id, changes, epoch, !log.status.ok());
-        status.Update(object_status);
-      });
-  co_return status.ok() ? log.status : status;
+                                 Incarnation owner, Epoch epoch, Semaphore* step_bytes) {
+  MetadataReplay replay(environment, store, owner, epoch,
+                        co_await seal_metadata_log(environment, store, owner, epoch));
+  co_return co_await replay.run(step_bytes);
 }
 
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,

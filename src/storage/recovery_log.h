@@ -87,13 +87,25 @@ struct SealedLog {
   std::vector<std::string> records;
   // EIO if a block is malformed or may be lost. `records` then has those that are readable.
   Status status;
+
+  // For trim_sealed_log: the stored header, the position before records[0], and the index and last position
+  // of each block.
+  block::VersionedValue header;
+  LogPosition base_position = 0;
+  std::vector<std::pair<uint64_t, LogPosition>> blocks;
 };
 
 // Fixes the end of a ring whose owner is fenced, durably, and returns its contents. Every call for one ring
-// returns the same. `epoch` is unique to this recovery attempt and higher than that of each earlier attempt.
-// Attempts do not overlap: each earlier one has returned, or its process is fenced.
+// returns the same, less what trim_sealed_log has discarded. `epoch` is unique to this recovery attempt and
+// higher than that of each earlier attempt. Attempts do not overlap: each earlier one has returned, or its
+// process is fenced.
 Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
                          Incarnation owner, Epoch epoch);
+
+// Durably discards the first `record_count` records of the undamaged `log`, and atomically with that appends
+// `snapshot_suffix` to its snapshot. Part of the attempt that has sealed it.
+Task<> trim_sealed_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner, SealedLog& log,
+                       size_t record_count, std::string snapshot_suffix);
 
 // After a loss that left the replica set of a ring without a complete replica, seal_log takes the ring for
 // damaged, because an absent block may be a lost one. Its owner prevents that by this call, while it needs

@@ -49,6 +49,7 @@ class Tree {
   void finish_snapshot(const TreeSnapshot& snapshot);
   // Returns ids for pages outside the tree. Called only while no page has changed since the last snapshot.
   Range reserve_page_ids(uint64_t count);
+  bool has_pages() const { return !root_.is_leaf(); }
   // Returns the memory size of the pages that have changed since the last snapshot.
   uint64_t get_dirty_bytes() const { return dirty_bytes_; }
   PageId get_next_page_id() const { return next_page_id_; }

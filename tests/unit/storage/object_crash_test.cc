@@ -285,7 +285,8 @@ class ObjectCrashScenario : public StorageFixture {
 TEST(ObjectCrashTest, MatchesTheModelAndLeaksNoBlock) {
   std::map<std::string, uint64_t> probe_counts{
       {"probe_checkpoint_step", 0},       {"probe_garbage_overflow", 0},      {"probe_log_resealed", 0},
-      {"probe_replay_change_applied", 0}, {"probe_replay_change_skipped", 0}, {"probe_replay_removal", 0}};
+      {"probe_replay_change_applied", 0}, {"probe_replay_change_skipped", 0}, {"probe_replay_removal", 0},
+      {"probe_sealed_log_trimmed", 0}};
   for (const uint64_t seed : list_seeds(1, 150)) {
     ObjectCrashScenario scenario(seed);
     ASSERT_EQ(scenario.simulator.run(scenario.run()), "") << "seed " << seed;
