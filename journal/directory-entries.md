@@ -105,6 +105,8 @@ The audit used to discard these results. It now requires a path that was current
   finished.
 - `mkdir`, `mknod`, `link` and `symlink` are not repeated after an ESTALE from their last lookup, so they gave it in place of
   EEXIST, in 2 of 5,744 differential rounds. These calls now get a private id for a directory that the kernel would have to move.
+- A rename's source went to the target's name and back between the lookups, so the kernel saw one file under both names, and refused to replace it
+  in a sticky directory (1 of 11,720 rounds). The target is now looked up again.
 
 ## Found by reading
 

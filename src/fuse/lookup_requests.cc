@@ -88,9 +88,13 @@ Task<Result<bool>> LookupRequests::check_rename_target(const Request& request, I
     co_return retry.refuse_rename_target(S_ISDIR(source_node->attributes.mode));
   }
   if (!current_source.ok()) co_return current_source.status();
-  const bool are_hard_links =
-      current_source->inode == target && !S_ISDIR(current_source->mode) && current_source->link_count > 1;
-  co_return source_node->attributes.inode == target && !are_hard_links;
+  if (current_source->inode != target) co_return source_node->attributes.inode == target;
+  const bool are_hard_links = !S_ISDIR(current_source->mode) && current_source->link_count > 1;
+  // A directory can have several ids.
+  const bool is_same_entry =
+      directory->attributes.inode == request.inode && source.location.name == request.get_string();
+  if (are_hard_links || is_same_entry) co_return false;
+  co_return make_error(ClusterError::kConflict, "the target has been renamed to the source since its lookup");
 }
 
 NodeReference LookupRequests::add_lookup(const Request& request, const fs::Attributes& attributes,

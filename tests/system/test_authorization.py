@@ -251,6 +251,25 @@ def test_sticky_directory_protects_a_file_that_has_just_replaced_another(cluster
         os.unlink(directory / "file")
 
 
+def test_rename_is_not_refused_for_a_target_that_was_its_source(cluster, roots):
+    """The file has one name at a time, so the user never replaces it in the sticky directory."""
+    create_inode(cluster.mounts[0] / "sticky", stat.S_IFDIR | 0o1777)
+    create_inode(cluster.mounts[0] / "file", stat.S_IFREG | 0o644)
+
+    def rename_if_present(root, source, target):
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(source, target, src_dir_fd=root, dst_dir_fd=root)
+
+    def rename_as_user():
+        with drop_privileges(USER_ID):
+            for _ in range(1500):
+                rename_if_present(roots[0], "file", "sticky/file")
+
+    run_concurrently([rename_as_user], background=[
+        lambda: rename_if_present(roots[1], "file", "sticky/file"),
+        lambda: rename_if_present(roots[2], "sticky/file", "file")])
+
+
 @pytest.mark.parametrize("mode", [0o666, 0o600], ids=["shared", "private"])
 def test_racing_creators_get_the_access_that_the_mode_grants(cluster, roots, mode):
     barrier = threading.Barrier(len(roots))
