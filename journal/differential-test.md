@@ -64,3 +64,8 @@ Later runs found three more faults, since fixed: an open that was refused after 
 while a local truncation was pending, `fchmod` refused after a `chown` on the same mount, and EPERM for a `RENAME_NOREPLACE`
 whose source had vanished. When the test was added to CI, 2 of 3,539 rounds still failed. In both, a copy returned correct bytes
 but stopped at a cached size that a remote truncation had made obsolete, while a local truncation was extending the file.
+
+The allowances now apply only if the truncation concerns the file of the copy, and to a refused `fchmod` only during the `chown`. In 1 of 11,720 rounds, a
+copy was short *after* a truncation from 20 to 15 bytes. A local append of 2 bytes had taken the offset 20 from the cached size, and
+`fuse_write_update_attr` raised the size to 22 as it returned. The daemon can correct that only afterwards. Meanwhile a copy took 22 as its limit, and other
+appends made the file longer. The bytes were right and the count was not 0, so the allowance covers a copy that races a change after such an append.

@@ -34,6 +34,10 @@ def get_mount_index(process_index):
     return process_index // PROCESSES_PER_MOUNT
 
 
+def are_concurrent(first, second):
+    return first.start_time < second.end_time and second.start_time < first.end_time
+
+
 def may_share_file(record, other, records):
     """`record` has used a descriptor. Without a rename or a link, a file has only one path."""
     path, inode_number = record.file
@@ -74,12 +78,19 @@ def permit_short_copy(record, records):
         return record
     changes = [other for other in records if (other.call.is_truncation() or other.call.operation == "write")
                and not isinstance(other.outcome, Failure) and may_share_file(record, other, records)]
-    truncations = [other for other in changes if other.call.is_truncation()
-                   and other.start_time < record.end_time and other.end_time > record.start_time]
+    mount_index = get_mount_index(record.process_index)
+    local_writes = [other for other in changes if other.call.operation == "write"
+                    and get_mount_index(other.process_index) == mount_index]
+    truncations = [other for other in changes if other.call.is_truncation()]
     # A local truncation blocks corrections of the size, and a local append adds to an uncorrected one.
-    local_changes = truncations + [other for other in changes if other.call.operation == "write"]
-    if truncations and any(get_mount_index(other.process_index) == get_mount_index(record.process_index)
-                           for other in local_changes):
+    overlaps_truncation = any(
+        local_writes or get_mount_index(other.process_index) == mount_index
+        for other in truncations if are_concurrent(other, record))
+    # That sum is corrected only after the append has returned, and a concurrent extension can pass it.
+    follows_stale_append = any(are_concurrent(other, record) for other in changes) and any(
+        are_concurrent(other, write) and write.start_time < record.end_time
+        for other in truncations for write in local_writes)
+    if overlaps_truncation or follows_stale_append:
         return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
     return record
 
