@@ -140,6 +140,8 @@ TEST_F(CompactionTest, RebuildsAndReportsRowsOfAPackedLayout) {
 }
 
 TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
+  // The shards are confirmed meanwhile, which changes their boot ids.
+  simulator_.run_for(4s);
   const StoredData page = pages_.front();
   const RegionLayout layout = get_layout(page);
   for (const size_t shard : {0, 1, 2, 3}) cluster_.corrupt_sector(layout, page.extents[0], shard);
