@@ -17,7 +17,7 @@ std::unique_ptr<RegionMove> RegionTable::begin_move(const RegionHandle& region, 
   const RegionId id = region->layout.id;
   GYREFS_CHECK(!region->is_open() && !region->is_moving && target.id == id);
   std::unique_ptr<RegionMove> move(new RegionMove(*this, region));
-  header_.set_move_count(header_.move_count() + 1);
+  header_.set_move_count(std::max(header_.move_count(), first_number_) + 1);
   object_.mark_changed();
   move->version_ = kFirstShardVersion + header_.move_count();
   std::vector<DiskId> new_disks;
@@ -49,6 +49,7 @@ void RegionTable::finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed
     region.live_row_count = live_rows.get_total_length();
     store_record(region);
     for (const Shard& shard : region.layout.shards) {
+      shard_listener_(id, shard);
       if (!move->is_new_shard(shard)) continue;
       trims_.remove_trim(make_shard_trim(id, shard));
       for (const Range& copied_rows : move->rows_.get_ranges()) {

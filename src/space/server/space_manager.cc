@@ -5,6 +5,7 @@
 #include "space/server/lookup_service.h"
 #include "space/server/reclamation_service.h"
 #include "space/server/reservation_service.h"
+#include "space/server/shard_confirmer.h"
 #include "space/server/table_salvage.h"
 
 namespace gyrefs::space {
@@ -18,6 +19,7 @@ struct SpaceManager::Components {
         table(std::move(region_table)),
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
+        confirmer(environment, membership, *table),
         allocator(environment, membership, *table),
         mover(environment, membership, server, *table, placement, allocator, disk_watcher),
         usage(environment, membership, server, *table, placement),
@@ -58,6 +60,7 @@ struct SpaceManager::Components {
     status.set_open_region_count(table->get_open_regions().size());
     status.set_lost_bytes(table->get_totals().lost_bytes);
     status.set_table_change_count(table->get_change_count());
+    status.set_confirmed_shard_count(confirmer.get_confirmed_count());
     mover.fill_status(status);
     return status;
   }
@@ -96,6 +99,7 @@ struct SpaceManager::Components {
   std::unique_ptr<RegionTable> table;
   RegionPlacement placement;
   DiskWatcher disk_watcher;
+  ShardConfirmer confirmer;
   ShardAllocator allocator;
   DataMover mover;
   UsageService usage;
