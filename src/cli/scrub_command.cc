@@ -69,6 +69,7 @@ class ScrubDriver {
       add_count("scrubbed_bytes", reply.scrubbed_bytes());
       add_count("repaired_sector_count", reply.repaired_sector_count());
       add_count("incomplete_region_count", reply.incomplete_region_count());
+      add_count("failed_region_count", reply.failed_region_count());
       report_["lost_bytes"] = reply.lost_bytes();
       request.set_next_region(reply.next_region());
       request.set_last_region(reply.last_region());
@@ -110,6 +111,7 @@ class ScrubDriver {
                {"scrubbed_bytes", 0},
                {"repaired_sector_count", 0},
                {"incomplete_region_count", 0},
+               {"failed_region_count", 0},
                {"lost_bytes", 0}};
 };
 
@@ -134,6 +136,11 @@ Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
   if (!report["skipped_block_servers"].empty()) {
     co_return make_error(
         EIO, "the scrub is incomplete: no answer from " + format_text(report["skipped_block_servers"]));
+  }
+  if (report["failed_region_count"] != 0) {
+    co_return make_error(
+        EIO, fmt::format("the scrub is incomplete: {} regions have a shard that cannot be read or repaired",
+                         report["failed_region_count"].dump()));
   }
   co_return Status();
 }

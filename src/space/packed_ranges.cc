@@ -3,35 +3,44 @@
 #include <map>
 
 #include "base/check.h"
+#include "proto/space.pb.h"
 
 namespace gyrefs::space {
 
 PackedRanges::PackedRanges(const RangeSet& bytes) {
   GYREFS_CHECK(!bytes.is_empty());
   ranges_.reserve(bytes.get_range_count());
-  for (uint64_t packed_offset = 0; const Range& range : bytes.get_ranges()) {
-    ranges_.push_back({range, packed_offset});
-    packed_offset += range.get_length();
-  }
+  for (const Range& range : bytes.get_ranges()) append_range(range);
+  encoding_ = encode_ranges();
 }
 
-std::optional<PackedRanges> PackedRanges::decode(const proto::SpacePackedRanges& message) {
-  if (message.length_indexes().empty() || message.length_indexes_size() % 2 != 0) return std::nullopt;
-  RangeSet bytes;
+void PackedRanges::append_range(Range bytes) {
+  ranges_.push_back({bytes, ranges_.empty() ? 0 : get_packed_size()});
+}
+
+std::optional<PackedRanges> PackedRanges::decode(const std::string& encoding) {
+  proto::SpacePackedRanges message;
+  if (!message.ParseFromString(encoding) || message.length_indexes().empty() ||
+      message.length_indexes_size() % 2 != 0) {
+    return std::nullopt;
+  }
+  PackedRanges packing;
+  packing.encoding_ = encoding;
+  packing.ranges_.reserve(message.length_indexes_size() / 2);
   uint64_t offset = 0;
   for (bool is_gap = true; const uint32_t index : message.length_indexes()) {
     if (std::cmp_greater_equal(index, message.lengths_size())) return std::nullopt;
     const Range range{offset, offset + message.lengths(static_cast<int>(index))};
     if (range.end > kInfinity / 2 || range.end < offset || (range.is_empty() && !is_gap)) return std::nullopt;
-    if (!is_gap) bytes.insert(range);
+    if (!is_gap) packing.append_range(range);
     offset = range.end;
     is_gap = !is_gap;
   }
-  return PackedRanges(bytes);
+  return packing;
 }
 
 // Writes of one size leave few distinct lengths, so most indexes take one byte.
-proto::SpacePackedRanges PackedRanges::encode() const {
+std::string PackedRanges::encode_ranges() const {
   std::vector<uint64_t> lengths;
   for (uint64_t offset = 0; const StoredRange& range : ranges_) {
     lengths.push_back(range.bytes.begin - std::exchange(offset, range.bytes.end));
@@ -50,7 +59,7 @@ proto::SpacePackedRanges PackedRanges::encode() const {
     message.add_lengths(length);
   }
   for (const uint64_t length : lengths) message.add_length_indexes(indexes.at(length));
-  return message;
+  return message.SerializeAsString();
 }
 
 uint64_t PackedRanges::get_packed_size() const {

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <string>
+
 #include "base/range_set.h"
-#include "proto/space.pb.h"
 
 namespace gyrefs::space {
 
@@ -14,9 +15,10 @@ class PackedRanges {
 
   // `bytes` is not empty.
   explicit PackedRanges(const RangeSet& bytes);
-  // Returns nullopt unless `message` is a result of `encode`.
-  static std::optional<PackedRanges> decode(const proto::SpacePackedRanges& message);
-  proto::SpacePackedRanges encode() const;
+  // Returns nullopt if `encoding` is malformed.
+  static std::optional<PackedRanges> decode(const std::string& encoding);
+  // Returns a serialized SpacePackedRanges.
+  const std::string& get_encoding() const { return encoding_; }
 
   size_t get_range_count() const { return ranges_.size(); }
   uint64_t get_packed_size() const;
@@ -28,16 +30,16 @@ class PackedRanges {
   // Returns the stored parts of the logical `bytes`, in ascending order.
   std::vector<Range> get_ranges(Range bytes) const;
 
-  bool operator==(const PackedRanges&) const = default;
-
  private:
   struct StoredRange {
     Range bytes;
     uint64_t packed_offset = 0;
-
-    bool operator==(const StoredRange&) const = default;
   };
 
+  PackedRanges() = default;
+
+  void append_range(Range bytes);
+  std::string encode_ranges() const;
   // Returns the first range that ends after the logical `offset`.
   std::vector<StoredRange>::const_iterator find_next_range(uint64_t offset) const;
   uint64_t pack_offset(uint64_t offset) const;
@@ -45,6 +47,7 @@ class PackedRanges {
   uint64_t unpack_offset(uint64_t packed_offset) const;
 
   std::vector<StoredRange> ranges_;
+  std::string encoding_;
 };
 
 }  // namespace gyrefs::space

@@ -59,7 +59,7 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout) {
     encoded.set_base_sector(shard.base_sector);
     encoded.set_verified_boot_id(shard.verified_boot_id);
   }
-  if (layout.packing) *message.mutable_packing() = layout.packing->encode();
+  if (layout.packing) message.set_packing(layout.packing->get_encoding());
   return message;
 }
 
@@ -78,7 +78,7 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
                                         layout.row_count, ", data_shard_count ", layout.data_shard_count,
                                         ", shard count ", layout.shards.size()));
   }
-  if (message.has_packing()) {
+  if (!message.packing().empty()) {
     std::optional<PackedRanges> packing = PackedRanges::decode(message.packing());
     if (!packing ||
         divide_rounding_up(packing->get_packed_size(), layout.get_row_size()) != layout.row_count) {

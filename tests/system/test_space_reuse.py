@@ -87,7 +87,7 @@ def test_checkpoint_cycles_on_a_nearly_full_file_system(cluster, discard):
 
 
 def test_random_4_kib_overwrites_occupy_the_documented_multiple_of_the_size(cluster):
-    """A row is reused once all its bytes are dead. Without reuse, the multiple would be 9."""
+    """The reuse of dead rows limits the multiple to about 2.2, where it would be 9. Compaction follows after 30 s."""
     local, remote, *_ = cluster.get_paths("file")
     capacity = get_free_bytes(cluster.mounts[0])
     generator = random.Random(1)
@@ -102,6 +102,10 @@ def test_random_4_kib_overwrites_occupy_the_documented_multiple_of_the_size(clus
     is_intact = remote.read_bytes() == expected
     assert is_intact
     wait_until(lambda: capacity - get_free_bytes(cluster.mounts[0]) < 2.5 * len(expected))
+    wait_until(lambda: capacity - get_free_bytes(cluster.mounts[0]) < 1.3 * len(expected), 120)
+    cluster.restart("node-1")
+    is_intact = remote.read_bytes() == expected
+    assert is_intact
 
 
 @pytest.mark.parametrize("ending", ["close", "kill"])

@@ -66,8 +66,8 @@ Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRows
     }
   }
   const uint64_t allocation_position = shards_.get_allocation_position(shard);
-  const ShardTable::WritePin pin(shards_, shards_.get_runs(shard, rows));
-  CO_RETURN_IF_ERROR(co_await write_runs(pin.get_runs(), std::move(context.payload), context.caller));
+  const ShardTable::WriteHold hold(shards_, shards_.get_runs(shard, rows));
+  CO_RETURN_IF_ERROR(co_await write_runs(hold.get_runs(), std::move(context.payload), context.caller));
   if (GYREFS_GUARD(allocation_durability)) co_await store_.flush_until(allocation_position);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   served_write_bytes_ += size;

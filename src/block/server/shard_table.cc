@@ -19,14 +19,14 @@ Status make_incomplete_table_error() {
                     "the leader has not completed the shard table of this disk yet");
 }
 
-ShardTable::WritePin::WritePin(ShardTable& table, std::vector<ShardRun> runs)
+ShardTable::WriteHold::WriteHold(ShardTable& table, std::vector<ShardRun> runs)
     : table_(table), runs_(std::move(runs)) {
-  table.write_pins_.push_back(*this);
+  table.write_holds_.push_back(*this);
 }
 
-ShardTable::WritePin::~WritePin() {
+ShardTable::WriteHold::~WriteHold() {
   unlink();
-  table_.free_unpinned_sectors();
+  table_.free_unheld_sectors();
 }
 
 bool ShardTable::owns_key(const StoreKey& key) {
@@ -164,7 +164,7 @@ void ShardTable::trim_rows(const ShardRows& shard) {
   if (runs.empty() || !replace_map(shard.id, std::move(map))) return;
   // The log is ordered, so a later allocation of these sectors is not durable before this trim.
   for (const Range& sectors : runs) trimmed_sectors_.insert(sectors);
-  free_unpinned_sectors();
+  free_unheld_sectors();
 }
 
 bool ShardTable::replace_map(ShardId id, ShardMap map) {
@@ -184,14 +184,14 @@ bool ShardTable::replace_map(ShardId id, ShardMap map) {
   return true;
 }
 
-void ShardTable::free_unpinned_sectors() {
+void ShardTable::free_unheld_sectors() {
   if (trimmed_sectors_.is_empty()) return;
-  RangeSet unpinned_sectors = trimmed_sectors_;
-  for (const WritePin& pin : write_pins_) {
-    if (!GYREFS_GUARD(write_pin)) break;
-    for (const ShardRun& run : pin.get_runs()) unpinned_sectors.erase(run.get_sectors());
+  RangeSet unheld_sectors = trimmed_sectors_;
+  for (const WriteHold& hold : write_holds_) {
+    if (!GYREFS_GUARD(write_hold)) break;
+    for (const ShardRun& run : hold.get_runs()) unheld_sectors.erase(run.get_sectors());
   }
-  for (const Range& sectors : unpinned_sectors.get_ranges()) {
+  for (const Range& sectors : unheld_sectors.get_ranges()) {
     trimmed_sectors_.erase(sectors);
     allocator_.free(sectors);
   }

@@ -13,10 +13,10 @@ namespace gyrefs::block {
 class ShardTable {
  public:
   // While it exists, the sectors of `runs` are not reused (I3).
-  class WritePin : public ListHook {
+  class WriteHold : public ListHook {
    public:
-    WritePin(ShardTable& table, std::vector<ShardRun> runs);
-    ~WritePin();
+    WriteHold(ShardTable& table, std::vector<ShardRun> runs);
+    ~WriteHold();
     const std::vector<ShardRun>& get_runs() const { return runs_; }
 
    private:
@@ -77,15 +77,15 @@ class ShardTable {
   // Returns false and changes nothing if the entry does not fit.
   bool replace_map(ShardId id, ShardMap map);
   bool occupy_sectors(const ShardMap& map);
-  void free_unpinned_sectors();
+  void free_unheld_sectors();
 
   Environment environment_;
   MetadataStore& store_;
   SectorAllocator& allocator_;
   std::optional<proto::StoredShardTableHeader> header_;
   absl::btree_map<ShardId, Entry> shards_;
-  IntrusiveList<WritePin> write_pins_;
-  // Sectors of trimmed rows that a WritePin still covers.
+  IntrusiveList<WriteHold> write_holds_;
+  // Sectors of trimmed rows that a WriteHold still covers.
   RangeSet trimmed_sectors_;
   Condition sectors_freed_;
   Condition rows_allocated_;

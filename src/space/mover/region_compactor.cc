@@ -19,12 +19,12 @@ constexpr size_t kCandidatesPerTurn = 32;
 std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region) {
   const RegionLayout& layout = region.layout;
   auto packing = std::make_shared<const PackedRanges>(region.live_bytes);
-  if (packing->encode().ByteSizeLong() <= PackedRanges::kMaxEncodedSize) return packing;
+  if (packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize) return packing;
   if (layout.packing) return nullptr;
   RangeSet bytes;
   for (const Range& rows : region.get_live_rows().get_ranges()) bytes.insert(layout.get_bytes(rows));
   packing = std::make_shared<const PackedRanges>(bytes);
-  return packing->encode().ByteSizeLong() <= PackedRanges::kMaxEncodedSize ? packing : nullptr;
+  return packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize ? packing : nullptr;
 }
 
 // On disks that the widest stripe fills evenly, a narrower row displaces one of that stripe.
@@ -175,6 +175,7 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
 }
 
 Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> move) {
+  const uint64_t change_count = context_.disk_watcher.get_change_count();
   const size_t width = move->get_target().shards.size();
   const bool is_wider = width > move->get_region()->layout.shards.size();
   const bool is_moved = co_await context_.mover.execute_move(
@@ -183,6 +184,11 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
     context_.environment.count_event(is_wider ? "probe_space_region_widened"
                                               : "probe_space_region_compacted");
   Candidate& candidate = candidates_.at(id);
+  if (!is_moved && change_count == context_.disk_watcher.get_change_count()) {
+    // If rows are lost, this records them, which ends the attempts.
+    co_await context_.mover.repair_bytes(candidate.region, kWholeRange,
+                                         candidate.region->layout.get_all_shards());
+  }
   candidate.has_failed = !is_moved;
   postpone_candidate(candidate);
   // The freed space goes to the next target before a writer can take it.
@@ -201,7 +207,7 @@ std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, 
   const RegionPlacement& placement = context_.placement;
   DiskMask disks = context_.get_target_disks();
   const size_t width = placement.get_stripe_width(disks);
-  if (size == 0 || width < region.layout.shards.size()) return std::nullopt;
+  if (size == 0 || !region.lost_bytes.is_empty() || width < region.layout.shards.size()) return std::nullopt;
   const uint64_t row_size = (width - context_.environment.config.fault_tolerance) * kSectorPayloadSize;
   for (DiskId disk = 0; disk < disks.size(); ++disk) {
     if (disks[disk])
@@ -217,7 +223,7 @@ bool RegionCompactor::hold_target_space(Candidate& candidate) {
   if (candidate.hold) return true;
   if (region.is_deleted || region.is_moving) return false;
   const std::optional<RegionLayout> target = place_target(region, region.live_bytes.get_total_length());
-  if (!target || (!region.is_sparse() && target->shards.size() == region.layout.shards.size())) return false;
+  if (!target || !saves_rows(region, *target)) return false;
   candidate.hold.emplace(context_.table.hold_space(target->get_disks(), target->row_count));
   ++hold_count_;
   return true;

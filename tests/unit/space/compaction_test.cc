@@ -149,6 +149,8 @@ TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
     cluster_.corrupt_sector(get_layout(pages_[20]), pages_[20].extents[0], shard);
   simulator_.run_for(100s);
   EXPECT_EQ(get_layout(page), layout);
+  EXPECT_GT(cluster_.get_status().lost_bytes(), 0);
+  EXPECT_EQ(cluster_.get_count("probe_space_move_failed"), 1);
   EXPECT_ERROR(EIO, cluster_.get_process(1).run(cluster_.verify_data(1, page)));
 
   const Range lost_bytes = layout.get_bytes(layout.get_rows(get_byte_range(page.extents[0])));

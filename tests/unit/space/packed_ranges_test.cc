@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/types.h"
+#include "proto/space.pb.h"
 
 namespace gyrefs::space {
 namespace {
@@ -21,7 +22,7 @@ TEST(PackedRangesTest, MatchesAListOfOffsets) {
     for (uint64_t offset = 0; offset < 60; ++offset) {
       if (bytes.contains({offset, offset + 1})) offsets.push_back(offset);
     }
-    const PackedRanges packing = PackedRanges::decode(PackedRanges(bytes).encode()).value();
+    const PackedRanges packing = PackedRanges::decode(PackedRanges(bytes).get_encoding()).value();
     ASSERT_EQ(packing.get_packed_size(), offsets.size());
     for (uint64_t begin = 0; begin < 60; ++begin) {
       const Range range{begin, begin + 1 + random() % 20};
@@ -44,7 +45,7 @@ TEST(PackedRangesTest, LargestRegionFitsAfterRandomPageOverwrites) {
   for (uint64_t offset = 0; offset < 256 * kMiB; offset += 4096) {
     if (random() % 2 == 0) bytes.insert({offset, offset + 4096});
   }
-  EXPECT_LE(PackedRanges(bytes).encode().ByteSizeLong(), PackedRanges::kMaxEncodedSize);
+  EXPECT_LE(PackedRanges(bytes).get_encoding().size(), PackedRanges::kMaxEncodedSize);
 }
 
 TEST(PackedRangesTest, RejectsMalformedMessages) {
@@ -52,7 +53,7 @@ TEST(PackedRangesTest, RejectsMalformedMessages) {
     proto::SpacePackedRanges message;
     message.mutable_lengths()->Add(lengths.begin(), lengths.end());
     message.mutable_length_indexes()->Add(indexes.begin(), indexes.end());
-    return PackedRanges::decode(message).has_value();
+    return PackedRanges::decode(message.SerializeAsString()).has_value();
   };
   EXPECT_TRUE(can_decode({0, 5}, {0, 1}));
   EXPECT_FALSE(can_decode({}, {}));

@@ -158,6 +158,18 @@ TEST(RebuildTest, TrimsTheShardsThatARollbackRestores) {
   cluster.expect_consistent(writes);
 }
 
+TEST(RebuildTest, ScrubTellsAnUnreadableRegionFromAnOpenOne) {
+  SpaceCluster cluster;
+  write_regions(cluster, 1, 100 * kKiB);
+  // These extents stay pending, so their region cannot be closed.
+  ASSERT_OK(cluster.get_process(1).run(cluster.get_store(1).write(make_random_data(1, kKiB))));
+  EXPECT_EQ(cluster.scrub().failed_region_count(), 0);
+  cluster.get_fixture().get_block_server(0).crash();
+  const proto::SpaceScrubReply reply = cluster.scrub();
+  EXPECT_EQ(reply.incomplete_region_count(), 2);
+  EXPECT_EQ(reply.failed_region_count(), 1);
+}
+
 TEST(RebalanceTest, EvensOutADiskThatMissedTheWrites) {
   SpaceCluster cluster({.disk_count = 8});
   cluster.get_fixture().get_block_server(7).crash();
