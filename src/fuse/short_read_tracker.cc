@@ -10,10 +10,14 @@ constexpr size_t kMaxShortReadCount = 8192;
 
 }  // namespace
 
-bool ShortReadTracker::ShortRead::matches(const Transfer& transfer) const {
-  return offset == transfer.offset && (!remaining_size || remaining_size == transfer.size ||
-                                       (remaining_size > transfer.size &&
-                                        transfer.limit.can_be_filled_by(transfer.size, max_buffer_count)));
+bool ShortReadTracker::ShortRead::matches(const Transfer& transfer, const TransferCall& call) const {
+  // An application's own read at the next offset has an entry, which gives the call a size.
+  const bool has_next_offset =
+      offset + result_size == transfer.offset && call.interface == Interface::kIoUring && !call.size;
+  return (offset == transfer.offset || has_next_offset) &&
+         (!remaining_size || remaining_size == transfer.size ||
+          (remaining_size > transfer.size &&
+           transfer.limit.can_be_filled_by(transfer.size, max_buffer_count)));
 }
 
 void ShortReadTracker::record_result(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
@@ -29,6 +33,7 @@ void ShortReadTracker::record_result(uint32_t thread_id, const Transfer& transfe
   reads_.push_back(
       {.thread_id = thread_id,
        .offset = transfer.offset,
+       .result_size = result_size,
        .remaining_size = call.may_be_split(transfer) ? std::nullopt : std::optional(call_size - result_size),
        .max_buffer_count = call.max_buffer_count,
        .seems_synchronous = seems_synchronous,
@@ -39,7 +44,7 @@ bool ShortReadTracker::take_continuation(uint32_t thread_id, const Transfer& tra
                                          const TransferCall& call) {
   const auto match = std::ranges::find_if(reads_, [&](const ShortRead& read) {
     const bool is_new_call = read.seems_synchronous && call.size;
-    return read.thread_id == thread_id && !is_new_call && read.matches(transfer);
+    return read.thread_id == thread_id && !is_new_call && read.matches(transfer, call);
   });
   const bool is_continuation = match != reads_.end();
   // If this was another entry of the same size, the continuation is still to come.

@@ -8,10 +8,10 @@ namespace gyrefs::fuse {
 
 // Recognizes the READ with which io_uring continues a short read of one open file.
 //
-// The kernel does not advance the offset of an asynchronous read, so that READ asks for the remaining size at
-// the original offset, and its data would follow the same data in the caller's buffer. It is answered with an
-// error, upon which io_uring reports the size of the short read. A new call that is mistaken for it fails
-// cleanly, so every doubt is resolved that way.
+// That READ asks for the remaining size. From Linux 6.13 on, and with O_DIRECT, it has the original offset,
+// and its data would follow the same data in the caller's buffer. Otherwise it has the next offset, and its
+// data could be that of a later write. It is answered with an error, upon which io_uring reports the size of
+// the short read. A new call that is mistaken for it fails cleanly, so every doubt is resolved that way.
 class ShortReadTracker {
  public:
   // `call`, whose first request was `transfer`, has ended with `result_size` bytes.
@@ -22,10 +22,11 @@ class ShortReadTracker {
 
  private:
   struct ShortRead {
-    bool matches(const Transfer& transfer) const;
+    bool matches(const Transfer& transfer, const TransferCall& call) const;
 
     uint32_t thread_id = 0;
     uint64_t offset = 0;
+    uint64_t result_size = 0;
     // Missing if the size of the call is unknown.
     std::optional<uint64_t> remaining_size;
     uint64_t max_buffer_count = 1;
