@@ -4,7 +4,10 @@
 
 namespace gyrefs::inline runtime {
 
-DiskThreadPool::DiskThreadPool(EventLoop& loop) : loop_(loop) { start_thread(); }
+DiskThreadPool::DiskThreadPool(EventLoop& loop, size_t max_thread_count)
+    : loop_(loop), max_thread_count_(max_thread_count) {
+  start_thread();
+}
 
 DiskThreadPool::~DiskThreadPool() {
   work_guard_.reset();
@@ -19,9 +22,9 @@ Task<int> DiskThreadPool::execute(std::function<ssize_t()> system_call) {
     int result = 0;
   };
   const auto call = std::make_shared<Call>();
-  call->semaphore = idle_threads_;
-  call->permit = co_await idle_threads_->acquire();
-  if (++call_count_ > threads_.size()) {
+  call->semaphore = free_calls_;
+  call->permit = co_await free_calls_->acquire();
+  if (++call_count_ > threads_.size() && threads_.size() < max_thread_count_) {
     try {
       start_thread();
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)

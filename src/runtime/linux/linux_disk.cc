@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <filesystem>
@@ -39,20 +41,35 @@ RangeSet find_holes(int file, uint64_t size) {
   return holes;
 }
 
+// tmpfs accepts O_DIRECT, and uses the page cache all the same.
+bool is_in_memory(int file) {
+  struct stat attributes{};
+  struct statfs file_system{};
+  // A device file is in a tmpfs too.
+  return fstat(file, &attributes) == 0 && S_ISREG(attributes.st_mode) && fstatfs(file, &file_system) == 0 &&
+         file_system.f_type == TMPFS_MAGIC;
+}
+
 class LinuxDisk final : public Disk {
  public:
   LinuxDisk(LinuxRuntime& runtime, int file, std::string path, uint64_t size, bool use_direct_io)
-      : threads_(std::in_place, runtime.get_event_loop()),
-        aio_queue_(use_direct_io ? AioQueue::create(runtime.get_event_loop()) : nullptr),
+      : threads_(std::in_place, runtime.get_event_loop(), DiskThreadPool::kMaxCallCount),
         file_(file),
         path_(std::move(path)),
         size_(size),
         use_direct_io_(use_direct_io),
         holes_(find_holes(file, size)),
-        tasks_(runtime) {}
+        tasks_(runtime) {
+    if (use_direct_io && !is_in_memory(file)) {
+      aio_queue_ = AioQueue::create(runtime.get_event_loop());
+    } else {
+      page_cache_writer_.emplace(runtime.get_event_loop(), 1);
+    }
+  }
   ~LinuxDisk() override {
     tasks_.cancel();
     aio_queue_.reset();
+    page_cache_writer_.reset();
     threads_.reset();
     close(file_);
   }
@@ -145,13 +162,16 @@ class LinuxDisk final : public Disk {
       const int result = co_await aio_queue_->transfer(file_, opcode, offset, data, flags);
       if (result != -EAGAIN && result != -EOPNOTSUPP) co_return result;
     }
-    co_return co_await threads_->execute([=, file = file_] {
+    DiskThreadPool& pool = page_cache_writer_ && is_write && flags == 0 ? *page_cache_writer_ : *threads_;
+    co_return co_await pool.execute([=, file = file_] {
       const iovec vector{data.data(), data.size()};
       return (is_write ? pwritev2 : preadv2)(file, &vector, 1, static_cast<off_t>(offset), flags);
     });
   }
 
   std::optional<DiskThreadPool> threads_;
+  // Copies into the page cache take the inode lock, on which several threads would only spin.
+  std::optional<DiskThreadPool> page_cache_writer_;
   // Null if all transfers use the threads.
   std::shared_ptr<AioQueue> aio_queue_;
   int file_;
