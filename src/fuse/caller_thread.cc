@@ -74,6 +74,15 @@ std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_
   return {};
 }
 
+std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size) {
+  for (; !buffers.empty() && buffers[0].iov_len <= size; buffers = buffers.subspan(1))
+    size -= buffers[0].iov_len;
+  std::vector<iovec> remainder(buffers.begin(), buffers.end());
+  if (!remainder.empty())
+    remainder[0] = {static_cast<uint8_t*>(remainder[0].iov_base) + size, remainder[0].iov_len - size};
+  return remainder;
+}
+
 Result<std::string> CallerThread::read_file(std::string_view name) const {
   if (is_cancelled_) return make_error(ECANCELED);
   const int descriptor = open_proc_file(thread_id_, name);
@@ -110,24 +119,17 @@ Result<SystemCall> CallerThread::get_system_call() const {
 }
 
 Result<size_t> CallerThread::read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const {
-  std::vector<iovec> remainder(sources.begin(), sources.end());
+  std::vector<iovec> remainder = skip_bytes(sources, 0);
   size_t copied_size = 0;
-  for (size_t index = 0; index < remainder.size() && copied_size < target.size();) {
+  while (!remainder.empty() && copied_size < target.size()) {
     if (is_cancelled_) return make_error(ECANCELED);
     const iovec local{target.data() + copied_size, std::min(target.size() - copied_size, kMaxMemoryReadSize)};
-    const ssize_t result = process_vm_readv(static_cast<pid_t>(thread_id_), &local, 1, &remainder[index],
-                                            std::min<size_t>(remainder.size() - index, IOV_MAX), 0);
-    if (result < 0 && errno == EFAULT) break;
-    if (result < 0) return make_error(errno);
-    size_t size = result;
+    const ssize_t size = process_vm_readv(static_cast<pid_t>(thread_id_), &local, 1, remainder.data(),
+                                          std::min<size_t>(remainder.size(), IOV_MAX), 0);
+    if (size < 0 && errno == EFAULT) break;
+    if (size < 0) return make_error(errno);
     copied_size += size;
-    for (; index < remainder.size() && remainder[index].iov_len <= size; ++index) {
-      size -= remainder[index].iov_len;
-    }
-    if (size > 0) {
-      remainder[index] = {static_cast<uint8_t*>(remainder[index].iov_base) + size,
-                          remainder[index].iov_len - size};
-    }
+    remainder = skip_bytes(remainder, size);
   }
   return copied_size;
 }

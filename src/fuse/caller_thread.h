@@ -33,6 +33,9 @@ std::optional<SystemCall> parse_system_call(std::string_view text);
 // Returns the decimal number after `label` at the start of a line of `text`.
 std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_view label);
 
+// Returns `buffers` without their first `size` bytes.
+std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size);
+
 // Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
 // process likes, so only a function that CallerInspector runs has access to this class.
 //

@@ -1,6 +1,7 @@
 #include "fuse/connection.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "fuse/request_reader.h"
 
@@ -26,7 +27,7 @@ Status negotiate_protocol(Device& device, RequestLimit& limit) {
   }
   if ((input.flags & FUSE_MAX_PAGES) == 0)
     limit.page_count = std::min(limit.page_count, kUnnegotiatedPageCount);
-  device.set_minor_version(input.minor);
+  device.set_protocol(input.minor, limit.get_size());
   return device.send_reply(request.header.unique,
                            make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION,
                                                     .minor = FUSE_KERNEL_MINOR_VERSION,
@@ -53,6 +54,8 @@ Result<Connection> Connection::create(const Environment& environment, const std:
   if (descriptor < 0) return make_error(errno);
   auto device = std::make_shared<Device>(descriptor, limit.get_size(), std::move(shared_state));
   RETURN_IF_ERROR(negotiate_protocol(*device, limit));
+  if (limit.get_size() < config.fuse_request_size / getpagesize() * getpagesize())
+    environment.logger.info("the kernel limits requests to {} bytes", limit.get_size());
   return Connection{std::move(mount_point), std::move(device), limit};
 }
 

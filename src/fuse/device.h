@@ -17,8 +17,12 @@ class Device {
   Device& operator=(const Device&) = delete;
   ~Device();
 
-  // That of the kernel's protocol. Must precede the use by other threads.
-  void set_minor_version(uint32_t version) { minor_version_ = version; }
+  // Stores the result of INIT. Must precede the use by other threads.
+  void set_protocol(uint32_t minor_version, size_t max_write_size) {
+    minor_version_ = minor_version;
+    max_write_size_ = max_write_size;
+  }
+  size_t get_max_write_size() const { return max_write_size_; }
   int get_descriptor() const { return descriptor_; }
   const std::shared_ptr<SharedState>& get_shared_state() const { return shared_state_; }
   size_t get_max_request_size() const { return buffers_->get_max_request_size(); }
@@ -36,6 +40,7 @@ class Device {
   Result<Request> decode_request(ReceiveBufferPool::ReceiveFunction receive) const;
 
   uint32_t minor_version_ = 0;
+  size_t max_write_size_ = 0;
   const int descriptor_;
   const std::shared_ptr<ReceiveBufferPool> buffers_;
   const std::shared_ptr<SharedState> shared_state_;

@@ -7,6 +7,9 @@ namespace {
 
 // The bytes that identify a write while it waits for memory.
 constexpr size_t kRetainedPrefixSize = 4 * kKiB;
+// Several threads copy a split call from its caller (journal/split-calls.md).
+constexpr uint64_t kMaxCopyPartCount = 4;
+constexpr uint64_t kMinCopyPartSize = kMiB;
 
 void drop_data(Transfer& transfer) {
   transfer.data = Buffer::copy_from(transfer.data.get_view().substr(0, kRetainedPrefixSize));
@@ -83,7 +86,9 @@ auto DirectWriter::continue_call(const Request& request, Transfer transfer)
     return committed && committed->at(0).get_view() == data.get_view();
   };
   if (split->get_remaining_size() == 0) context_.split_calls.remove_call(request.header.pid);
-  if (!co_await run_on_worker(context_.session.runtime, has_committed_bytes)) {
+  if (!(transfer.size <= kMaxInlineRequestSize
+            ? has_committed_bytes()
+            : co_await run_on_worker(context_.session.runtime, has_committed_bytes))) {
     // Another thread has changed the buffer since the copy, or the call has ended early.
     CO_ASSIGN_OR_RETURN(const bool is_same_call, co_await context_.confirm_call(request, *split, transfer));
     if (!is_same_call) co_return std::nullopt;
@@ -112,10 +117,23 @@ Status DirectWriter::check_call(const Request& request, const Transfer& transfer
 
 Task<Result<Buffer>> DirectWriter::copy_call_data(const Request& request,
                                                   std::shared_ptr<const TransferCall> call) {
-  Result<Buffer> data = co_await context_.session.callers.inspect_caller(
-      request, [call](const CallerThread& thread) { return fuse::copy_call_data(thread, *call); });
-  if (data.ok() || has_error(data, EFAULT)) co_return data;
-  co_return make_error(EIO, "cannot copy the data of a write from the caller");
+  const Buffer data = Buffer::allocate(call->size.value());
+  const uint64_t part_size = std::max(kMinCopyPartSize, divide_rounding_up(data.size(), kMaxCopyPartCount));
+  std::vector<Task<Result<size_t>>> copies;
+  for (uint64_t offset = 0; offset < data.size(); offset += part_size) {
+    const Buffer part = data.get_slice(offset, std::min(part_size, data.size() - offset));
+    copies.push_back(
+        context_.session.callers.inspect_caller(request, [call, offset, part](const CallerThread& thread) {
+          return thread.read_memory(skip_bytes(call->buffers, offset), {part.data(), part.size()});
+        }));
+  }
+  uint64_t copied_size = 0;
+  for (const Result<size_t>& size : co_await collect_all(context_.session.runtime, std::move(copies))) {
+    if (!size.ok()) co_return make_error(EIO, "cannot copy the data of a write from the caller");
+    copied_size += *size;
+  }
+  if (copied_size < data.size()) co_return make_error(EFAULT);
+  co_return data;
 }
 
 Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& request,

@@ -64,12 +64,10 @@ RequestLimit choose_request_limit(uint64_t request_size, spdlog::logger& logger,
   const uint64_t desired_count = std::clamp<uint64_t>(request_size / getpagesize(), 1, UINT16_MAX);
   const int error =
       read_limit(limit_path) < desired_count ? raise_limit(limit_path, desired_count, logger) : 0;
-  const RequestLimit limit{static_cast<uint16_t>(std::min(read_limit(limit_path), desired_count))};
-  if (error != 0) {
-    logger.info("requests have at most {} bytes, because fs.fuse.max_pages_limit cannot be raised: {}",
-                limit.get_size(), std::strerror(error));
-  }
-  return limit;
+  // The setting exists from Linux 6.13 on.
+  if (error != 0 && error != ENOENT)
+    logger.info("fs.fuse.max_pages_limit cannot be raised: {}", std::strerror(error));
+  return {static_cast<uint16_t>(std::min(read_limit(limit_path), desired_count))};
 }
 
 }  // namespace gyrefs::fuse

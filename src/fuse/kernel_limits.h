@@ -10,6 +10,10 @@ namespace gyrefs::fuse {
 
 inline const std::string kMaxPagesLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 
+// The event loop reads and compares a WRITE of at most this size itself, if the kernel sends no larger ones.
+// The requests of a split call are serial, so each wake-up of a worker would add to its duration.
+constexpr size_t kMaxInlineRequestSize = 1024 * 1024;
+
 // The kernel splits a call into requests of `page_count` pages. A page counts once for each buffer in it.
 struct RequestLimit {
   // The max_write and max_read of the mount.

@@ -1,5 +1,6 @@
 #include "fuse/request_reader.h"
 
+#include "fuse/kernel_limits.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -58,7 +59,8 @@ bool RequestReader::accept_result(Result<Request> result) {
     return false;
   }
   if (result->write_data.size() >= ReceiveBufferPool::kLargeWriteSize) {
-    worker_request_count_ = kWorkerRequestCountAfterLargeWrite;
+    if (device_->get_max_write_size() > kMaxInlineRequestSize)
+      worker_request_count_ = kWorkerRequestCountAfterLargeWrite;
     if (!memory_release_time_) tasks_.spawn(release_memory_when_idle());
     memory_release_time_ = environment_.runtime.get_time() + kMemoryRetentionDuration;
   } else if (worker_request_count_ > 0) {

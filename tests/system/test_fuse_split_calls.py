@@ -125,6 +125,15 @@ def map_buffer_with_guard(accessible_size, size):
     return buffer
 
 
+def test_large_vector_is_copied_in_order(cluster):
+    local, remote = cluster.get_paths("file")
+    generator = random.Random(1)
+    buffers = [generator.randbytes(size) for size in (0, MIB, 1, 0, 3 * MIB + 5, 4097, 2 * MIB, 0)]
+    with open_descriptor(local) as descriptor:
+        assert os.writev(descriptor, buffers) == sum(map(len, buffers))
+    assert remote.read_bytes() == b"".join(buffers)
+
+
 def test_write_from_a_partly_inaccessible_buffer_has_no_effect(cluster):
     local, remote = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:
