@@ -30,13 +30,30 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Block server {{ $labels.disk }} is down."
+          summary: "Block server {{ $labels.disk }} is down or hung."
       - alert: GyreFSDiskHung
         expr: gyrefs_disk_hung == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.process }} does not complete its I/O."
+      - alert: GyreFSDiskSlow
+        expr: gyrefs_disk_state{state="slow"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.disk }} is much slower than the others."
+      - alert: GyreFSDiskNeedsRebuild
+        expr: gyrefs_disk_needs_rebuild == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Block server {{ $labels.disk }} keeps failing or stays out of service."
+      - alert: GyreFSMediaErrors
+        expr: increase(gyrefs_media_error_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.process }} has had unreadable sectors."
       - alert: GyreFSRepairStalled
         expr: gyrefs_repair_backlog_bytes > 0 and delta(gyrefs_repair_backlog_bytes[10m]) >= 0
         for: 15m

@@ -10,6 +10,8 @@ namespace {
 constexpr int kSlowLatencyFactor = 4;
 // A block server is in a crash loop after this many consecutive short uptimes.
 constexpr uint32_t kCrashLoopUptimeCount = 2;
+// A new write counter sends the states of all disks to every member. This limits that to about 4 MB/s.
+constexpr Duration kIntervalPerSentState = 10us;
 
 }  // namespace
 
@@ -80,7 +82,7 @@ void DiskMonitor::end_uptime(Record& record) {
   ++record.short_uptime_count;
 }
 
-void DiskMonitor::advance_time(Duration elapsed) {
+void DiskMonitor::advance_time(Duration elapsed, size_t member_count) {
   const Duration slow_latency =
       std::max<Duration>(kSlowDiskLatency, kSlowLatencyFactor * get_median_latency());
   for (Record& record : records_) {
@@ -94,9 +96,13 @@ void DiskMonitor::advance_time(Duration elapsed) {
   update_health();
   for (DiskId disk = 0; disk < states_.size(); ++disk) update_outage(disk, elapsed);
 
-  // Each change of a state costs a commit, and a message to every member.
+  publish_write_counters(elapsed, member_count);
+}
+
+void DiskMonitor::publish_write_counters(Duration elapsed, size_t member_count) {
   write_counter_age_ += elapsed;
-  if (write_counter_age_ < kWriteCounterInterval) return;
+  const auto sent_state_count = static_cast<int64_t>(member_count * states_.size());
+  if (write_counter_age_ < std::max(kWriteCounterInterval, sent_state_count * kIntervalPerSentState)) return;
   write_counter_age_ = {};
   for (DiskId disk = 0; disk < states_.size(); ++disk)
     states_[disk].write_counter = records_[disk].report.write_counter;

@@ -24,7 +24,7 @@ class DiskMonitor {
   void set_disk_count(size_t disk_count);
   void record_report(DiskId disk, const DiskReport& report, bool is_lease_granted);
   // `elapsed` excludes the time in which the leader did not run.
-  void advance_time(Duration elapsed);
+  void advance_time(Duration elapsed, size_t member_count);
 
   // Stores the states in the next view, and logs their changes.
   void update_view(ClusterView& view) const;
@@ -56,6 +56,7 @@ class DiskMonitor {
   void record_boot(DiskId disk);
   static void end_uptime(Record& record);
   void update_outage(DiskId disk, Duration elapsed);
+  void publish_write_counters(Duration elapsed, size_t member_count);
   DiskHealth classify_disk(const Record& record, bool tolerates_hang) const;
   void update_health();
   Duration get_median_latency() const;

@@ -123,7 +123,7 @@ void LeaseTable::add_silence(Duration elapsed) {
     if (lease.silence >= timing_.node.duration) request_expulsion(incarnation, "its lease has expired");
   }
   for (LeaseState& lease : disk_leases_) lease.silence += elapsed;
-  disks_.advance_time(elapsed);
+  disks_.advance_time(elapsed, members_.size());
 }
 
 bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
