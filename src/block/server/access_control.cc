@@ -8,8 +8,8 @@ namespace gyrefs::block {
 
 const StoreKey AccessControl::kFenceTableKey = StoreKey::make(MetadataStore::kLocalSet, 0, 0, 0);
 
-AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller)
-    : access_(access), caller_(caller) {
+AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller, bool is_background)
+    : access_(access), caller_(caller), is_background_(is_background) {
   // The stored table may be outdated. The first lease of a process follows the current one.
   GYREFS_CHECK_INVARIANT(I2, access.has_had_lease_);
   access.accepted_writes_.push_back(*this);

@@ -15,13 +15,15 @@ class AccessControl {
   // While it exists, apply_fence_table does not return for a table that fences its caller.
   class AcceptedWrite : public ListHook {
    public:
-    AcceptedWrite(AccessControl& access, Incarnation caller);
+    AcceptedWrite(AccessControl& access, Incarnation caller, bool is_background = false);
     ~AcceptedWrite();
     Incarnation get_caller() const { return caller_; }
+    bool is_background() const { return is_background_; }
 
    private:
     AccessControl& access_;
     Incarnation caller_;
+    bool is_background_;
   };
 
   AccessControl(const Environment& environment, MetadataStore& store)
@@ -34,7 +36,11 @@ class AccessControl {
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
 
-  bool has_accepted_writes() const { return !accepted_writes_.empty(); }
+  // No node waits for the background writes of the data mover.
+  bool has_foreground_writes() const {
+    return std::ranges::any_of(accepted_writes_,
+                               [](const AcceptedWrite& write) { return !write.is_background(); });
+  }
   // Waits briefly if the server has no lease and `caller` is not fenced.
   Task<> wait_for_lease(Incarnation caller);
   // Called without a suspension before a write is submitted, and again before any reply.

@@ -168,7 +168,7 @@ void BlockServer::start_disk_probes() { components_->tasks.spawn(components_->ru
 
 Duration BlockServer::get_disk_latency() const { return components_->disk.get_latency(); }
 
-bool BlockServer::has_pending_writes() const { return components_->access.has_accepted_writes(); }
+bool BlockServer::has_pending_writes() const { return components_->access.has_foreground_writes(); }
 
 uint64_t BlockServer::get_write_counter() const { return components_->store.get_log().get_write_counter(); }
 

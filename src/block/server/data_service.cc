@@ -67,7 +67,8 @@ Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRows
   }
   const uint64_t allocation_position = shards_.get_allocation_position(shard);
   const ShardTable::WritePin pin(shards_, shards_.get_runs(shard, rows));
-  CO_RETURN_IF_ERROR(co_await write_runs(pin.get_runs(), std::move(context.payload), context.caller));
+  CO_RETURN_IF_ERROR(co_await write_runs(pin.get_runs(), std::move(context.payload), context.caller,
+                                         request.is_background()));
   if (GYREFS_GUARD(allocation_durability)) co_await store_.flush_until(allocation_position);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   served_write_bytes_ += size;
@@ -75,7 +76,8 @@ Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRows
   co_return proto::SectorsReply();
 }
 
-Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller) {
+Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller,
+                                     bool is_background) {
   SectorLog& sector_log = store_.get_sector_log();
   const bool is_logged = store_.can_log_sectors(data.size());
   Semaphore::Permit permit;
@@ -86,7 +88,7 @@ Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer d
   CO_RETURN_IF_ERROR(access_.check_access(caller));
   // If the process pauses here, the write lands after the lease. The fence table that precedes the next lease
   // waits for it.
-  const AccessControl::AcceptedWrite accepted_write(access_, caller);
+  const AccessControl::AcceptedWrite accepted_write(access_, caller, is_background);
   std::vector<Task<Status>> writes;
   for (const ShardRun& run : runs) {
     const Range bytes = get_byte_range(run);

@@ -32,7 +32,8 @@ class DataService {
   Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
                                     Incarnation caller);
   // Writes `data`, whose first sector is that of the first run. Returns once it is durable.
-  Task<Status> write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller);
+  Task<Status> write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller,
+                          bool is_background);
   Task<Result<BufferList>> read_run(ShardRun run, bool use_cache);
   // Returns the offsets of `run` on the disk.
   Range get_byte_range(const ShardRun& run) const;
