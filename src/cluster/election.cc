@@ -122,7 +122,7 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   std::optional<Result<RecordValue>> record =
       co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
   if (!record) co_return nullptr;
-  if (record->ok() && (*record)->may_be_outdated) {
+  if (record->ok() && (*record)->may_be_outdated && GYREFS_GUARD(record_restoration)) {
     if (const Status status = co_await restore_cluster_record(environment_, rpc_, **record); !status.ok())
       record = status;
   }

@@ -19,7 +19,8 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
-    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_));
+    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_) &&
+                                GYREFS_GUARD(repair_exclusion));
     if (reply.is_repair_running())
       reply.set_retry_delay(std::max(reply.retry_delay(), timing_.node.renewal_interval.count()));
     if (reply.retry_delay() > 0) co_return reply;

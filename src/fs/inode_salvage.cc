@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "base/guard.h"
+
 namespace gyrefs::fs {
 
 Mapping make_lost_mapping(Range range) {
@@ -62,7 +64,7 @@ void SalvagePlanner::add_mapping(const std::string& key, const std::string& valu
 }
 
 void SalvagePlanner::check_gap(Range gap) {
-  if (gap.is_empty() ||
+  if (gap.is_empty() || !GYREFS_GUARD(lost_range) ||
       !has_lost_key(make_key(KeyPrefix::kMapping, gap.begin + 1), make_key(KeyPrefix::kMapping, gap.end))) {
     return;
   }

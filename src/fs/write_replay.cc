@@ -59,7 +59,7 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
   std::vector<Task<>> steps;
   // The lost part of a damaged log may name extents that files refer to.
   std::optional<std::string> snapshot;
-  if (log.status.ok()) snapshot = std::move(log.snapshot);
+  if (log.status.ok() || !GYREFS_GUARD(lost_log_extents)) snapshot = std::move(log.snapshot);
   steps.push_back(context.extents.release_regions_of(writer, std::move(snapshot), std::move(logged_extents)));
   for (auto& [id, records] : records_by_inode) {
     steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));

@@ -68,8 +68,12 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
   const Environment& environment = context;
   const auto space_manager =
       co_await space::SpaceManager::open(environment, membership, server, node.get_objects());
-  if (!space_manager.ok())
+  if (!space_manager.ok()) {
     context.logger.critical("cannot load the region table: {}", space_manager.status().ToString());
+    // The next leader salvages what has been damaged during this attempt.
+    co_await context.runtime.sleep_for(context.config.lease_duration);
+    co_return co_await membership.leave();
+  }
   Quiescer quiescer{node};
   rpc::RpcService service(context, server);
   service.add_method(&quiescer, &Quiescer::quiesce);

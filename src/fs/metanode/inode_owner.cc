@@ -160,7 +160,7 @@ Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
       inode.record = make_root_record(context_.runtime.get_wall_time());
       change.update(inode);
     } else if (inode.record.is_truncating()) {
-      CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+      if (!(co_await continue_truncation(inode, change)).ok()) co_await add_salvage(inode, change);
     } else {
       if (inode.record.is_salvaged()) start_damage_report(inode.get_id());
       co_return Status();

@@ -82,6 +82,13 @@ Task<Result<proto::ReportWritesReply>> SizeResolver::accept_report(const proto::
 Task<Result<LockedInode>> SizeResolver::lock_for_report(const proto::ReportWritesRequest& request) {
   while (true) {
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+    if (request.generation() > inode.record.generation() && GYREFS_GUARD(lost_generation)) {
+      // The inode has lost a change that the writer has seen, and the writer accepts no lower generation.
+      inode.record.set_generation(request.generation());
+      InodeChange change;
+      change.update(inode);
+      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+    }
     const std::shared_ptr<SizeState> state = inode.get_size_state();
     const bool is_current = state->generation == inode.record.generation();
     if (is_current && !(request.needs_delegation() && state->is_recalling)) co_return inode;

@@ -89,7 +89,7 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     for (const auto& message : record.mappings()) {
       Mapping mapping = Mapping::parse(message);
       // Applying the record again could undo a later write, and omitting it could show older bytes.
-      if (sender.is_uncertain()) mapping = make_lost_mapping(mapping.range);
+      if (sender.is_uncertain() && GYREFS_GUARD(lost_sender)) mapping = make_lost_mapping(mapping.range);
       (is_append ? merged.abandoned : merged.mappings).push_back(std::move(mapping));
       merged.byte_count += kEstimatedEntrySize + message.data().size();
     }

@@ -44,6 +44,20 @@ std::string TestNode::read_file(InodeId inode) {
   return std::string(concatenate_buffers(data).get_view());
 }
 
+Result<std::string> TestNode::try_to_read(InodeId inode, Range range) {
+  return run([=](FileSystem& fs) -> Task<Result<std::string>> {
+    CO_ASSIGN_OR_RETURN(const FileHandle file, co_await fs.open(inode));
+    const Result<BufferList> data = co_await fs.read(file, range.begin, range.get_length());
+    CO_RETURN_IF_ERROR(co_await fs.close(file));
+    if (!data.ok()) co_return data.status();
+    co_return std::string(concatenate_buffers(*data).get_view());
+  });
+}
+
+Status TestNode::truncate_file(InodeId inode, uint64_t size) {
+  return run([=](FileSystem& fs) { return fs.set_attributes(inode, {.size = size}); }).status();
+}
+
 FileHandle TestNode::get_handle(InodeId inode, OpenMode mode) {
   if (!handles_.contains(inode))
     handles_[inode] = run([=](FileSystem& fs) { return fs.open(inode, mode); }).value();
@@ -51,8 +65,23 @@ FileHandle TestNode::get_handle(InodeId inode, OpenMode mode) {
 }
 
 std::string TestNode::exchange_root_block(InodeId inode, const std::string& value) {
+  return exchange_block({block::KeySpace::kObject, inode, 0}, value);
+}
+
+std::vector<block::BlockKey> TestNode::list_blocks(block::KeySpace space, uint64_t owner) {
   block::VersionedStore& blocks = instance_->get_context().blocks;
-  const block::BlockKey key{block::KeySpace::kObject, inode, 0};
+  std::vector<block::BlockKey> keys = process_.run(blocks.list_keys(space));
+  std::erase_if(
+      keys, [&](block::BlockKey key) { return key.owner != owner || !process_.run(blocks.read(key)).value; });
+  return keys;
+}
+
+void TestNode::erase_block(block::BlockKey key) {
+  process_.run(instance_->get_context().blocks.erase(key.space, key.owner, {{key.index, key.index + 1}}));
+}
+
+std::string TestNode::exchange_block(block::BlockKey key, const std::string& value) {
+  block::VersionedStore& blocks = instance_->get_context().blocks;
   const block::VersionedValue previous = process_.run(blocks.read(key));
   process_.run(blocks.write(key, {previous.version.epoch, previous.version.counter + 1}, value));
   return previous.value.value_or("");

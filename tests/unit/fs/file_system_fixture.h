@@ -44,10 +44,18 @@ class TestNode {
   InodeId create_file(const std::string& name);
   void write(InodeId inode, uint64_t offset, const std::string& data);
   std::string read_file(InodeId inode);
+  // Opens, reads and closes the file.
+  Result<std::string> try_to_read(InodeId inode, Range range = {0, 8 * kMiB});
+  Status truncate_file(InodeId inode, uint64_t size);
   // The file stays open, in the mode of the first call.
   FileHandle get_handle(InodeId inode, OpenMode mode = OpenMode::kReadable);
   // Replaces the root block of `inode`, which no node may have open, and returns the previous value.
   std::string exchange_root_block(InodeId inode, const std::string& value);
+  // Returns the present blocks of (space, owner), in index order.
+  std::vector<block::BlockKey> list_blocks(block::KeySpace space, uint64_t owner);
+  // Replaces a block on every replica, and returns the previous value.
+  std::string exchange_block(block::BlockKey key, const std::string& value);
+  void erase_block(block::BlockKey key);
   // Replaces the damage report, so that exactly the contents of `inodes` give EIO.
   void set_suspect_inodes(std::set<InodeId> inodes);
   // Leaves the cluster, and ends the process.

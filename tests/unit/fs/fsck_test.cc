@@ -1,3 +1,7 @@
+#include "fsck/fsck.h"
+
+#include <sys/stat.h>
+
 #include "block/client/block_client.h"
 #include "file_system_fixture.h"
 #include "fs/inode_format.h"
@@ -58,7 +62,16 @@ class FsckTest : public FileSystemFixture {
     });
   }
 
-  void expect_problem(const std::string& text) { EXPECT_THAT(run_fsck(), Contains(HasSubstr(text))); }
+  // A repair must also remove the problem, and say what it changes.
+  void expect_problem(const std::string& text) {
+    EXPECT_THAT(run_fsck(), Contains(HasSubstr(text)));
+    const auto server = create_server(simulator_.get_driver());
+    size_t step_count = 0;
+    ASSERT_OK(simulator_.run(fsck::repair_file_system(simulator_.get_environment(), *server,
+                                                      [&](const std::string&) { ++step_count; })));
+    EXPECT_GT(step_count, 0);
+    EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  }
 
   TestNode& editor_ = nodes_[2];
   const InodeId first_ = nodes_[0].create_file("first");
@@ -116,6 +129,55 @@ TEST_F(FsckTest, DetectsWrongLinkCount) {
 TEST_F(FsckTest, DetectsUnreachableInode) {
   edit_inode(kRootInode, [](Contents& contents) { contents.entries.clear(); });
   expect_problem(fmt::format("inode {}: unreachable from the root", first_));
+}
+
+TEST_F(FsckTest, DetectsEntryThatOneIndexLacks) {
+  edit_inode(kRootInode,
+             [](Contents& contents) { contents.entries.erase(make_key(KeyPrefix::kName, "first")); });
+  expect_problem("the name index and the listing differ");
+}
+
+TEST_F(FsckTest, DetectsWrongParentAndType) {
+  edit_inode(first_, [](Contents& contents) {
+    contents = {};
+    contents.record.set_mode(S_IFDIR);
+    contents.record.set_link_count(2);
+    contents.record.set_parent(77);
+  });
+  expect_problem("the parent is 77, not 1");
+}
+
+TEST_F(FsckTest, DetectsCycleOfDirectories) {
+  edit_inode(kRootInode, [](Contents& contents) { contents.entries.clear(); });
+  for (const auto& [id, other] : {std::pair(first_, second_), std::pair(second_, first_)}) {
+    edit_inode(id, [other](Contents& contents) {
+      contents = {};
+      contents.record.set_mode(S_IFDIR);
+      contents.record.set_link_count(3);
+      contents.record.set_parent(other);
+      proto::DirectoryRecord entry;
+      entry.set_inode(other);
+      entry.set_type(S_IFDIR);
+      entry.set_cookie(kParentCookie + 1);
+      contents.entries[make_key(KeyPrefix::kName, "other")] = entry.SerializeAsString();
+    });
+  }
+  expect_problem("a directory with several names");
+}
+
+TEST_F(FsckTest, DetectsMalformedEntries) {
+  edit_inode(first_, [](Contents& contents) {
+    for (auto& [key, value] : contents.entries) value = "\xff";
+    contents.record.set_is_truncating(true);
+    contents.record.set_size(10);
+  });
+  expect_problem("malformed block map entry");
+}
+
+TEST_F(FsckTest, DetectsOrphanThatNoCleanupSetHas) {
+  edit_inode(kRootInode, [](Contents& contents) { contents.entries.clear(); });
+  edit_inode(first_, [](Contents& contents) { contents.record.set_link_count(0); });
+  expect_problem("without a link");
 }
 
 TEST_F(FsckTest, DetectsMappingBeyondTheSize) {

@@ -11,6 +11,7 @@ namespace {
 class RandomDamageTest : public testing::TestWithParam<uint64_t> {
  protected:
   struct FileModel {
+    // 0 for the root, and after the removal.
     InodeId directory = 0;
     std::string name;
     bool is_directory = false;
@@ -53,7 +54,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
   InodeId choose_inode(bool is_directory) {
     std::vector<InodeId> ids;
     for (const auto& [id, file] : files_) {
-      if (file.is_directory == is_directory) ids.push_back(id);
+      if (file.is_directory == is_directory && (file.directory != 0 || id == kRootInode)) ids.push_back(id);
     }
     return ids.at(simulator_.get_random_below(ids.size()));
   }
@@ -70,7 +71,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     std::string contents = files_.at(id).versions.back();
     if (simulator_.get_random_bool(0.05)) {
       contents.resize(simulator_.get_random_below(contents.size() + 1));
-      ASSERT_OK(truncate_file(node, id, contents.size()));
+      ASSERT_OK(node.truncate_file(id, contents.size()));
     } else {
       const size_t offset = simulator_.get_random_below(contents.size() + 100);
       const std::string data =
@@ -82,8 +83,16 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     files_.at(id).versions.push_back(std::move(contents));
   }
 
-  static Status truncate_file(TestNode& node, InodeId id, uint64_t size) {
-    return node.run([=](FileSystem& fs) { return fs.set_attributes(id, {.size = size}); }).status();
+  void move_or_remove_random_file(TestNode& node) {
+    FileModel& file = files_.at(choose_inode(false));
+    const InodeId source =
+        std::exchange(file.directory, simulator_.get_random_bool(0.5) ? choose_inode(true) : 0);
+    ASSERT_OK(node.run([=](FileSystem& fs) {
+      return file.directory == 0
+                 ? fs.unlink(source, file.name)
+                 : fs.rename(source, file.name, file.directory, file.name, RenameMode::kReplace);
+    }));
+    create_inode(node, false);
   }
 
   void run_workload(size_t operation_count) {
@@ -91,8 +100,14 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     create_inode(*writers[0], false);
     for (size_t index = 0; index < operation_count; ++index) {
       TestNode& node = *writers.at(simulator_.get_random_below(2));
-      simulator_.get_random_bool(0.15) ? create_inode(node, simulator_.get_random_bool(0.3))
-                                       : change_random_file(node);
+      const uint64_t choice = simulator_.get_random_below(100);
+      if (choice < 15) {
+        create_inode(node, choice < 5);
+      } else if (choice < 20) {
+        move_or_remove_random_file(node);
+      } else {
+        change_random_file(node);
+      }
     }
   }
 
@@ -117,12 +132,12 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
       const bool is_object = space == block::KeySpace::kObject;
       if (!simulator_.get_random_bool(probability) || (!is_object && key.owner == editor.get_incarnation()))
         continue;
-      const block::VersionedValue stored = process.run(store.read(key));
-      if (!stored.value) continue;
+      // A node that runs would write the version that the malformed root block has taken.
+      if (!process.run(store.read(key)).value || (keeps_nodes_ && key.index == 0)) continue;
       if (is_object && key.index != 0 && simulator_.get_random_bool(0.5)) {
-        process.run(store.erase(space, key.owner, {{key.index, key.index + 1}}));
+        editor.erase_block(key);
       } else {
-        process.run(store.write(key, {stored.version.epoch, stored.version.counter + 1}, "\xff"));
+        editor.exchange_block(key, "\xff");
       }
       if (is_object) damaged_ids_.insert(key.owner);
     }
@@ -137,7 +152,6 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
   }
 
   void damage_disks() {
-    for (SimulatedProcess* process : cluster_->managers) process->crash();
     for (SimulatedProcess* process : cluster_->block_servers) process->crash();
     const std::vector<SimulatedDisk*>& disks = cluster_->disks;
     const size_t tolerance = simulator_.get_config().fault_tolerance;
@@ -153,15 +167,15 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
         corrupt_sectors(disk, {4 * kSectorSize, kDiskSize}, probability);
     }
     restart_processes(cluster_->block_servers);
-    restart_processes(cluster_->managers);
+    if (!keeps_nodes_ || simulator_.get_random_bool(0.5)) restart_processes(cluster_->managers);
   }
 
   void inject_damage() {
-    if (simulator_.get_random_bool(0.5) && kind_ != DamageKind::kLogs) unmount_nodes();
+    if (!keeps_nodes_ && simulator_.get_random_bool(0.5) && kind_ != DamageKind::kLogs) unmount_nodes();
     // Every replica receives the last writes, so a replica that survives is not outdated.
     simulator_.run_for(50ms);
     for (TestNode& node : nodes_) {
-      if (!node.get_process().is_crashed()) node.get_process().crash();
+      if (!keeps_nodes_ && !node.get_process().is_crashed()) node.get_process().crash();
     }
     if (kind_ != DamageKind::kBlocks && kind_ != DamageKind::kLogs) return damage_disks();
     if (kind_ == DamageKind::kBlocks) {
@@ -199,20 +213,10 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     return report.value();
   }
 
-  static Result<std::string> read_range(TestNode& node, InodeId id, Range range) {
-    return node.run([=](FileSystem& fs) -> Task<Result<std::string>> {
-      CO_ASSIGN_OR_RETURN(const FileHandle file, co_await fs.open(id));
-      const Result<BufferList> data = co_await fs.read(file, range.begin, range.get_length());
-      CO_RETURN_IF_ERROR(co_await fs.close(file));
-      if (!data.ok()) co_return data.status();
-      co_return std::string(concatenate_buffers(*data).get_view());
-    });
-  }
-
   // Returns false if the read has failed, which it may only with EIO.
   bool check_read(TestNode& node, InodeId id, Range range) {
     const TimePoint start_time = node.get_process().get_time();
-    const Result<std::string> data = read_range(node, id, range);
+    const Result<std::string> data = node.try_to_read(id, range);
     EXPECT_LT(node.get_process().get_time() - start_time, simulator_.get_config().operation_timeout);
     if (!data.ok()) {
       EXPECT_EQ(get_error_number(data.status()), EIO) << data.status();
@@ -283,7 +287,23 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
       for (InodeId ancestor = file.directory; ancestor != 0 && !is_repaired;
            ancestor = files_.at(ancestor).directory)
         is_damaged |= damaged_ids_.contains(ancestor);
-      EXPECT_TRUE(file.is_directory || is_damaged || readable_ids_.contains(id)) << "inode " << id;
+      EXPECT_TRUE(file.is_directory || file.directory == 0 || is_damaged || readable_ids_.contains(id))
+          << "inode " << id;
+    }
+  }
+
+  // The contents are the same whether or not a write takes effect.
+  void rewrite_first_bytes(TestNode& node) {
+    for (const auto& [id, file] : files_) {
+      if (file.is_directory || file.directory == 0) continue;
+      const Status status =
+          node.run([id, data = file.versions.back().substr(0, 10)](FileSystem& fs) -> Task<Status> {
+            CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await fs.open(id, OpenMode::kUnreadable));
+            const Status write_status = co_await fs.write(handle, 0, Buffer::copy_from(data));
+            CO_RETURN_IF_ERROR(co_await fs.close(handle));
+            co_return write_status;
+          });
+      EXPECT_THAT(get_error_number(status), testing::AnyOf(0, EIO, ESTALE));
     }
   }
 
@@ -299,15 +319,15 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
   // The report lists exactly the bytes that give EIO, and writing them makes the file readable.
   void check_damaged_file(TestNode& node, InodeId id, const fsck::DamagedFile& file) {
     if (file.kind == fsck::DamagedFile::Kind::kLostContents) {
-      EXPECT_ERROR(EIO, read_range(node, id, {0, 1}));
-      ASSERT_OK(truncate_file(node, id, 0));
+      EXPECT_ERROR(EIO, node.try_to_read(id, {0, 1}));
+      ASSERT_OK(node.truncate_file(id, 0));
     }
     for (const Range& range : file.ranges) {
-      EXPECT_ERROR(EIO, read_range(node, id, {range.begin, range.begin + 1}));
-      EXPECT_ERROR(EIO, read_range(node, id, {range.end - 1, range.end}));
+      EXPECT_ERROR(EIO, node.try_to_read(id, {range.begin, range.begin + 1}));
+      EXPECT_ERROR(EIO, node.try_to_read(id, {range.end - 1, range.end}));
       node.write(id, range.begin, make_random_data(range.get_length()));
     }
-    EXPECT_OK(read_range(node, id, {0, kMiB}));
+    EXPECT_OK(node.try_to_read(id, {0, kMiB}));
   }
 
   void remove_tree(TestNode& node, InodeId directory) {
@@ -324,6 +344,9 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
 
   Simulator simulator_{GetParam()};
   const DamageKind kind_ = static_cast<DamageKind>(GetParam() % 5);
+  // The nodes stay mounted. They could not leave while a replica set waits for the repair.
+  const bool keeps_nodes_ =
+      GetParam() % 3 == 0 && kind_ != DamageKind::kLogs && kind_ != DamageKind::kCorruptDisks;
   std::optional<SimulatedCluster> cluster_;
   std::deque<TestNode> nodes_;
   std::optional<TestNode> editor_;
@@ -342,6 +365,11 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
   inject_damage();
   simulator_.run_for(1min);
   if (editor_) editor_->shut_down();
+  if (keeps_nodes_) {
+    rewrite_first_bytes(nodes_.back());
+    check_files(nodes_.back());
+    unmount_nodes();
+  }
 
   // Only a replica set without a complete replica keeps the cluster from mounting.
   const Result<fsck::FsckReport> first_report = run_fsck(false).value();
@@ -365,7 +393,7 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
     EXPECT_FALSE(readable_ids_.contains(paths.at(file.path)) && !may_be_outdated_) << file.path;
     check_damaged_file(node, paths.at(file.path), file);
   }
-  for (const auto& [path, id] : paths) EXPECT_OK(read_range(node, id, {0, kMiB})) << path;
+  for (const auto& [path, id] : paths) EXPECT_OK(node.try_to_read(id, {0, kMiB})) << path;
   expect_new_file_works(node);
   remove_tree(node, kRootInode);
   unmount_nodes();
