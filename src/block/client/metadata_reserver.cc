@@ -133,7 +133,8 @@ std::shared_ptr<QuorumClient::Request> MetadataReserver::make_request(Account& a
 Task<std::optional<proto::MetadataUsage>> MetadataReserver::raise_credit(Account& account, MetadataUse use,
                                                                          uint64_t byte_count,
                                                                          bool may_overdraw) {
-  account.surplus = choose_surplus(account, byte_count);
+  // The surpluses of the sets of one call can fit one by one, and not together.
+  account.surplus = std::exchange(account.was_refused, false) ? 0 : choose_surplus(account, byte_count);
   const uint64_t added_bytes = byte_count + account.surplus;
   if (added_bytes == 0) co_return std::nullopt;
   const uint64_t sum = account.held_bytes + account.credit + added_bytes;
@@ -148,6 +149,7 @@ Task<std::optional<proto::MetadataUsage>> MetadataReserver::raise_credit(Account
   const QuorumClient::Reply reply = co_await quorum_.write_to_majority(request);
   if (reply.outcome() == QuorumClient::Reply::NO_SPACE) {
     environment_.count_event("metadata_reservation_refusal_count");
+    account.was_refused = true;
     account.surplus = 0;
     co_return reply.usage();
   }

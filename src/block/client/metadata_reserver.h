@@ -26,6 +26,8 @@ class MetadataReserver {
     TimePoint use_time;
     bool is_maintained = false;
     bool is_prefetching = false;
+    // The last request for credit was refused, so the next one asks for no surplus.
+    bool was_refused = false;
     // Held during a write.
     Mutex mutex;
   };
