@@ -17,7 +17,7 @@ struct TreeInspector {
   }
 
   void add_lost_keys(std::string_view begin_key, std::optional<std::string_view> end_key) {
-    inspection.lost_keys.push_back({std::string(begin_key), std::string(end_key.value_or(""))});
+    inspection.lost_keys.push_back(LostKeyRange::make_for_page(begin_key, end_key.value_or("")));
   }
 
   // The keys of `node` must be in [begin_key, end_key).

@@ -93,10 +93,10 @@ class Tree {
   bool update_subtree(TreeNode& node, const Operation& operation, const PinnedPages& pins,
                       UpdateCursor& cursor);
   TreeNode& get_mutable_child(TreeNode& parent, size_t index, const PinnedPages& pins);
-  // Removes the page `subtree_id`, which is on the path of `key`, and narrows `range` to its keys. Returns
-  // true if `node` is empty afterwards.
+  // Removes the page `subtree_id`, which is on the path of `key`, and lowers `end_key` to its upper bound.
+  // Returns true if `node` is empty afterwards.
   bool erase_subtree(TreeNode& node, std::string_view key, PageId subtree_id, const PinnedPages& pins,
-                     LostKeyRange& range);
+                     std::string& end_key);
   Status record_unreadable_page(Status error);
   bool is_oversized(const TreeNode& node) const;
   // Moves half of the mutable child at `index` to a new page after it.

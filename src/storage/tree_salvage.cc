@@ -15,14 +15,14 @@ Task<> Tree::drop_unreadable_pages(LostKeys& lost_keys) {
   for (std::string key;;) {
     MissingPages missing;
     const Leaf leaf = find_leaf(key, pins, missing);
-    LostKeyRange range;
+    std::string end_key;
     if (leaf.node != nullptr) {
-      range.end = leaf.keys.end.value_or("");
+      end_key = leaf.keys.end.value_or("");
     } else if (const PageId page_id = missing.begin()->first; page_id == unreadable_page) {
       context_.environment.count_event("lost_page_count");
-      if (erase_subtree(root_, key, page_id, pins, range)) root_ = TreeNode();
+      if (erase_subtree(root_, key, page_id, pins, end_key)) root_ = TreeNode();
       unreadable_page.reset();
-      lost_keys.push_back(range);
+      lost_keys.push_back(LostKeyRange::make_for_page(key, end_key));
     } else {
       // The next iteration finds the path again, because a checkpoint may run during the reads.
       (co_await read_pages(find_missing_leaves(key, "\xff", SIZE_MAX, pins), pins)).IgnoreError();
@@ -30,22 +30,21 @@ Task<> Tree::drop_unreadable_pages(LostKeys& lost_keys) {
       if (!is_read && !(co_await read_pages(std::move(missing), pins)).ok()) unreadable_page = page_id;
       continue;
     }
-    if (range.end.empty()) break;
-    key = std::move(range.end);
+    if (end_key.empty()) break;
+    key = std::move(end_key);
     pins.clear();
   }
   has_unreadable_page_ = false;
 }
 
 bool Tree::erase_subtree(TreeNode& node, std::string_view key, PageId subtree_id, const PinnedPages& pins,
-                         LostKeyRange& range) {
+                         std::string& end_key) {
   const size_t index = node.find_child_index(key);
-  if (index > 0) range.begin = node.get_entry(index).key;
-  if (index + 1 < node.get_entry_count()) range.end = node.get_entry(index + 1).key;
+  if (index + 1 < node.get_entry_count()) end_key = node.get_entry(index + 1).key;
   if (node.get_child(index) != subtree_id) {
     TreeNode& child = get_mutable_child(node, index, pins);
     const size_t previous_size = child.get_memory_size();
-    const bool is_empty = erase_subtree(child, key, subtree_id, pins, range);
+    const bool is_empty = erase_subtree(child, key, subtree_id, pins, end_key);
     adjust_dirty_bytes(child.get_memory_size() - previous_size);
     if (!is_empty) return false;
   }

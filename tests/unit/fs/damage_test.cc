@@ -173,6 +173,7 @@ TEST_F(DamageTest, WriterThatHasSeenALostTruncationContinues) {
   writer_.get_handle(file_);
   truncater.shut_down();
   observer_.exchange_root_block(file_, old_root_block);
+  ASSERT_OK(look_up(observer_, kRootInode, "file"));
   writer_.write(file_, 0, "C");
   EXPECT_EQ(observer_.read_file(file_), "Contents");
 }
@@ -264,6 +265,8 @@ TEST_F(PageDamageTest, ReplayAfterALostSenderStateDoesNotUndoALaterWrite) {
   creator_.write(file_, 0, "later");
   unmount_creator();
   erase_leaves_with(make_key(KeyPrefix::kSender, writer_.get_incarnation()));
+  // The leader has cached the page during the recovery of the creator.
+  restart_managers();
   crash_and_recover(writer_);
   EXPECT_ERROR(EIO, observer_.try_to_read(file_, {0, 5}));
 }

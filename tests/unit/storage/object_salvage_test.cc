@@ -76,6 +76,7 @@ TEST_F(ObjectSalvageTest, DropsExactlyTheUnreadablePages) {
     Object& object = open_in_new_store();
     simulator.run(object.drop_unreadable_pages());
     EXPECT_FALSE(object.has_unreadable_page());
+    EXPECT_TRUE(std::ranges::none_of(object.get_lost_keys(), &LostKeyRange::is_whole));
     EXPECT_EQ(simulator.run(object.scan("", "\xff", kEntryCount)).value().size(), readable_count);
   }
 }

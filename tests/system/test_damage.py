@@ -1,0 +1,230 @@
+"""Damage beyond the fault tolerance on real mounts, and `gyrefs fsck --repair`."""
+
+import errno
+import json
+import os
+import random
+import struct
+import subprocess
+
+import pytest
+from fault_support import SHORT_LEASE
+from harness import KIB, MIB, get_error_message, open_descriptor, run_gyrefs, wait_until, zero_file
+
+pytestmark = pytest.mark.sanitizer
+
+SECTOR_SIZE = 4096
+# Of the 64 MiB disks. The layout is in docs/internals/block-servers.md.
+ANCHOR_OFFSET = SECTOR_SIZE
+LOG_OFFSET = 4 * SECTOR_SIZE
+DATA_OFFSET = 8 * MIB
+BATCH_HEADER_SIZE = 20
+RECORD_HEADER = struct.Struct("<BBIQQQQI")
+PUT_RECORD = 1
+OBJECT_SPACE = 4
+CONTENTS = random.Random(1).randbytes(256 * KIB)
+
+
+def make_crc32c_table():
+    table = list(range(256))
+    for _ in range(8):
+        table = [value >> 1 ^ (0x82F63B78 if value & 1 else 0) for value in table]
+    return table
+
+
+CRC32C_TABLE = make_crc32c_table()
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum = CRC32C_TABLE[(checksum ^ byte) & 255] ^ checksum >> 8
+    return checksum ^ 0xFFFFFFFF
+
+
+def list_object_blocks(disk):
+    """Yields the inode, the block index, the offset of the value, and the begin and end of the batch."""
+    begin = LOG_OFFSET
+    while disk[begin:begin + 8] == disk[ANCHOR_OFFSET:ANCHOR_OFFSET + 8]:
+        size = struct.unpack_from("<I", disk, begin + 16)[0]
+        end = begin + -(-(size + 4) // SECTOR_SIZE) * SECTOR_SIZE
+        offset = begin + BATCH_HEADER_SIZE
+        while offset < begin + size:
+            record_type, key_space, _, owner, index, _, _, value_size = RECORD_HEADER.unpack_from(disk, offset)
+            offset += RECORD_HEADER.size
+            if record_type == PUT_RECORD and key_space == OBJECT_SPACE:
+                yield owner, index, offset, begin, end
+            offset += value_size
+        begin = end
+
+
+def edit_disks(cluster, edit):
+    """Calls `edit` with the contents of each disk of the stopped cluster."""
+    for path in cluster.directory.glob("disk/*.img"):
+        with path.open("r+b") as file:
+            disk = bytearray(file.read(2 * DATA_OFFSET))
+            edit(disk)
+            file.seek(0)
+            file.write(disk)
+
+
+def corrupt_blocks(cluster, is_selected, updates_checksum=True):
+    """Overwrites the first byte of each copy of the blocks for which is_selected(inode, index) is true."""
+    def edit(disk):
+        for inode, index, offset, begin, end in list(list_object_blocks(disk)):
+            if is_selected(inode, index):
+                disk[offset] = 0xFF
+                if updates_checksum:
+                    struct.pack_into("<I", disk, end - 4, compute_crc32c(disk[begin:end - 4]))
+
+    edit_disks(cluster, edit)
+
+
+def get_report(cluster):
+    return json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+
+
+def stop_without_logs(cluster):
+    """Stops the cluster once the logs of its nodes are deleted, because a replay would restore blocks."""
+    for name in [name for name in cluster.pids if name.startswith("node")]:
+        cluster.terminate(name)
+    wait_until(lambda: all(member["role"] == "manager" for member in get_report(cluster)["members"]))
+    cluster.down()
+
+
+def assert_fails_with_eio(function, *arguments):
+    with pytest.raises(OSError) as error:
+        function(*arguments)
+    assert error.value.errno == errno.EIO
+
+
+def run_repair(cluster):
+    return cluster.run_command("fsck", "--repair").stdout
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, disk_size="64MiB", lease_duration=SHORT_LEASE)
+    (cluster.mounts[0] / "intact").write_bytes(b"intact")
+    return cluster
+
+
+def test_write_to_a_file_with_lost_pages_blocks_nothing(cluster):
+    first, second = cluster.get_paths("damaged")
+    with open_descriptor(first) as descriptor:
+        for index in range(100):
+            os.pwrite(descriptor, b"x" * 1000, index * 2000)
+    damaged_inode = first.stat().st_ino
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode == damaged_inode and index > 0)
+    cluster.up()
+    assert_fails_with_eio(first.read_bytes)
+    with open_descriptor(second, os.O_WRONLY) as descriptor:
+        os.pwrite(descriptor, b"y", 0)
+    cluster.kill("node-1")
+    assert (cluster.mounts[0] / "intact").read_bytes() == b"intact"
+    (cluster.mounts[0] / "new").write_bytes(CONTENTS)
+    with open_descriptor(first, os.O_RDONLY) as descriptor:
+        assert os.pread(descriptor, 1, 0) == b"y"
+    wait_until(lambda: get_report(cluster)["damage"]["object_count"] == 1)
+    assert get_report(cluster)["health"] == "critical"
+
+    result = cluster.fsck()
+    assert result.returncode == 1 and "/damaged: lost bytes [1, 199000)" in result.stdout
+    assert "/damaged: lost bytes [1, 199000)" in run_repair(cluster)
+    cluster.up()
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
+    assert_fails_with_eio(first.read_bytes)
+    first.unlink()
+
+
+def test_lost_inodes_can_be_replaced_and_removed_and_their_children_are_found(cluster):
+    mount = cluster.mounts[0]
+    (mount / "directory").mkdir()
+    for name in ("replaced", "removed", "directory/child"):
+        (mount / name).write_bytes(CONTENTS)
+    child_inode = (mount / "directory/child").stat().st_ino
+    lost_inodes = {(mount / name).stat().st_ino for name in ("replaced", "removed", "directory")}
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode in lost_inodes)
+    cluster.up()
+    assert_fails_with_eio((mount / "replaced").read_bytes)
+    assert_fails_with_eio(os.listdir, mount / "directory")
+    (mount / "replaced").write_bytes(b"restored")
+    assert (cluster.mounts[1] / "replaced").read_bytes() == b"restored"
+    subprocess.run(["rm", "-rf", mount / "removed", mount / "directory"], check=True)
+
+    assert f"/lost+found/#{child_inode}" in run_repair(cluster)
+    cluster.up()
+    assert sorted(os.listdir(mount)) == ["intact", "lost+found", "replaced"]
+    assert (mount / f"lost+found/#{child_inode}").read_bytes() == CONTENTS
+
+
+def test_lost_rows_are_listed_by_byte_range_and_give_eio_until_they_are_overwritten(cluster):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(CONTENTS)
+    stop_without_logs(cluster)
+
+    def corrupt_row(disk):
+        # The three sectors of a 2 + 1 row have the same row number in their trailers.
+        for offset in range(DATA_OFFSET, len(disk), SECTOR_SIZE):
+            if disk[offset + 4088:offset + 4092] in (b"\5\0\0\0", b"\5\0\0\2"):
+                disk[offset] ^= 1
+
+    edit_disks(cluster, corrupt_row)
+    expected_line = f"/file: lost bytes [{10 * 4080}, {11 * 4080})"
+    assert expected_line in cluster.fsck().stdout
+    assert expected_line in run_repair(cluster)
+    cluster.up()
+    with open_descriptor(path) as descriptor:
+        assert os.pread(descriptor, 10 * 4080, 0) == CONTENTS[:10 * 4080]
+        assert os.pread(descriptor, MIB, 11 * 4080) == CONTENTS[11 * 4080:]
+        assert_fails_with_eio(os.pread, descriptor, 1, 10 * 4080)
+        os.pwrite(descriptor, CONTENTS[10 * 4080:11 * 4080], 10 * 4080)
+    assert (cluster.mounts[1] / "file").read_bytes() == CONTENTS
+    assert "lost bytes" not in cluster.fsck().stdout
+
+
+def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
+    (cluster.mounts[0] / "damaged").write_bytes(b"damaged")
+    damaged_inode = (cluster.mounts[0] / "damaged").stat().st_ino
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode == damaged_inode, updates_checksum=False)
+    result = cluster.fsck()
+    assert result.returncode == 1 and "--repair" in result.stderr
+    assert "may be outdated" in run_repair(cluster)
+    cluster.up()
+    (cluster.mounts[0] / "new").write_bytes(CONTENTS)
+    assert (cluster.mounts[1] / "new").read_bytes() == CONTENTS
+    assert "metadata may be lost" in " ".join(get_report(cluster)["problems"])
+
+
+def test_cluster_mounts_after_the_wipe_of_a_whole_replica_set(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=6, managers=1, disk_size="64MiB", fault_tolerance=1,
+                           lease_duration=SHORT_LEASE)
+    mount = cluster.mounts[0]
+    names = {}
+    for index in range(60):
+        (mount / str(index)).write_text(str(index))
+        names[(mount / str(index)).stat().st_ino] = str(index)
+    stop_without_logs(cluster)
+    # They hold the cluster record.
+    for index in (1, 2, 3):
+        zero_file(cluster.get_disk_path(f"block-server-{index}"))
+    cluster.up()
+    (mount / "new").write_bytes(CONTENTS)
+    assert (mount / "new").stat().st_ino not in names
+    assert get_report(cluster)["damage"]["needs_repair"]
+
+    run_repair(cluster)
+    cluster.up()
+    assert (mount / "new").read_bytes() == CONTENTS
+    # The files are in lost+found if the root directory was on those disks too.
+    paths = [path for path in mount.rglob("*") if path.stat().st_ino in names]
+    assert len(names) / 2 < len(paths) < len(names)
+    for path in paths:
+        assert path.read_text() == names[path.stat().st_ino]
+
+
+def test_repair_refuses_a_mounted_file_system(cluster):
+    assert "is mounted" in get_error_message("fsck", cluster.config_path, "--repair")
