@@ -9,7 +9,8 @@ uint64_t estimate_memory_bytes(const Region& region) {
   constexpr uint64_t kBytesPerRange = 24;
   constexpr uint64_t kBytesPerRegion = 768;
   const uint64_t packed_range_count = region.layout.packing ? region.layout.packing->get_range_count() : 0;
-  return kBytesPerRegion + kBytesPerRange * (region.live_bytes.get_range_count() + region.lost_bytes.get_range_count() + packed_range_count);
+  return kBytesPerRegion + kBytesPerRange * (region.live_bytes.get_range_count() +
+                                             region.lost_bytes.get_range_count() + packed_range_count);
 }
 
 }  // namespace
