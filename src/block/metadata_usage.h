@@ -16,6 +16,8 @@ constexpr uint64_t kFullLevel = 47;
 constexpr uint64_t kGrowthLevel = kFullLevel;
 constexpr uint64_t kDeallocationLevel = 50;
 constexpr uint64_t kTransactionLevel = 58;
+// The shard table grows until the permanent bytes reach this level, which leaves the rest to transactions.
+constexpr uint64_t kShardTableLevel = 53;
 // The live bytes at which a block server refuses writes, entries from peers, and tombstones.
 constexpr uint64_t kWriteLevel = 61;
 constexpr uint64_t kCatchUpLevel = 62;

@@ -121,10 +121,13 @@ void MetadataStore::write_local(const StoreKey& key, std::string_view value) {
 
 void MetadataStore::erase_local(const StoreKey& key) { append({MetadataRecord::Type::kErase, key, {}, {}}); }
 
-bool MetadataStore::has_space_for_local(const StoreKey& key, uint64_t size) const {
+bool MetadataStore::has_space_for_local(const StoreKey& key, uint64_t size, uint64_t level) {
   const MetadataIndex::Entry* previous = index_.find(key);
   if (previous != nullptr && size <= previous->location.size) return true;
-  return size <= log_.get_max_value_size() && index_.get_live_bytes() + size <= get_used_limit() / 25 * 24;
+  const proto::MetadataUsage usage = get_usage();
+  return size <= log_.get_max_value_size() &&
+         get_permanent_bytes(usage) + size <= get_level_bytes(usage, level) &&
+         usage.live_bytes() + size <= capacity_ - get_level_bytes(usage, 1) / 2;
 }
 
 void MetadataStore::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {

@@ -41,7 +41,8 @@ class MetadataStore {
   void write_local(const StoreKey& key, std::string_view value);
   void erase_local(const StoreKey& key);
   // True if a value of `size` bytes fits for the local `key`. It may use space that all other entries leave.
-  bool has_space_for_local(const StoreKey& key, uint64_t size) const;
+  // The permanent bytes must stay within `level`.
+  bool has_space_for_local(const StoreKey& key, uint64_t size, uint64_t level);
   void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
   void discard_set(ReplicaSetId replica_set);
   // Waits until the changes made before the call are durable.

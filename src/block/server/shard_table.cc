@@ -1,5 +1,7 @@
 #include "block/server/shard_table.h"
 
+#include "block/metadata_usage.h"
+
 namespace gyrefs::block {
 namespace {
 
@@ -175,7 +177,8 @@ bool ShardTable::replace_map(ShardId id, ShardMap map) {
     return true;
   }
   const std::string value = map.encode();
-  if (!store_.has_space_for_local(key, value.size())) {
+  // The data of format 1 is unreadable until it is adopted, so nothing could be deleted to make space.
+  if (!store_.has_space_for_local(key, value.size(), is_complete() ? kShardTableLevel : kMetadataUnitCount)) {
     environment_.count_event("probe_shard_table_full");
     return false;
   }
