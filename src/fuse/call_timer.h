@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "fuse/caller_thread.h"
 #include "fuse/request.h"
 #include "runtime/synchronization.h"
 
@@ -10,6 +11,23 @@ namespace gyrefs::fuse {
 
 // A set of FUSE opcodes, with one bit for each.
 using OpcodeSet = uint64_t;
+
+// Identifies one sendfile call of a thread.
+struct SendfileCall {
+  bool operator==(const SendfileCall&) const = default;
+
+  SystemCall registers;
+  uint64_t finished_call_count = 0;
+};
+
+// What may have ended a call between two requests, although their opcodes can follow each other.
+struct CallBoundaries {
+  // The requests that can be the first of a call. Each ".." and the second path of a call count too.
+  int first_request_count = 0;
+  int symlink_count = 0;
+  // The time without a request in progress.
+  Duration idle_time{};
+};
 
 // What CallTimer knows about the latest system call of one thread.
 struct CallState {
@@ -21,6 +39,15 @@ struct CallState {
   TimePoint reply_time = TimePoint::min();
   // The requests that can follow that reply in the same system call.
   OpcodeSet continuing_opcodes = 0;
+  // Of the last request. For a LOOKUP, the node id is that of the reply, or 0.
+  uint32_t opcode = 0;
+  uint64_t node_id = 0;
+  // Since start_time or stall_end, whichever is later.
+  CallBoundaries boundaries;
+  // The node id that execve has opened last, until the new program makes a call of its own.
+  uint64_t executed_node_id = 0;
+  // Set by SendfileTracker.
+  std::optional<SendfileCall> sendfile;
 };
 
 // A request in progress, whose caller may hold a kernel lock.
@@ -37,10 +64,9 @@ struct PendingRequest : ListHook {
 // Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
 //
 // The kernel does not say which requests form a call, or how long a caller has waited for one of its locks.
-// So a request shares the timeout of the stalls that its thread has just had, if the thread's last request
-// can have been followed by this one. It also shares that of another thread's stall that has just ended, for
-// the time in which its own thread was silent. A thread whose requests are answered promptly is never
-// affected.
+// So a request shares the timeout of its thread's earlier requests, if each can have been followed by the
+// next and they are too few for a loop of calls. It also shares that of another thread's stall that has just
+// ended, for the time in which its own thread was silent.
 class CallTimer {
  public:
   // A wait of at least this duration is a stall, and two stalls with at most this time between them are

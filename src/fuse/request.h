@@ -16,6 +16,9 @@ namespace gyrefs::fuse {
 struct KernelNode;
 class RequestSlot;
 
+// __FMODE_EXEC, which execve adds to the flags of an OPEN.
+constexpr uint32_t kExecutionOpenFlag = 0x20;
+
 // One message from the kernel. The accessors never read beyond it: missing bytes count as zero.
 struct Request {
   template <typename Argument>

@@ -31,7 +31,6 @@ void RequestServer::dispatch_request(Request request) {
   const TimePoint now = context_.runtime.get_time();
   request.inode = request.node->attributes.inode;
   context_.threads.begin_request(request, now);
-  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call, now);
   request_tasks_.spawn(serve_request(std::move(request)));
 }
 
@@ -109,6 +108,11 @@ Task<> RequestServer::refresh_cached_size(NodeReference node) {
 }
 
 Task<Reply> RequestServer::handle_timed_request(Request& request) {
+  if (context_.threads.get_state(request).call.sendfile) co_await sendfiles_.confirm_call(request);
+  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call,
+                                               context_.runtime.get_time());
+  TaskGroup inspection(context_.runtime);
+  if (SendfileTracker::is_transfer(request)) inspection.spawn(sendfiles_.record_stalled_call(request));
   co_await router_.prepare_request(request);
   PendingRequest pending;
   call_timer_.add_pending_request(request, pending);

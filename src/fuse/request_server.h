@@ -2,6 +2,7 @@
 
 #include "fuse/device.h"
 #include "fuse/request_router.h"
+#include "fuse/sendfile_tracker.h"
 
 namespace gyrefs::fuse {
 
@@ -39,6 +40,7 @@ class RequestServer {
   uint64_t& write_bytes_ = context_.metrics.get_counter("write_bytes");
   uint64_t& io_error_count_ = context_.metrics.get_counter("io_error_count");
   CallTimer call_timer_{context_.config.operation_timeout};
+  SendfileTracker sendfiles_{context_};
   bool is_shutting_down_ = false;
   TaskGroup request_tasks_;
 };

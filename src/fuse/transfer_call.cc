@@ -111,11 +111,6 @@ std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector
 }
 
 // The kernel counts a call of the read or write family when it returns.
-Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
-  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
-  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
-}
-
 // Sets the size and the buffers of `call`, whose submission is that of `candidate`.
 Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
                      TransferCall& call) {
@@ -282,6 +277,11 @@ bool is_kernel_transfer(const SystemCall& call) {
 }
 
 }  // namespace
+
+Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
+  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
+  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
+}
 
 Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());

@@ -80,4 +80,7 @@ Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, 
 // Returns the data of the write `call`, which has buffers. Fails with EFAULT unless all of it is readable.
 Result<Buffer> copy_call_data(const CallerThread& thread, const TransferCall& call);
 
+// Returns how many system calls of `thread` have transferred data in `direction`.
+Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction);
+
 }  // namespace gyrefs::fuse

@@ -1,15 +1,21 @@
 """A call that times out has no later effect, and the timeout applies to a whole system call."""
+import contextlib
 import errno
 import fcntl
 import os
 import select
+import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from harness import KIB, open_descriptor, run_concurrently, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import expect_error
+
+# CallTimer counts a wait of 1 s as a stall.
+STALL_DURATION = 1.3
 
 
 def test_append_that_timed_out_has_no_later_effect(make_cluster):
@@ -32,31 +38,77 @@ def test_append_that_timed_out_has_no_later_effect(make_cluster):
     assert observer_path.read_bytes() == b"first second third"
 
 
+def run_with_alternating_stalls(cluster, function):
+    """Calls `function` while node-1 and node-2 are paused in turn, each for less than the timeout."""
+    paused_names = ["node-1", "node-2"]
+
+    def pause_other_metanode():
+        time.sleep(STALL_DURATION)
+        cluster.pause(paused_names[1])
+        cluster.resume(paused_names[0])
+        paused_names.reverse()
+
+    def call_function():
+        try:
+            return function()
+        except OSError as error:
+            return error
+
+    cluster.pause(paused_names[0])
+    try:
+        result, = run_concurrently([call_function], background=[pause_other_metanode])
+    finally:
+        cluster.resume(*paused_names)
+    if isinstance(result, OSError):
+        raise result
+
+
 def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
     cluster = make_cluster(nodes=3, operation_timeout="2s")
     depth = 12
     cluster.mounts[1].joinpath(*["directory"] * depth).mkdir(parents=True)
     for index in range(1, depth + 1):
         cluster.mounts[1 + index % 2].joinpath(*["directory"] * index).chmod(0o750)
-    paused_names = ["node-1", "node-2"]
-
-    def pause_other_metanode():
-        """Lets the resolution advance by one component, after a stall that is shorter than the timeout."""
-        time.sleep(1.3)
-        cluster.pause(paused_names[1])
-        cluster.resume(paused_names[0])
-        paused_names.reverse()
-
-    def resolve_path():
-        with expect_error(errno.EIO):
-            cluster.mounts[0].joinpath(*["directory"] * depth).stat()
-
-    cluster.pause(paused_names[0])
-    try:
-        run_concurrently([resolve_path], background=[pause_other_metanode])
-    finally:
-        cluster.resume(*paused_names)
+    with expect_error(errno.EIO):
+        run_with_alternating_stalls(cluster, cluster.mounts[0].joinpath(*["directory"] * depth).stat)
     assert cluster.mounts[0].joinpath(*["directory"] * depth).is_dir()
+
+
+def test_stalls_of_one_execve_share_its_timeout(make_cluster):
+    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    # Each script is the interpreter of the previous one. The kernel follows five.
+    interpreter = shutil.which("true")
+    for index in range(5):
+        script = cluster.mounts[1 + index % 2] / f"script-{index}"
+        script.write_text(f"#!{interpreter}\n")
+        script.chmod(0o755)
+        interpreter = cluster.mounts[0] / script.name
+    cluster.mounts[0].chmod(0o755)
+    with expect_error(errno.EIO):
+        run_with_alternating_stalls(cluster, lambda: subprocess.run([interpreter]))
+    subprocess.run([interpreter], check=True)
+
+
+def test_stalls_of_one_sendfile_share_its_timeout(make_cluster):
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="2s", lease_duration="60s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    size = 64 * MIB
+
+    def stall_writes():
+        cluster.pause(*block_servers)
+        time.sleep(STALL_DURATION)
+        cluster.resume(*block_servers)
+        time.sleep(0.02)
+
+    with open(os.memfd_create("source"), "wb") as source, open_descriptor(cluster.mounts[0] / "file") as target:
+        source.truncate(size)
+
+        def send_file():
+            with contextlib.suppress(OSError):
+                return os.sendfile(target, source.fileno(), 0, size)
+            return 0
+
+        assert run_concurrently([send_file], background=[stall_writes])[0] < size
 
 
 def test_stalled_call_does_not_queue_behind_a_later_stall(make_cluster):

@@ -24,11 +24,13 @@ class CallTimerTest : public testing::Test {
     Duration latency = kPromptLatency;
     int error_number = 0;
     std::string arguments = {};
+    // Of a LOOKUP.
+    InodeId result = kFile;
   };
 
   // Advances the time to the reply, and returns false if that is a timeout.
   bool serve_request(uint32_t thread_id, const Step& step) {
-    Request request{.header = {.opcode = step.opcode, .pid = thread_id},
+    Request request{.header = {.opcode = step.opcode, .nodeid = step.inode, .pid = thread_id},
                     .arguments = step.arguments,
                     .node = std::make_shared<KernelNode>(),
                     .inode = step.inode};
@@ -38,7 +40,8 @@ class CallTimerTest : public testing::Test {
     const bool is_in_time = begin + step.latency < request.deadline;
     now_ = is_in_time ? begin + step.latency : std::max(request.deadline, begin + kPromptLatency);
     const int error_number = is_in_time ? step.error_number : EIO;
-    const Reply reply = error_number == 0 ? make_reply() : make_error(error_number);
+    const Reply reply =
+        error_number == 0 ? make_reply(fuse_entry_out{.nodeid = step.result}) : make_error(error_number);
     timer_.end_request(request, reply, calls_[thread_id], begin, now_);
     return is_in_time;
   }
@@ -46,6 +49,17 @@ class CallTimerTest : public testing::Test {
   // Serves `steps` up to the first timeout, and returns false after one.
   bool serve_call(uint32_t thread_id, const std::vector<Step>& steps) {
     return std::ranges::all_of(steps, [&](const Step& step) { return serve_request(thread_id, step); });
+  }
+
+  // Returns the steps that resolve the directories from `first` to `last`, each of which contains the next.
+  static std::vector<Step> make_walk(InodeId first, InodeId last, Duration latency) {
+    std::vector<Step> steps;
+    for (InodeId directory = first; directory < last; ++directory) {
+      steps.push_back({FUSE_GETATTR, directory});
+      steps.push_back(
+          {.opcode = FUSE_LOOKUP, .inode = directory, .latency = latency, .result = directory + 1});
+    }
+    return steps;
   }
 
   Duration get_elapsed_time() const { return now_ - TimePoint(); }
@@ -67,6 +81,71 @@ TEST_F(CallTimerTest, PathResolutionSharesOneTimeout) {
   }
 }
 
+TEST_F(CallTimerTest, StallsOfOnePathShareOneTimeoutAcrossPromptRequests) {
+  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
+  ASSERT_TRUE(serve_call(1, make_walk(2, 20, 300ms)));
+  // A symbolic link to an absolute path, and the second path of a rename.
+  ASSERT_TRUE(serve_request(1, {FUSE_READLINK, 20}));
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 10, 300ms)));
+  EXPECT_FALSE(serve_call(1, make_walk(10, 11, 40s)));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, LongPathWithoutAStallHasOneTimeout) {
+  EXPECT_FALSE(serve_call(1, make_walk(1, 99, 900ms)));
+  EXPECT_LT(get_elapsed_time(), kCallLimit);
+}
+
+TEST_F(CallTimerTest, LoopOfPathResolutionsGetsAFullTimeoutAfterAStall) {
+  for (const Duration idle_time : {0ms, 400ms}) {
+    now_ += 10s;
+    ASSERT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
+    for (int count = 0; count < (idle_time == 0ms ? 20 : 6); ++count) {
+      now_ += idle_time;
+      ASSERT_TRUE(serve_call(1, make_walk(1, 3, 50ms)));
+    }
+    EXPECT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
+  }
+  now_ += 10s;
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 10, 900ms)));
+}
+
+TEST_F(CallTimerTest, LinkSharesOneTimeoutWithThePermissionCheckOfItsSource) {
+  EXPECT_FALSE(serve_call(1, {{FUSE_LOOKUP, kDirectory, 20s},
+                              {FUSE_GETATTR, kDirectory},
+                              {FUSE_LOOKUP, kDirectory, 1ms, ENOENT},
+                              {FUSE_GETATTR, kFile, 20s},
+                              {FUSE_GETATTR, kDirectory},
+                              {FUSE_LINK, kDirectory, 20s}}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, ExecutionSharesOneTimeoutWithItsInterpreterButNotWithTheProgram) {
+  const auto make_open = [](InodeId inode, uint32_t flags, Duration latency) {
+    return Step{FUSE_OPEN, inode, latency, 0, std::string(get_structure_bytes(fuse_open_in{.flags = flags}))};
+  };
+  const std::vector<Step> execution{make_open(kFile, kExecutionOpenFlag, 15s),
+                                    {FUSE_READ, kFile, 15s},
+                                    {FUSE_GETATTR, kDirectory},
+                                    {FUSE_LOOKUP, kDirectory},
+                                    make_open(kFile + 1, kExecutionOpenFlag, 15s)};
+  ASSERT_TRUE(serve_call(1, execution));
+  EXPECT_FALSE(serve_request(1, {FUSE_READ, kFile + 1, 15s}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+  now_ += 10s;
+  ASSERT_TRUE(serve_call(1, execution));
+  EXPECT_TRUE(serve_call(1, {make_open(kFile + 2, 0, 1ms), {FUSE_READ, kFile + 2, 50s}}));
+}
+
+TEST_F(CallTimerTest, RequestsOfOneSendfileShareOneTimeout) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
+  calls_[1].sendfile.emplace();
+  for (int count = 0; count < 100; ++count)
+    ASSERT_TRUE(serve_call(1, {{FUSE_READ, kFile + 1, 10ms}, {FUSE_WRITE, kFile, 10ms}}));
+  EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
 TEST_F(CallTimerTest, StalledLookupWaitsForLockHoldersThatCanOutlastItsCall) {
   const Request lookup{.header = {.opcode = FUSE_LOOKUP, .pid = 1}, .deadline = now_ + kTimeout};
   std::array<std::optional<PendingRequest>, 3> pending;
@@ -77,6 +156,7 @@ TEST_F(CallTimerTest, StalledLookupWaitsForLockHoldersThatCanOutlastItsCall) {
   timer_.add_pending_request({.header = {.opcode = FUSE_MKDIR}, .deadline = lookup.deadline + 9s},
                              pending[2].emplace());
   EXPECT_TRUE(timer_.find_later_lock_holders(lookup, now_, now_ + kPromptLatency).empty());
+  EXPECT_EQ(timer_.find_later_lock_holders(lookup, lookup.deadline, lookup.deadline).size(), 1);
   const auto holders = timer_.find_later_lock_holders(lookup, now_, now_ + 10s);
   ASSERT_EQ(holders.size(), 1);
   EXPECT_FALSE(holders[0]->is_set());
