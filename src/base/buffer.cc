@@ -81,6 +81,17 @@ size_t get_total_size(const BufferList& buffers) {
   return size;
 }
 
+void move_leading_bytes(std::deque<Buffer>& source, uint64_t size, BufferList& target) {
+  while (size > 0 && !source.empty()) {
+    Buffer& buffer = source.front();
+    const uint64_t length = std::min<uint64_t>(size, buffer.size());
+    target.push_back(buffer.get_slice(0, length));
+    buffer = buffer.get_slice(length, buffer.size() - length);
+    if (buffer.is_empty()) source.pop_front();
+    size -= length;
+  }
+}
+
 Buffer concatenate_buffers(const BufferList& buffers) {
   if (buffers.size() == 1) return buffers.front();
   Buffer result = Buffer::allocate(get_total_size(buffers));

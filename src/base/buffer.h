@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -44,5 +45,7 @@ using BufferList = std::vector<Buffer>;
 size_t get_total_size(const BufferList& buffers);
 // Returns the bytes in one buffer. Copies only if there are several.
 Buffer concatenate_buffers(const BufferList& buffers);
+// Moves the first `size` bytes of `source`, or all that it has, to the end of `target`, without a copy.
+void move_leading_bytes(std::deque<Buffer>& source, uint64_t size, BufferList& target);
 
 }  // namespace gyrefs::inline base

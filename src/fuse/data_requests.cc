@@ -31,6 +31,11 @@ Task<Reply> DataRequests::write_file(Request& request) {
   co_return make_reply(fuse_write_out{.size = request.get_argument<fuse_write_in>().size});
 }
 
+bool DataRequests::continues_write(const Request& request) const {
+  return request.header.opcode == FUSE_WRITE &&
+         std::ranges::count(transfers_.split_calls.list_writing_threads(), request.header.pid) > 0;
+}
+
 void DataRequests::forget_file(uint64_t number) {
   reader_.forget_file(number);
   writer_.forget_file(number);

@@ -13,6 +13,9 @@ class DataRequests {
 
   Task<Reply> read_file(const Request& request);
   Task<Reply> write_file(Request& request);
+  // True if a split write has taken effect and is unfinished: of any thread, or of the thread of a WRITE.
+  bool has_split_write() const { return !transfers_.split_calls.list_writing_threads().empty(); }
+  bool continues_write(const Request& request) const;
   Task<Reply> allocate_range(const Request& request);
   Task<Reply> seek_file(const Request& request);
   Task<Reply> copy_file_range(const Request& request);

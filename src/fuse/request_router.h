@@ -23,6 +23,7 @@ class RequestRouter {
   void shut_down();
 
   OpenRequests& get_opens() { return opens_; }
+  DataRequests& get_data() { return data_; }
   PageReadRequests& get_page_reads() { return page_reads_; }
 
  private:

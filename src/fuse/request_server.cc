@@ -8,6 +8,7 @@ namespace {
 
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
+constexpr Duration kSplitWritePollInterval = 1ms;
 
 bool is_change(uint32_t opcode) {
   static constexpr std::array kOpcodes{
@@ -24,7 +25,8 @@ void RequestServer::dispatch_request(Request request) {
   if (router_.handle_one_way_request(request)) return;
   // A request that concerns no inode has the node id 0.
   request.node = context_.nodes.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
-  if (is_shutting_down_ || request.node == nullptr) {
+  // After an error, a split write would return a short count although it has taken effect as a whole.
+  if ((is_shutting_down_ && !router_.get_data().continues_write(request)) || request.node == nullptr) {
     return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
         .IgnoreError();
   }
@@ -41,6 +43,10 @@ void RequestServer::start_release_of_all_files() {
 
 Task<bool> RequestServer::wait_for_requests() {
   co_await request_tasks_.join();
+  while (router_.get_data().has_split_write()) {
+    co_await context_.runtime.sleep_for(kSplitWritePollInterval);
+    co_await request_tasks_.join();
+  }
   co_return true;
 }
 

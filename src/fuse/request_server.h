@@ -20,7 +20,7 @@ class RequestServer {
   void refuse_new_requests() { is_shutting_down_ = true; }
   // Closes each open file like a RELEASE request.
   void start_release_of_all_files();
-  // Returns true, for run_with_timeout.
+  // Also waits for the remaining requests of split writes. Returns true, for run_with_timeout.
   Task<bool> wait_for_requests();
   void cancel_requests() { request_tasks_.cancel(); }
 

@@ -6,14 +6,7 @@ std::optional<BufferList> SplitCall::take_data(uint64_t size) {
   finished_size += size;
   if (!data) return {};
   BufferList buffers;
-  while (size > 0 && !data->empty()) {
-    Buffer& buffer = data->front();
-    const uint64_t length = std::min<uint64_t>(size, buffer.size());
-    buffers.push_back(buffer.get_slice(0, length));
-    buffer = buffer.get_slice(length, buffer.size() - length);
-    if (buffer.is_empty()) data->pop_front();
-    size -= length;
-  }
+  move_leading_bytes(*data, size, buffers);
   return buffers;
 }
 
@@ -43,6 +36,15 @@ void SplitCallTable::remove_calls_of_file(uint64_t file_number) {
   absl::erase_if(calls_, [&](const auto& entry) {
     return entry.second.call->first_transfer.file_number == file_number;
   });
+}
+
+std::vector<uint32_t> SplitCallTable::list_writing_threads() const {
+  std::vector<uint32_t> thread_ids;
+  for (const auto& [thread_id, entry] : calls_) {
+    if (entry.call->first_transfer.direction == Direction::kWrite && entry.call->data)
+      thread_ids.push_back(thread_id);
+  }
+  return thread_ids;
 }
 
 // The kernel does not report that a call has ended early, as it does when its thread is killed.

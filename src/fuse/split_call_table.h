@@ -38,6 +38,8 @@ class SplitCallTable {
   std::shared_ptr<SplitCall> find_call(uint32_t thread_id, const Transfer& transfer);
   void remove_call(uint32_t thread_id) { calls_.erase(thread_id); }
   void remove_calls_of_file(uint64_t file_number);
+  // Returns the threads whose write has taken effect, and may send further requests.
+  std::vector<uint32_t> list_writing_threads() const;
 
  private:
   struct Entry {

@@ -6,15 +6,18 @@ import functools
 import mmap
 import os
 import random
+import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
+from process_control import run_to_device_call, run_to_next_stop, stop_event_loop
 from records import count_records, make_record
 from system_calls import (IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITEV, LIBC, expect_error,
-                          get_address, make_control_block, make_vector, submit_control_blocks,
-                          submit_io_uring, submit_libaio, submit_ring_entry)
+                          get_address, make_control_block, make_vector, open_on_failing_node,
+                          submit_control_blocks, submit_io_uring, submit_libaio, submit_ring_entry)
 
 pytestmark = pytest.mark.sanitizer
 REQUEST_SIZE = 128 * KIB
@@ -188,3 +191,30 @@ def test_untraceable_caller_gets_no_torn_call(cluster):
         result = os.pread(descriptor, MIB, 0)
         assert 0 < len(result) < REQUEST_SIZE and data.startswith(result)
     assert local.read_bytes() == data
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
+def test_count_of_a_split_write_whose_node_stops(cluster, signal_number):
+    """After SIGKILL nobody answers, and the kernel reports the bytes of the answered requests."""
+    data = random.Random(1).randbytes(8 * MIB)
+    pid = cluster.pids["node-0"]
+    with (open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        os.pwrite(descriptor, b"x", 0)
+        with stop_event_loop(pid):
+            write = executor.submit(os.pwrite, descriptor, data, 0)
+            # The first reply may be that to the check of security.capability.
+            for _ in range(3):
+                run_to_device_call(pid, "writev")
+                run_to_next_stop(pid)
+            assert not write.done()
+            cluster.send_signal(signal.SIGSTOP, "node-0")
+        if signal_number == signal.SIGTERM:
+            cluster.send_signal(signal.SIGTERM, "node-0")
+            cluster.resume("node-0")
+            cluster.terminate("node-0")
+        else:
+            cluster.kill("node-0")
+        count = write.result()
+    assert count == len(data) if signal_number == signal.SIGTERM else 0 < count < len(data)
+    assert (cluster.mounts[1] / "file").read_bytes() == data
