@@ -70,6 +70,8 @@ class CachedSize {
 
   IntrusiveList<UnappliedReply> unapplied_replies;
   uint64_t refresh_failure_count = 0;
+  // False while all readers predate an expulsion. They learn of no growth, so kSizeMarker must stay.
+  bool is_watched = true;
 
  private:
   void raise_upper_bound(uint64_t size) {

@@ -18,12 +18,7 @@ constexpr Duration kMaxCopyDuration = 2s;
 Task<Reply> DataRequests::read_file(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
-  // Only reads that fill the page cache lack a lock owner.
-  if ((input.read_flags & FUSE_READ_LOCKOWNER) != 0) co_return co_await reader_.read_file(request, file);
-  const auto read = [this, &request, file, input] {
-    return context_.call(request, &fs::FileSystem::read, file, input.offset, input.size);
-  };
-  co_return co_await context_.cache.read_pages(request.node, {input.offset, input.offset + input.size}, read);
+  co_return co_await reader_.read_file(request, file);
 }
 
 Task<Reply> DataRequests::write_file(Request& request) {

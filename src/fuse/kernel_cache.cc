@@ -80,7 +80,7 @@ Task<> KernelCache::synchronize_size(NodeReference node) {
   CachedSize& size = node->size;
   if (!size.may_be_too_low() && !size.may_be_too_high()) co_return;
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
-  if (size.may_be_too_high()) co_await refresh_attributes(node);
+  if (size.may_be_too_high() && size.is_watched) co_await refresh_attributes(node);
   if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
   if (size.may_be_too_low()) co_await raise_size(node);
 }
@@ -266,7 +266,7 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
     const auto corrected = std::make_shared<Event>();
     tasks_.spawn(set_event_after(synchronize_size(node), corrected));
     if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
-    co_await corrected->wait();
+    co_await corrected->wait_until(*deadline);
     if (end >= node->size.get_upper_bound()) continue;
     if (node->size.refresh_failure_count != failure_count || runtime.get_time() >= *deadline) break;
     // The announcement of the truncation, or the reply to it, is still to come.

@@ -3,7 +3,8 @@
 namespace gyrefs::fuse {
 
 uint64_t OpenFileTable::add_file(OpenFile file) {
-  ++inodes_[file.handle.inode].file_count;
+  inodes_[file.handle.inode].numbers.insert(next_number_);
+  if (file.read_node != nullptr) file.read_node->size.is_watched = true;
   if (file.read_node != nullptr && ++file.read_node->reader_count == 1)
     shared_state_.register_node(file.read_node->id);
   files_.emplace(next_number_, file);
@@ -14,14 +15,18 @@ std::vector<OpenFileTable::LockOwner> OpenFileTable::remove_file(uint64_t number
   const auto file = files_.extract(number);
   if (file.empty()) return {};
   const NodeReference& node = file.mapped().read_node;
-  if (node != nullptr && --node->reader_count == 0) shared_state_.unregister_node(node->id);
+  if (node != nullptr && --node->reader_count == 0) {
+    shared_state_.unregister_node(node->id);
+    node->size.is_watched = true;
+  }
   const auto inode = inodes_.find(file.mapped().handle.inode);
   std::vector<LockOwner> owners;
   std::erase_if(inode->second.file_by_lock_owner, [&](const auto& entry) {
     if (entry.second == number) owners.push_back(entry.first);
     return entry.second == number;
   });
-  if (--inode->second.file_count == 0) inodes_.erase(inode);
+  inode->second.numbers.erase(number);
+  if (inode->second.numbers.empty()) inodes_.erase(inode);
   return owners;
 }
 
@@ -29,6 +34,33 @@ Result<fs::FileHandle> OpenFileTable::find_handle(uint64_t number) const {
   const auto file = files_.find(number);
   if (file == files_.end()) return make_error(EBADF);
   return file->second.handle;
+}
+
+OpenFileTable::OpenFile* OpenFileTable::find_file(uint64_t number) {
+  const auto file = files_.find(number);
+  return file == files_.end() ? nullptr : &file->second;
+}
+
+std::vector<uint64_t> OpenFileTable::list_files(InodeId inode) const {
+  const auto entry = inodes_.find(inode);
+  if (entry == inodes_.end()) return {};
+  return {entry->second.numbers.begin(), entry->second.numbers.end()};
+}
+
+std::vector<InodeId> OpenFileTable::list_inodes() const {
+  std::vector<InodeId> inodes;
+  inodes.reserve(inodes_.size());
+  for (const auto& [inode, state] : inodes_) inodes.push_back(inode);
+  return inodes;
+}
+
+bool OpenFileTable::may_have_locks(uint64_t number) const {
+  const fs::FileHandle& handle = files_.at(number).handle;
+  return std::ranges::any_of(inodes_.at(handle.inode).file_by_lock_owner, [&](const auto& entry) {
+    const auto& [owner, locking_number] = entry;
+    return locking_number == number || (owner.first == token::LockFamily::kFcntl &&
+                                        files_.at(locking_number).handle.incarnation == handle.incarnation);
+  });
 }
 
 void OpenFileTable::add_lock_owner(uint64_t number, LockOwner owner) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -16,11 +17,17 @@ class OpenFileTable {
   using LockOwner = std::pair<token::LockFamily, uint64_t>;
 
   struct OpenFile {
+    const fs::FileHandle& get_newest_handle() const { return watch ? *watch : handle; }
+
     fs::FileHandle handle;
     // The node through which the file is read, or null if it is not open for reading.
     NodeReference read_node;
     // A lower bound of the kernel's cached size when the file was opened.
     uint64_t minimum_cached_size = 0;
+    // It is read-only, and no expulsion has cost it a lock or its inode.
+    bool can_be_reopened = false;
+    // Keeps the cached size exact after `handle` has expired.
+    std::optional<fs::FileHandle> watch;
   };
 
   // Registers the node ids that are open for reading in `shared_state`, because only those have usable pages.
@@ -31,6 +38,10 @@ class OpenFileTable {
   std::vector<LockOwner> remove_file(uint64_t number);
   // Fails with EBADF.
   Result<fs::FileHandle> find_handle(uint64_t number) const;
+  // Returns null for an unknown number.
+  OpenFile* find_file(uint64_t number);
+  std::vector<uint64_t> list_files(InodeId inode) const;
+  std::vector<InodeId> list_inodes() const;
   void set_minimum_cached_size(uint64_t number, uint64_t size) {
     files_.at(number).minimum_cached_size = size;
   }
@@ -41,10 +52,13 @@ class OpenFileTable {
   void add_lock_owner(uint64_t number, LockOwner owner);
   // Returns false if `owner` holds no lock on the inode of file `number`.
   bool remove_lock_owner(uint64_t number, LockOwner owner);
+  // Returns true if the user of file `number` may rely on a lock of that file's incarnation. An fcntl lock
+  // covers all descriptors of its process.
+  bool may_have_locks(uint64_t number) const;
 
  private:
   struct OpenInode {
-    size_t file_count = 0;
+    std::set<uint64_t> numbers;
     std::map<LockOwner, uint64_t> file_by_lock_owner;
   };
 

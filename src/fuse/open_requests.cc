@@ -23,7 +23,9 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
   const fs::OpenMode mode = is_readable ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
                       co_await context_.call(request, &fs::FileSystem::open, inode, mode));
-  const uint64_t number = context_.files.add_file({file, is_readable ? node : nullptr});
+  const uint64_t number = context_.files.add_file({.handle = file,
+                                                   .read_node = is_readable ? node : nullptr,
+                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY});
   if (is_readable) {
     // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
     const Result<fs::Attributes> attributes =
@@ -49,7 +51,8 @@ Task<Reply> OpenRequests::open_directory(const Request& request) {
   CO_ASSIGN_OR_RETURN(
       const fs::FileHandle directory,
       co_await context_.call(request, &fs::FileSystem::open, request.inode, fs::OpenMode::kUnreadable));
-  co_return make_reply(fuse_open_out{.fh = context_.files.add_file({.handle = directory})});
+  co_return make_reply(
+      fuse_open_out{.fh = context_.files.add_file({.handle = directory, .can_be_reopened = true})});
 }
 
 Task<Reply> OpenRequests::flush_file(const Request& request) {
@@ -74,11 +77,12 @@ Task<Reply> OpenRequests::synchronize_file(const Request& request) {
 Task<> OpenRequests::release_file(uint64_t number) {
   const Result<fs::FileHandle> file = context_.files.find_handle(number);
   if (!file.ok()) co_return;
+  const fs::FileHandle newest = context_.files.find_file(number)->get_newest_handle();
   // These owners are the open file description itself: the kernel sends no unlock for OFD and flock locks.
   const std::vector<OpenFileTable::LockOwner> owners = context_.files.remove_file(number);
   if (!context_.files.is_open(file->inode)) context_.pages.forget_pages(file->inode);
   for (const OpenFileTable::LockOwner& owner : owners) co_await release_locks(*file, owner);
-  const auto close = [file = *file](fs::FileSystem& file_system) { return file_system.close(file); };
+  const auto close = [newest](fs::FileSystem& file_system) { return file_system.close(newest); };
   (co_await context_.node.run(close, TimePoint::max())).IgnoreError();
 }
 

@@ -6,8 +6,12 @@ namespace gyrefs::fuse {
 
 // If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.
 Task<Reply> PageReadRequests::read_pages(const Request& request) {
+  const auto input = request.get_argument<fuse_read_in>();
+  // The pages are locked while the file is reopened, so that wait is part of the pending READ.
+  const auto read = [&] { return reopener_.run_request(request, [&] { return read_data(request); }); };
   while (!is_shutting_down_) {
-    CO_ASSIGN_OR_RETURN(BufferList data, co_await data_.read_file(request));
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await context_.cache.read_pages(
+                                             request.node, {input.offset, input.offset + input.size}, read));
     request.slot->set_replying(true);
     const bool has_lease = context_.runtime.get_time() < shared_state_.get_lease_end();
     // A supervisor can set a marker just after a renewal.
@@ -17,23 +21,26 @@ Task<Reply> PageReadRequests::read_pages(const Request& request) {
   co_return make_error(ENOTCONN);
 }
 
+Task<Reply> PageReadRequests::read_data(const Request& request) {
+  const auto input = request.get_argument<fuse_read_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  co_return co_await context_.call(request, &fs::FileSystem::read, file, input.offset, input.size);
+}
+
 bool PageReadRequests::remove_size_markers() {
+  reopener_.start_reopening();
   const std::vector<NodeId> node_ids = shared_state_.take_marked_nodes();
   if (node_ids.empty()) return false;
   std::set<NodeId> readable_ids;
   for (const auto& [number, file] : context_.files.get_files()) {
-    if (file.read_node != nullptr && file.handle.incarnation == context_.node.get_incarnation())
+    if (file.read_node != nullptr && file.get_newest_handle().incarnation == context_.node.get_incarnation())
       readable_ids.insert(file.read_node->id);
   }
   for (const NodeId id : node_ids) {
     const NodeReference node = context_.nodes.find_node(id);
     if (node == nullptr) continue;
-    // Files that predate an expulsion learn of no growth, so their reads must go on reaching the daemon.
-    if (node->reader_count > 0 && !readable_ids.contains(id)) {
-      node->is_superseded = true;
-    } else {
-      context_.cache.remove_size_marker(node);
-    }
+    node->size.is_watched = node->reader_count == 0 || readable_ids.contains(id);
+    context_.cache.remove_size_marker(node);
   }
   return true;
 }

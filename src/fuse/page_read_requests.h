@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/data_requests.h"
+#include "fuse/file_reopener.h"
 
 namespace gyrefs::fuse {
 
@@ -8,8 +8,8 @@ namespace gyrefs::fuse {
 // (docs/internals/supervisor.md).
 class PageReadRequests {
  public:
-  PageReadRequests(const SessionContext& context, SharedState& shared_state, DataRequests& data)
-      : context_(context), shared_state_(shared_state), data_(data) {}
+  PageReadRequests(const SessionContext& context, SharedState& shared_state, FileReopener& reopener)
+      : context_(context), shared_state_(shared_state), reopener_(reopener) {}
 
   // Returns data only under a valid lease. The caller replies without a suspension.
   Task<Reply> read_pages(const Request& request);
@@ -20,9 +20,11 @@ class PageReadRequests {
   void shut_down() { is_shutting_down_ = true; }
 
  private:
+  Task<Reply> read_data(const Request& request);
+
   SessionContext context_;
   SharedState& shared_state_;
-  DataRequests& data_;
+  FileReopener& reopener_;
   bool is_shutting_down_ = false;
 };
 

@@ -5,7 +5,7 @@
 namespace gyrefs::fuse {
 
 RequestRouter::RequestRouter(const SessionContext& context, SharedState& shared_state, RequestLimit limit)
-    : context_(context), data_(context, limit), page_reads_(context, shared_state, data_) {}
+    : context_(context), data_(context, limit), page_reads_(context, shared_state, reopener_) {}
 
 bool RequestRouter::handle_one_way_request(const Request& request) {
   switch (request.header.opcode) {
@@ -46,6 +46,15 @@ void RequestRouter::shut_down() {
 }
 
 Task<Reply> RequestRouter::handle_request(Request& request) {
+  if (request.slot != nullptr) return page_reads_.read_pages(request);
+  // No caller waits for a RELEASE, and the reopening of a file may wait for an agent.
+  const uint32_t opcode = request.header.opcode;
+  if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR || context_.is_agent_request(request))
+    return route_request(request);
+  return reopener_.run_request(request, [this, &request] { return route_request(request); });
+}
+
+Task<Reply> RequestRouter::route_request(Request& request) {
   if (context_.directories.is_agent_request(request)) {
     if (std::optional<Reply> reply = context_.directories.answer_move_request(request))
       co_return *std::move(reply);
@@ -106,8 +115,7 @@ Task<Reply> RequestRouter::handle_request(Request& request) {
     }
 
     case FUSE_READ:
-      co_return co_await (request.slot != nullptr ? page_reads_.read_pages(request)
-                                                  : data_.read_file(request));
+      co_return co_await data_.read_file(request);
     case FUSE_WRITE:
       co_return co_await data_.write_file(request);
     case FUSE_FALLOCATE:

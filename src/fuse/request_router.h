@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/attribute_requests.h"
+#include "fuse/data_requests.h"
 #include "fuse/lookup_requests.h"
 #include "fuse/namespace_requests.h"
 #include "fuse/page_read_requests.h"
@@ -27,6 +28,7 @@ class RequestRouter {
   PageReadRequests& get_page_reads() { return page_reads_; }
 
  private:
+  Task<Reply> route_request(Request& request);
   void forget_node(NodeId id, uint64_t count);
 
   SessionContext context_;
@@ -36,6 +38,7 @@ class RequestRouter {
   RenameSerializer renames_{context_};
   NamespaceRequests names_{context_, opens_, renames_};
   AttributeRequests attributes_{context_};
+  FileReopener reopener_{context_};
   DataRequests data_;
   PageReadRequests page_reads_;
 };

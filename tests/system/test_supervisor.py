@@ -20,8 +20,6 @@ from process_control import (Cgroup, get_system_call, run_to_device_call, run_to
 OFFSETS = [0, MIB, 2 * MIB, 3 * MIB]
 FILE_SIZE = 4 * MIB
 SETTINGS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": "3s"}
-# What a read may give once another node has written "new".
-CORRECT_RESULTS = {"new", "EIO", "SIGBUS"}
 
 
 @pytest.fixture
@@ -61,8 +59,8 @@ def assert_no_old_pages(cluster, start_readers, fault):
         write_remotely(cluster)
         mapping_reader.start("mapping", OFFSETS[1])
         sendfile_reader.start("sendfile", OFFSETS[2])
-    assert {mapping_reader.get_result(), sendfile_reader.get_result()} <= CORRECT_RESULTS
-    blocked_reader.get_result()
+    assert [mapping_reader.get_result(), sendfile_reader.get_result()] == ["new", "new"]
+    assert blocked_reader.get_result() in ("old", "new")
     assert (cluster.mounts[0] / "file").read_bytes()[:3] == b"new"
 
 
@@ -124,7 +122,8 @@ def test_daemon_stopped_within_a_page_read_installs_no_old_page(cluster, start_r
         same_page_reader.start("sendfile", OFFSETS[0])
         later_page_reader.start("mapping", OFFSETS[1])
     for reader in (first_reader, same_page_reader, later_page_reader):
-        assert reader.get_result() in CORRECT_RESULTS
+        # The supervisor fails the READ of a daemon that is stopped between its lease check and its reply.
+        assert reader.get_result() in ("new", "EIO")
 
 
 @pytest.mark.sanitizer
@@ -213,11 +212,11 @@ def test_stopped_daemon_gives_no_outdated_end_of_file(cluster, start_readers):
         with open(cluster.mounts[1] / "file", "ab") as file:
             file.write(b"new")
         reader.start("sendfile", FILE_SIZE)
-    assert reader.get_result() == "EIO"
+    assert reader.get_result() == "new"
     assert (cluster.mounts[0] / "file").stat().st_size == FILE_SIZE + 3
     with open(cluster.mounts[1] / "file", "ab") as file:
         file.write(b"new")
-    assert reader.run("sendfile", FILE_SIZE + 3) == "EIO"
+    assert reader.run("sendfile", FILE_SIZE + 3) == "new"
 
 
 @pytest.mark.sanitizer
@@ -237,8 +236,7 @@ def test_size_is_exact_after_a_late_renewal(cluster, start_readers):
         cluster.resume(*reversed(cluster.pids))
         appender.join()
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == FILE_SIZE + 2
-    assert reader.get_result() in ("EOF", "EIO")
-    wait_until(lambda: reader.run("sendfile", FILE_SIZE) != "EIO")
+    assert reader.get_result() == "EOF"
     assert reader.run("sendfile", FILE_SIZE) == "ab"
     assert reader.run("sendfile", FILE_SIZE + 2) == "EOF"
     assert [path.stat().st_size for path in cluster.get_paths("file")] == [FILE_SIZE + 2] * 2
@@ -266,4 +264,4 @@ def test_expelled_node_leaves_no_old_pages(cluster, start_readers):
     assert reader.run("mapping", OFFSETS[1]) == "old"
     run_gyrefs("node", "expel", cluster.config_path, "node-0")
     write_remotely(cluster)
-    assert reader.run("mapping", OFFSETS[1]) in CORRECT_RESULTS
+    assert reader.run("mapping", OFFSETS[1]) == "new"
