@@ -32,6 +32,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_),
       reader_(context_, write_log_, flusher_),
       metadata_(context_, inodes_, flusher_, publisher_),
+      refresher_(context_, inodes_, metadata_),
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
@@ -206,6 +207,7 @@ Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, ui
                                                              open_file.read_ahead));
   if (const uint64_t length = get_total_size(data); length > 0 && GYREFS_GUARD(read_publication))
     CO_RETURN_IF_ERROR(co_await publisher_.publish_size(open_file.inode, offset + length));
+  CO_RETURN_IF_ERROR(co_await refresher_.refresh_size(open_file.inode));
   co_return data;
 }
 
@@ -258,11 +260,15 @@ Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, Seek
 }
 
 Task<Status> NodeInstance::set_lock(FileHandle file, token::FileLock lock, Event* cancellation) {
-  CO_RETURN_IF_ERROR(files_.find(file));
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   lock.inode = file.inode;
   if (lock.mode == token::TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
     co_return Status();
-  co_return co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline());
+  CO_RETURN_IF_ERROR(co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline()));
+  // The lock is held by now, so the call must succeed.
+  if (lock.mode != token::TokenMode::kNone)
+    (co_await refresher_.refresh_size_after_grant(open_file.inode)).IgnoreError();
+  co_return Status();
 }
 
 Task<Result<std::optional<token::FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file,

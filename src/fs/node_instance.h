@@ -4,6 +4,7 @@
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
 #include "fs/client/owner_notifier.h"
+#include "fs/client/size_refresher.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
@@ -89,6 +90,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   FileWriter writer_;
   FileReader reader_;
   MetadataReader metadata_;
+  SizeRefresher refresher_;
   DirectoryWatches watches_;
   DirectoryClient directories_;
   OpenFiles files_;

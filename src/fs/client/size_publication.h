@@ -44,6 +44,8 @@ struct SizePublication {
   uint64_t reader_count = 0;
   // The metanode lists this node as a watcher. Outlasts the readers until the next notice.
   bool is_registered = false;
+  // The recoveries of other members since which the kernel's size has not been refreshed.
+  uint64_t missed_recovery_count = 0;
 };
 
 }  // namespace gyrefs::fs

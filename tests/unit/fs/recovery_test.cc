@@ -238,7 +238,8 @@ TEST_F(RecoveryTest, AppendThatIsRetriedAcrossAMetanodeFailoverAppearsOnce) {
 }
 
 TEST_F(RecoveryTest, AppendToAnUnreadableInodeFreesItsExtents) {
-  const FileHandle file = writer_.get_handle(inode_);
+  // A watcher would load the inode as soon as the metanode has left.
+  const FileHandle file = writer_.get_handle(inode_, OpenMode::kUnreadable);
   metanode_.shut_down();
   simulator_.run_for(5s);
   observer_.set_suspect_inodes({inode_});

@@ -112,6 +112,37 @@ TEST_F(SizePublicationTest, ReadOfADeadWritersExtensionReturnsAfterItsAnnounceme
   EXPECT_EQ(get_kernel_size(), 200);
 }
 
+TEST_F(SizePublicationTest, RecoveryAnnouncesAnExtensionThatItsWriterDidNotReport) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+  start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  first_writer_.get_process().crash(CrashKind::kPowerLoss);
+  wait_until([&] { return get_kernel_size() == 200; });
+}
+
+TEST_F(SizePublicationTest, LockOfADeadMetanodeIsGrantedOnlyWithItsUnannouncedSize) {
+  const token::FileLock lock{.mode = token::TokenMode::kWrite};
+  Event cancellation;
+  const auto start_lock = [&](TestNode& node) {
+    return node.start([&, file = node.get_handle(inode_)](FileSystem& fs) {
+      return fs.set_lock(file, lock, &cancellation);
+    });
+  };
+  ASSERT_OK(wait_for_result(start_lock(metanode_)));
+  const auto granted = start_lock(watcher_);
+  simulator_.run_for(100ms);
+  network_.partition_one_way(metanode_.get_host(), watcher_.get_host());
+  metanode_.start([file = metanode_.get_handle(inode_)](FileSystem& fs) {
+    return fs.append(file, Buffer::allocate_zeroed(100));
+  });
+  simulator_.run_for(100ms);
+  metanode_.get_process().crash(CrashKind::kPowerLoss);
+  ASSERT_OK(wait_for_result(granted));
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
 TEST_F(SizePublicationTest, WriteFromASlowerClockChangesTheTime) {
   second_writer_.get_process().set_wall_clock_offset(1h);
   start_writers();
