@@ -11,8 +11,8 @@
 
 namespace gyrefs::fs {
 
-// A contiguous run of at most this size is stored in the block map, because an extent takes a whole row.
-constexpr uint64_t kInlineDataLimit = 2 * kKiB;
+// A contiguous run of at most this size stays in the block map, where its extent would save too little.
+constexpr uint64_t kInlineDataLimit = 64;
 
 // The contents of a file range.
 struct Mapping {

@@ -2,7 +2,6 @@
 
 #include "base/invariant.h"
 #include "fs/inode_format.h"
-#include "fs/mapping.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "storage/object_store.h"
@@ -22,7 +21,7 @@ Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_write(bl
                                                                               InodeId inode,
                                                                               uint64_t byte_count) {
   // A coalesced record repeats the runs that stay inline.
-  const uint64_t logged_bytes = byte_count + std::min(byte_count, kInlineDataLimit) + kCallOverhead;
+  const uint64_t logged_bytes = 2 * byte_count + kCallOverhead;
   return reserve_space(
       use, {{block::KeySpace::kWriteLog, owner_, logged_bytes},
             {block::KeySpace::kObject, inode, storage::estimate_stored_size(byte_count + kCallOverhead)},

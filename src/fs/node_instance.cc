@@ -25,11 +25,12 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       context_{environment, membership, blocks_, extents_, tokens_, request_leases_, metadata_admission_},
       inodes_(context_),
       write_log_(context_),
-      flusher_(context_, server, inodes_, write_log_),
+      packer_(context_),
+      flusher_(context_, server, inodes_, write_log_, packer_),
       notifier_(context_, server, inodes_, flusher_),
       publisher_(context_, flusher_, notifier_),
       append_router_(context_, server),
-      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_),
+      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_, packer_),
       reader_(context_, write_log_, flusher_),
       metadata_(context_, inodes_, flusher_, publisher_),
       refresher_(context_, inodes_, metadata_),
@@ -39,8 +40,9 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       owner_notifier_(context_, server, inodes_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
+      compactor_(context_, owner_, write_log_, packer_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
-      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_, notifier_),
+      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, compactor_, metadata_, notifier_),
       inspector_(context_, server, inodes_),
       tasks_(environment.tasks) {
   tasks_.spawn(watch_for_isolation());
@@ -118,6 +120,7 @@ Task<> NodeInstance::stamp_logs() {
 
 Task<> NodeInstance::release_resources() {
   co_await reclaim_space();
+  co_await compactor_.drain_backlog();
   co_await inodes_.evict_all();
   co_await extents_.release_regions();
 }

@@ -2,6 +2,7 @@
 
 #include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
+#include "fs/client/file_writer.h"
 #include "fs/client/open_files.h"
 #include "fs/client/owner_notifier.h"
 #include "fs/client/size_refresher.h"
@@ -21,7 +22,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   InodeCache& get_inodes() { return inodes_; }
   InodeOwner& get_owner() { return owner_; }
   Cleaner& get_cleaner() { return cleaner_; }
-  bool has_background_work() const { return !cleaner_.is_idle() || metanode_.is_compacting(); }
+  bool has_background_work() const { return !cleaner_.is_idle() || !compactor_.is_idle(); }
   // Flushes, and gives up every role and region, so that leaving the cluster delays no other node.
   Task<> hand_over();
   // For fsck: finishes the background work, and stores every change in its object.
@@ -83,6 +84,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
 
   InodeCache inodes_;
   WriteLog write_log_;
+  RunPacker packer_;
   Flusher flusher_;
   SizeNotifier notifier_;
   SizePublisher publisher_;
@@ -98,6 +100,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
 
   InodeOwner owner_;
   Cleaner cleaner_;
+  Compactor compactor_;
   AttributeEditor attributes_;
   MetanodeService metanode_;
   Inspector inspector_;

@@ -11,14 +11,15 @@ constexpr uint64_t kConcurrentInodeCount = 64;
 
 struct InodeRecords {
   std::map<uint64_t, proto::WriteRecord> write_by_sequence;
-  std::vector<proto::WriteRecord> appends;
+  // Of appends and compactions.
+  std::vector<proto::WriteRecord> allocations;
 };
 
 Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& slots, Incarnation writer,
                     InodeId id, InodeRecords logged) {
   const Semaphore::Permit slot = co_await slots.acquire();
   const InodeReference inode = inodes.get(id);
-  std::vector<proto::WriteRecord> records = std::move(logged.appends);
+  std::vector<proto::WriteRecord> records = std::move(logged.allocations);
   for (auto& [sequence, record] : logged.write_by_sequence) records.push_back(std::move(record));
   for (auto begin = records.begin(); begin != records.end();) {
     const auto end = begin + static_cast<ptrdiff_t>(get_batch_length(begin, records.end(), std::identity()));
@@ -44,14 +45,15 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
     if (!parsed.ok()) continue;
     proto::WriteRecord& record = *parsed;
     collect_extents(record.mappings(), logged_extents);
-    auto& [writes, appends] = records_by_inode[record.inode()];
+    auto& [writes, allocations] = records_by_inode[record.inode()];
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {
       context.count_event("probe_replayed_coalesced_record");
       if (GYREFS_GUARD(coalesced_replay)) writes.erase(writes.begin(), writes.upper_bound(sequence));
     }
-    (record.kind() == proto::WriteRecord::APPEND ? appends.emplace_back() : writes[sequence]) =
-        std::move(record);
+    const bool is_allocation =
+        record.kind() == proto::WriteRecord::APPEND || record.kind() == proto::WriteRecord::COMPACTION;
+    (is_allocation ? allocations.emplace_back() : writes[sequence]) = std::move(record);
   }
   if (!GYREFS_GUARD(write_replay)) records_by_inode.clear();
 

@@ -20,6 +20,23 @@ void fill_from_reply(MappingSet& mappings, const proto::GetMapReply& reply, Rang
   mappings.fill({.range = window.intersect({0, reply.end()})});
 }
 
+// Returns the extents of `mappings` in order, and joins those that are adjacent in a region, as packed runs
+// are.
+std::vector<space::Extent> join_extents(const std::vector<Mapping>& mappings) {
+  std::vector<space::Extent> extents;
+  for (const Mapping& mapping : mappings) {
+    if (mapping.kind != Mapping::Kind::kExtent) continue;
+    const space::Extent extent = mapping.get_extent();
+    if (!extents.empty() && extents.back().region == extent.region &&
+        extents.back().offset + extents.back().length == extent.offset) {
+      extents.back().length += extent.length;
+    } else {
+      extents.push_back(extent);
+    }
+  }
+  return extents;
+}
+
 }  // namespace
 
 Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context, CachedInode& inode,
@@ -157,17 +174,16 @@ Task<Result<uint64_t>> FileReader::flush_writers(InodeReference inode, uint64_t 
 
 Task<Result<BufferList>> FileReader::read_mappings(std::vector<Mapping> mappings) {
   std::vector<Task<Result<BufferList>>> reads;
-  for (const Mapping& mapping : mappings) {
-    if (mapping.kind == Mapping::Kind::kExtent) reads.push_back(context_.extents.read(mapping.get_extent()));
+  for (const space::Extent& extent : join_extents(mappings)) reads.push_back(context_.extents.read(extent));
+  std::deque<Buffer> extent_data;
+  for (const Result<BufferList>& result : co_await collect_all(context_.runtime, std::move(reads))) {
+    if (!result.ok()) co_return result.status();
+    extent_data.insert(extent_data.end(), result->begin(), result->end());
   }
-  const auto results = co_await collect_all(context_.runtime, std::move(reads));
-  auto result = results.begin();
   BufferList data;
   for (const Mapping& mapping : mappings) {
     if (mapping.kind == Mapping::Kind::kExtent) {
-      if (!result->ok()) co_return result->status();
-      data.insert(data.end(), (*result)->begin(), (*result)->end());
-      ++result;
+      move_leading_bytes(extent_data, mapping.range.get_length(), data);
     } else {
       data.push_back(mapping.kind == Mapping::Kind::kInline
                          ? mapping.data
@@ -187,19 +203,9 @@ void FileReader::start_read_ahead(const CachedInode& inode, Range range, ReadAhe
   const Range window{std::max(state.prefetched_end, range.end), range.end + state.window_size};
   // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
   if (window.get_length() < state.window_size / 4) return;
-  std::optional<space::Extent> pending;
-  for (const Mapping& mapping : inode.mappings.get_mappings(window)) {
-    state.prefetched_end = mapping.range.end;
-    if (mapping.kind != Mapping::Kind::kExtent) continue;
-    const space::Extent extent = mapping.get_extent();
-    if (pending && pending->region == extent.region && pending->offset + pending->length == extent.offset) {
-      pending->length += extent.length;
-      continue;
-    }
-    if (pending) context_.extents.prefetch(*pending);
-    pending = extent;
-  }
-  if (pending) context_.extents.prefetch(*pending);
+  const std::vector<Mapping> mappings = inode.mappings.get_mappings(window);
+  if (!mappings.empty()) state.prefetched_end = mappings.back().range.end;
+  for (const space::Extent& extent : join_extents(mappings)) context_.extents.prefetch(extent);
 }
 
 }  // namespace gyrefs::fs

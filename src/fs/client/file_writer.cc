@@ -125,29 +125,10 @@ Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   co_return co_await publisher_.publish_size(inode, size);
 }
 
-Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
-  CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(
-                                                  block::MetadataUse::kDeallocation, inode->id,
-                                                  range.get_length() / kInlineDataLimit * kMaxMappingSize));
-  co_await log_.wait_for_space();
-  const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
-                                                               token::TokenMode::kWrite, range);
-  co_await flusher_.flush(inode);
-  CO_ASSIGN_OR_RETURN(const auto mappings, co_await fetch_committed_mappings(context_, *inode, range));
-  for (const Mapping& run : join_inline_runs(mappings)) {
-    if (run.data.size() <= kInlineDataLimit) continue;
-    CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(run.data, false));
-    co_await log_write(inode, run.range, map_extents(run.range.begin, extents), 0, 0);
-    context_.count_event("inline_compaction_count");
-  }
-  co_await flusher_.flush(inode);
-  co_return Status();
-}
-
 Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size) {
   // A payload is split where it reaches the end of a region.
-  const uint64_t byte_count =
-      size <= context_.config.logged_payload_limit ? size : (2 + size / kMiB) * kMaxMappingSize;
+  const uint64_t inline_size = get_inline_size(size);
+  const uint64_t byte_count = inline_size + (inline_size < size ? (2 + size / kMiB) * kMaxMappingSize : 0);
   return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode, byte_count);
 }
 
@@ -164,14 +145,27 @@ Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, 
   }
 }
 
+uint64_t FileWriter::get_inline_size(uint64_t size) const {
+  const uint64_t limit = context_.config.logged_payload_limit;
+  if (size <= limit) return size;
+  // A last row that would be mostly padding is packed later, with other small runs.
+  const uint64_t remainder = size - packer_.get_packable_size(size);
+  return remainder <= limit ? remainder : 0;
+}
+
 Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
-  if (data.size() <= context_.config.logged_payload_limit) {
+  const uint64_t extent_size = data.size() - get_inline_size(data.size());
+  if (extent_size == 0) {
     CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
     co_return std::vector{Mapping::make_inline(offset, std::move(data))};
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<space::Extent> extents,
-                      co_await context_.extents.write(std::move(data)));
-  co_return map_extents(offset, extents);
+  CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(data.get_slice(0, extent_size)));
+  std::vector<Mapping> mappings = map_extents(offset, extents);
+  // The copy keeps the cached mapping from holding the whole payload.
+  if (extent_size < data.size())
+    mappings.push_back(
+        Mapping::make_inline(offset + extent_size, Buffer::copy_from(data.get_view().substr(extent_size))));
+  co_return mappings;
 }
 
 Task<Status> FileWriter::check_unwritten(InodeReference inode, Range range) {

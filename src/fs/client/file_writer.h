@@ -9,13 +9,14 @@ namespace gyrefs::fs {
 class FileWriter {
  public:
   FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher,
-             AppendRouter& append_router, SizePublisher& publisher)
+             AppendRouter& append_router, SizePublisher& publisher, RunPacker& packer)
       : context_(context),
         inodes_(inodes),
         log_(log),
         flusher_(flusher),
         append_router_(append_router),
         publisher_(publisher),
+        packer_(packer),
         tasks_(context.tasks) {}
 
   Task<Status> write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode);
@@ -23,14 +24,14 @@ class FileWriter {
   Task<Status> punch_hole(InodeReference inode, Range range);
   // Raises the size to at least `size`.
   Task<Status> extend(InodeReference inode, uint64_t size);
-  // Moves the long inline runs of `range` from the block map to extents. Changes neither contents nor times.
-  Task<Status> move_inline_data(InodeReference inode, Range range);
 
  private:
   // Reserves the metadata space for a write of `size` bytes.
   Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size);
   // Returns a write pin on `range` at a time at which the log has space, and the call has not timed out.
   Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range);
+  // Returns how many of the last bytes of a payload of `size` bytes go into the log or the append request.
+  uint64_t get_inline_size(uint64_t size) const;
   Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
@@ -49,6 +50,7 @@ class FileWriter {
   Flusher& flusher_;
   AppendRouter& append_router_;
   SizePublisher& publisher_;
+  RunPacker& packer_;
   uint64_t last_append_sequence_ = 0;
   TaskGroup tasks_;
 };

@@ -14,8 +14,14 @@ constexpr uint64_t kMaxMappingBytesAfterFlush = 4 * kMiB;
 
 }  // namespace
 
-Flusher::Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log)
-    : context_(context), inodes_(inodes), log_(log), service_(context, server), tasks_(context.tasks) {
+Flusher::Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log,
+                 RunPacker& packer)
+    : context_(context),
+      inodes_(inodes),
+      log_(log),
+      packer_(packer),
+      service_(context, server),
+      tasks_(context.tasks) {
   service_.add_method(this, &Flusher::serve_flush);
 }
 
@@ -41,17 +47,25 @@ Task<> Flusher::flush_all() {
 
 void Flusher::schedule_flush(const InodeReference& inode) {
   if (!std::exchange(inode->is_flush_scheduled, true)) tasks_.spawn(run_scheduled_flush(inode));
-  if (log_.is_under_pressure()) log_pressure_.notify_all();
+  if (log_.is_under_pressure()) flush_due_.notify_all();
 }
 
 void Flusher::start_token_release(const InodeReference& inode, Range range) {
   tasks_.spawn(context_.tokens.release(inode->get_key(token::TokenKind::kData), range));
 }
 
+// All files are flushed together, so that their payloads share extents.
+Task<> Flusher::run_flush_timer() {
+  co_await flush_due_.wait_until(context_.runtime.get_time() + context_.config.flush_interval);
+  has_flush_timer_ = false;
+  flush_due_.notify_all();
+}
+
 Task<> Flusher::run_scheduled_flush(InodeReference inode) {
   while (!inode->dirty.is_empty()) {
     if (!log_.is_under_pressure()) {
-      co_await log_pressure_.wait_until(context_.runtime.get_time() + context_.config.flush_interval);
+      if (!std::exchange(has_flush_timer_, true)) tasks_.spawn(run_flush_timer());
+      co_await flush_due_.wait();
     }
     const uint64_t flushed_end = get_dirty_state(*inode).end();
     co_await flush(inode);
@@ -82,8 +96,8 @@ Task<> Flusher::flush_batch(InodeReference inode) {
   inode->trim_mappings(inode->open_count > 0 ? kMaxMappingBytesAfterFlush : 0, log_.get_durable_position());
 }
 
-// Replaces `records` by one record, in which the long runs of logged payloads have moved to a new extent.
-// Without space they stay inline, so that a flush never fails (I11).
+// Replaces `records` by one record, in which logged payloads have moved to extents. The rest stays inline for
+// the metanode's Compactor, as does everything if there is no space, so that a flush never fails (I11).
 Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
   proto::WriteRecord coalesced;
   MappingSet net_effect;
@@ -96,35 +110,14 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
       if (!mapping.has_data()) *coalesced.add_mappings() = mapping;
     }
   }
-  std::vector<Range> packed_ranges;
-  BufferList packed_data;
-  for (const Mapping& run : join_inline_runs(net_effect.get_mappings())) {
-    if (run.data.size() <= kInlineDataLimit) {
-      run.serialize(*coalesced.add_mappings());
-    } else {
-      packed_ranges.push_back(run.range);
-      packed_data.push_back(run.data);
-    }
-  }
-  if (packed_data.empty()) co_return;
-  const auto extents =
-      co_await context_.extents.write(concatenate_buffers(packed_data), !GYREFS_GUARD(flush_without_space));
-  if (!extents.ok()) {
-    context_.count_event("probe_flush_without_space");
-    co_return;
-  }
-
-  MappingSet packed;
-  for (const Mapping& mapping : map_extents(0, *extents)) packed.overwrite(mapping);
-  uint64_t packed_offset = 0;
-  for (const Range& range : packed_ranges) {
-    for (Mapping piece : packed.get_mappings({packed_offset, packed_offset + range.get_length()})) {
-      piece.range = {piece.range.begin - packed_offset + range.begin,
-                     piece.range.end - packed_offset + range.begin};
-      piece.serialize(*coalesced.add_mappings());
-    }
-    packed_offset += range.get_length();
-  }
+  std::vector<Mapping> runs = join_inline_runs(net_effect.get_mappings());
+  MappingSet payloads;
+  for (const Mapping& run : runs) payloads.overwrite(run);
+  std::erase_if(runs, [](const Mapping& run) { return run.data.size() <= kInlineDataLimit; });
+  const std::vector<Mapping> packed = co_await packer_.pack_runs(std::move(runs));
+  if (packed.empty()) co_return;
+  for (const Mapping& mapping : packed) payloads.overwrite(mapping);
+  serialize_mappings(payloads.get_mappings(), *coalesced.mutable_mappings());
   coalesced.set_kind(proto::WriteRecord::COALESCED);
   coalesced.set_inode(records.back().inode());
   coalesced.set_sequence(records.back().sequence());

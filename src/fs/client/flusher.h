@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/client/inode_cache.h"
+#include "fs/client/run_packer.h"
 #include "fs/client/write_log.h"
 
 namespace gyrefs::fs {
@@ -8,12 +9,13 @@ namespace gyrefs::fs {
 // Sends dirty writes to their metanodes in batches.
 class Flusher {
  public:
-  Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log);
+  Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log,
+          RunPacker& packer);
 
   // Returns once the metanode has durably committed the writes that were logged before the call (I5).
   Task<> flush(InodeReference inode);
   Task<> flush_all();
-  // Flushes after Config::flush_interval, or at once if the log is filling.
+  // Flushes within Config::flush_interval, or at once if the log is filling.
   void schedule_flush(const InodeReference& inode);
   // Returns the node's data tokens on `range` in the background.
   void start_token_release(const InodeReference& inode, Range range);
@@ -28,6 +30,7 @@ class Flusher {
   }
 
  private:
+  Task<> run_flush_timer();
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
   Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
@@ -36,7 +39,9 @@ class Flusher {
   NodeContext context_;
   InodeCache& inodes_;
   WriteLog& log_;
-  Condition log_pressure_;
+  RunPacker& packer_;
+  bool has_flush_timer_ = false;
+  Condition flush_due_;
   rpc::RpcService service_;
   TaskGroup tasks_;
 };

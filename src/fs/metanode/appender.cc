@@ -49,6 +49,7 @@ Task<Status> Appender::execute_group(InodeId id, std::shared_ptr<Group> group) {
 }
 
 Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
+  co_await compactor_.wait_for_capacity();
   co_await owner_.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
   CO_RETURN_IF_ERROR(owner_.check_contents(inode));

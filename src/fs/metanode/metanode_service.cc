@@ -16,15 +16,14 @@ constexpr size_t kMaxEntryReplyCount = 8192;
 }  // namespace
 
 MetanodeService::MetanodeService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes,
-                                 InodeOwner& owner, Cleaner& cleaner, Flusher& flusher, FileWriter& writer,
+                                 InodeOwner& owner, Cleaner& cleaner, Flusher& flusher, Compactor& compactor,
                                  MetadataReader& metadata, SizeNotifier& notifier)
     : context_(context),
       owner_(owner),
       cleaner_(cleaner),
-      compactor_(context, inodes, writer),
-      write_applier_(context, owner, compactor_),
+      write_applier_(context, owner, compactor),
       announcer_(context, notifier),
-      appender_(context, inodes, owner, flusher, compactor_, announcer_),
+      appender_(context, inodes, owner, flusher, compactor, announcer_),
       size_resolver_(context, owner, notifier, announcer_),
       directory_editor_(context, inodes, owner, metadata),
       service_(context, server) {

@@ -12,10 +12,8 @@ namespace gyrefs::fs {
 class MetanodeService {
  public:
   MetanodeService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, InodeOwner& owner,
-                  Cleaner& cleaner, Flusher& flusher, FileWriter& writer, MetadataReader& metadata,
+                  Cleaner& cleaner, Flusher& flusher, Compactor& compactor, MetadataReader& metadata,
                   SizeNotifier& notifier);
-
-  bool is_compacting() const { return !compactor_.is_idle(); }
 
  private:
   // Runs `handler`, and answers only with a valid lease (I7).
@@ -46,7 +44,6 @@ class MetanodeService {
   NodeContext context_;
   InodeOwner& owner_;
   Cleaner& cleaner_;
-  Compactor compactor_;
   WriteApplier write_applier_;
   SizeAnnouncer announcer_;
   Appender appender_;

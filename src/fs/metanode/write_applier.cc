@@ -68,6 +68,15 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
   if (update.caller != writer && sender.write_sequence() == 0 && writer < inode.record.sender_loss_limit())
     sender.set_is_uncertain(true);
   for (const proto::WriteRecord& record : update.request->records()) {
+    if (record.kind() == proto::WriteRecord::COMPACTION) {
+      const bool may_be_applied =
+          record.sequence() <= sender.compaction_sequence() || writer < inode.record.sender_loss_limit();
+      if (may_be_applied && GYREFS_GUARD(compaction_replay)) continue;
+      // The inline data is still in the block map.
+      context_.count_event("probe_abandoned_compaction");
+      for (const auto& message : record.mappings()) merged.abandoned.push_back(Mapping::parse(message));
+      continue;
+    }
     const bool is_append = record.kind() == proto::WriteRecord::APPEND;
     // The sender may have died before it freed the extents of an append that was refused.
     const bool is_refused = GYREFS_GUARD(refused_append_replay) && is_append &&

@@ -94,7 +94,7 @@ TEST_F(InterleavingTest, BlockMapReplyThatAFlushHasOvertakenIsNotCached) {
 TEST_F(InterleavingTest, ReplayAppliesACoalescedRecordInPlaceOfItsOriginals) {
   simulator_.get_config().flush_interval = 200ms;
   // The flush packs this payload into an extent, and logs a record that also names the extent of large_data_.
-  const std::string logged_data(4000, 'b');
+  const std::string logged_data(8000, 'b');
   writer_.write(inode_, 0, large_data_);
   writer_.write(inode_, large_data_.size(), logged_data);
   network_.partition(writer_.get_host(), metanode_.get_host());

@@ -1,0 +1,77 @@
+#include "fs/client/run_packer.h"
+
+#include <set>
+
+#include "space/region_layout.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// The padding of an extent is at most its length divided by this.
+constexpr uint64_t kMaxPaddingDivisor = 8;
+
+}  // namespace
+
+RunPacker::RunPacker(const NodeContext& context)
+    : context_(context), batcher_(context, std::bind_front(&RunPacker::write_batch, this)) {}
+
+uint64_t RunPacker::get_row_size() const {
+  const Config& config = context_.config;
+  std::set<std::string_view> groups;
+  for (const DiskEntry& disk : context_.membership.get_view().disk_table.entries) {
+    if (disk.phase == DiskPhase::kActive) groups.insert(disk.failure_group);
+    if (groups.size() == config.max_data_shards + config.fault_tolerance) break;
+  }
+  return (std::max<size_t>(groups.size(), config.fault_tolerance + 1) - config.fault_tolerance) *
+         space::kSectorPayloadSize;
+}
+
+uint64_t RunPacker::get_packable_size(uint64_t size) const {
+  const uint64_t row_size = get_row_size();
+  const uint64_t last_row_size = size % row_size;
+  return row_size - last_row_size <= size / kMaxPaddingDivisor ? size : size - last_row_size;
+}
+
+Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, bool allows_padding) {
+  const auto request =
+      std::make_shared<Request>(Request{.runs = std::move(runs), .allows_padding = allows_padding});
+  if (!request->runs.empty()) (co_await batcher_.submit({}, request)).IgnoreError();
+  co_return std::move(request->packed);
+}
+
+Task<Status> RunPacker::write_batch(std::monostate, const Batcher<Request>::Batch& batch) {
+  BufferList buffers;
+  for (const auto& request : batch) {
+    for (const Mapping& run : request->runs) buffers.push_back(run.data);
+  }
+  uint64_t size = get_total_size(buffers);
+  if (std::ranges::none_of(batch, &Request::allows_padding)) size = get_packable_size(size);
+  if (size == 0) co_return Status();
+  // A revoke may wait for this write.
+  const auto extents =
+      co_await context_.extents
+          .write(concatenate_buffers(buffers).get_slice(0, size), !GYREFS_GUARD(flush_without_space))
+          .forbid_resource_waits();
+  if (!extents.ok()) {
+    context_.count_event("probe_flush_without_space");
+    co_return extents.status();
+  }
+  context_.metrics.get_counter("packed_bytes") += size;
+
+  MappingSet written;
+  for (const Mapping& mapping : map_extents(0, *extents)) written.overwrite(mapping);
+  uint64_t offset = 0;
+  for (const auto& request : batch) {
+    for (const Mapping& run : request->runs) {
+      for (Mapping piece : written.get_mappings({offset, offset + run.data.size()})) {
+        piece.range = {piece.range.begin - offset + run.range.begin,
+                       piece.range.end - offset + run.range.begin};
+        request->packed.push_back(std::move(piece));
+      }
+      offset += run.data.size();
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "fs/mapping.h"
+#include "fs/node_context.h"
+#include "runtime/batcher.h"
+
+namespace gyrefs::fs {
+
+// Writes the inline runs of any files to shared extents, so that they fill whole rows.
+class RunPacker {
+ public:
+  explicit RunPacker(const NodeContext& context);
+
+  // Returns the data bytes in one row of the widest stripe.
+  uint64_t get_row_size() const;
+  // Returns how many of `size` bytes can be written with little padding: all of them, or their whole rows.
+  uint64_t get_packable_size(uint64_t size) const;
+
+  // Writes `runs` together with those of concurrent calls, and returns the extent mappings of what it has
+  // written, which the caller logs. That omits the bytes of a last partial row unless `allows_padding`, and
+  // everything if the disks have no space at once (I11).
+  Task<std::vector<Mapping>> pack_runs(std::vector<Mapping> runs, bool allows_padding = false);
+
+ private:
+  struct Request {
+    std::vector<Mapping> runs;
+    bool allows_padding = false;
+    std::vector<Mapping> packed;
+  };
+
+  Task<Status> write_batch(std::monostate, const Batcher<Request>::Batch& batch);
+
+  NodeContext context_;
+  Batcher<Request> batcher_;
+};
+
+}  // namespace gyrefs::fs
