@@ -8,6 +8,7 @@ namespace {
 
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
+constexpr Duration kSplitWritePollInterval = 1ms;
 
 bool is_change(uint32_t opcode) {
   static constexpr std::array kOpcodes{
@@ -24,14 +25,14 @@ void RequestServer::dispatch_request(Request request) {
   if (router_.handle_one_way_request(request)) return;
   // A request that concerns no inode has the node id 0.
   request.node = context_.nodes.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
-  if (is_shutting_down_ || request.node == nullptr) {
+  // After an error, a split write would return a short count although it has taken effect as a whole.
+  if ((is_shutting_down_ && !router_.get_data().continues_write(request)) || request.node == nullptr) {
     return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
         .IgnoreError();
   }
   const TimePoint now = context_.runtime.get_time();
   request.inode = request.node->attributes.inode;
   context_.threads.begin_request(request, now);
-  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call, now);
   request_tasks_.spawn(serve_request(std::move(request)));
 }
 
@@ -42,6 +43,10 @@ void RequestServer::start_release_of_all_files() {
 
 Task<bool> RequestServer::wait_for_requests() {
   co_await request_tasks_.join();
+  while (router_.get_data().has_split_write()) {
+    co_await context_.runtime.sleep_for(kSplitWritePollInterval);
+    co_await request_tasks_.join();
+  }
   co_return true;
 }
 
@@ -109,6 +114,11 @@ Task<> RequestServer::refresh_cached_size(NodeReference node) {
 }
 
 Task<Reply> RequestServer::handle_timed_request(Request& request) {
+  if (context_.threads.get_state(request).call.sendfile) co_await sendfiles_.confirm_call(request);
+  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call,
+                                               context_.runtime.get_time());
+  TaskGroup inspection(context_.runtime);
+  if (SendfileTracker::is_transfer(request)) inspection.spawn(sendfiles_.record_stalled_call(request));
   co_await router_.prepare_request(request);
   PendingRequest pending;
   call_timer_.add_pending_request(request, pending);
