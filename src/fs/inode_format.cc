@@ -9,7 +9,7 @@ namespace gyrefs::fs {
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {
   ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));
   const Range range{mapping.offset(), mapping.offset() + mapping.length()};
-  if (range.is_empty() || key != make_key(KeyPrefix::kMapping, range.end) ||
+  if (range.is_empty() || key.empty() || key.substr(1) != encode_key_number(range.end) ||
       (!mapping.has_region() && mapping.data().size() != mapping.length())) {
     return make_error(EIO, "malformed block map entry at offset " + std::to_string(range.begin));
   }
@@ -24,7 +24,7 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .link_count = record.link_count(),
           .device = record.device(),
           .size = record.size(),
-          .allocated_bytes = std::min(record.allocated_bytes(), record.size()),
+          .allocated_bytes = std::min(record.allocated_bytes(), record.size()) + record.preallocated_bytes(),
           .access_time = record.access_time(),
           .modification_time = record.modification_time(),
           .change_time = record.change_time(),

@@ -16,6 +16,7 @@ enum class KeyPrefix : char {
   kName = 'D',               // + name -> DirectoryRecord without the name
   kPendingFrees = 'F',       // + counter -> PendingFrees
   kMapping = 'M',            // + end offset -> FileMapping
+  kPreallocation = 'P',      // + end offset -> FileMapping
   kSender = 'S',             // + incarnation -> SenderState
   kExtendedAttribute = 'X',  // + name -> value
 };

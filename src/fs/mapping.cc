@@ -59,6 +59,11 @@ void collect_extents(const MappingMessages& messages, std::vector<space::Extent>
   }
 }
 
+void collect_extents(const proto::WriteRecord& record, std::vector<space::Extent>& extents) {
+  collect_extents(record.mappings(), extents);
+  collect_extents(record.preallocations(), extents);
+}
+
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings) {
   std::vector<std::pair<Range, BufferList>> runs;
   for (const Mapping& mapping : mappings) {

@@ -42,6 +42,7 @@ std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Exten
 void serialize_mappings(const std::vector<Mapping>& mappings, MappingMessages& messages);
 // Adds the extents that `messages` refer to.
 void collect_extents(const MappingMessages& messages, std::vector<space::Extent>& extents);
+void collect_extents(const proto::WriteRecord& record, std::vector<space::Extent>& extents);
 // Joins the adjacent inline mappings of the sorted `mappings`, and omits all others.
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings);
 

@@ -210,12 +210,9 @@ Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hol
   if (range.end > kMaxFileSize) co_return make_error(EFBIG);
   if (punch_hole) {
     CO_RETURN_IF_ERROR(co_await writer_.punch_hole(open_file.inode, range));
+    CO_RETURN_IF_ERROR(co_await preallocator_.deallocate(open_file.inode, range));
   } else {
-    // Redirect-on-write cannot reserve sectors for later writes, but a request that cannot fit now is
-    // refused.
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(file.inode));
-    const space::SpaceUsage usage = co_await extents_.get_usage();
-    if (range.get_length() > usage.free_bytes + attributes.allocated_bytes) co_return make_error(ENOSPC);
+    CO_RETURN_IF_ERROR(co_await preallocator_.preallocate(open_file.inode, range));
   }
   co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end);
 }

@@ -3,6 +3,7 @@
 #include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
 #include "fs/client/open_files.h"
+#include "fs/client/preallocator.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
 #include "fs/metanode/metanode_service.h"
@@ -80,6 +81,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   SizePublisher publisher_;
   AppendRouter append_router_;
   FileWriter writer_;
+  Preallocator preallocator_{context_, writer_, flusher_};
   FileReader reader_;
   MetadataReader metadata_;
   DirectoryWatches watches_;

@@ -40,7 +40,7 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
   std::vector<space::Extent> logged_extents;
   for (const std::string& bytes : log.records) {
     CO_ASSIGN_OR_RETURN(auto record, parse_stored<proto::WriteRecord>(bytes));
-    collect_extents(record.mappings(), logged_extents);
+    collect_extents(record, logged_extents);
     auto& [writes, appends] = records_by_inode[record.inode()];
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {

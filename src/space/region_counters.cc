@@ -16,8 +16,8 @@ ShardTotals RegionCounters::get_unverified_totals(DiskId disk, const std::set<ui
 }
 
 void RegionCounters::load_totals(const proto::SpaceTableHeader& header) {
-  totals_ = {header.region_count(), header.live_bytes(), header.lost_bytes(), header.narrowed_region_count(),
-             header.sparse_region_count()};
+  totals_ = {header.region_count(),          header.live_bytes(),          header.lost_bytes(),
+             header.narrowed_region_count(), header.sparse_region_count(), header.preallocated_bytes()};
 }
 
 void RegionCounters::store_totals(proto::SpaceTableHeader& header) const {
@@ -26,6 +26,7 @@ void RegionCounters::store_totals(proto::SpaceTableHeader& header) const {
   header.set_lost_bytes(totals_.lost_bytes);
   header.set_narrowed_region_count(totals_.narrowed_region_count);
   header.set_sparse_region_count(totals_.sparse_region_count);
+  header.set_preallocated_bytes(totals_.preallocated_bytes);
 }
 
 Status RegionCounters::load_disk_counter(const storage::ObjectEntry& entry) {
@@ -57,7 +58,8 @@ void RegionCounters::add_multiple(const Region& region, int64_t factor) {
   // The arithmetic is modular, so a negative factor subtracts.
   const auto multiplier = static_cast<uint64_t>(factor);
   totals_.region_count += multiplier;
-  totals_.live_bytes += multiplier * region.live_bytes.get_total_length();
+  (region.layout.is_preallocation() ? totals_.preallocated_bytes : totals_.live_bytes) +=
+      multiplier * region.live_bytes.get_total_length();
   totals_.lost_bytes += multiplier * region.lost_bytes.get_total_length();
   totals_.narrowed_region_count += region.is_narrowed ? multiplier : 0;
   totals_.sparse_region_count += region.is_sparse() ? multiplier : 0;

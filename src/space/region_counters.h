@@ -18,6 +18,8 @@ struct TableTotals {
   uint64_t lost_bytes = 0;
   uint64_t narrowed_region_count = 0;
   uint64_t sparse_region_count = 0;
+  // The live bytes of the preallocation regions, which live_bytes excludes.
+  uint64_t preallocated_bytes = 0;
 
   bool operator==(const TableTotals&) const = default;
 };

@@ -7,6 +7,7 @@
 namespace gyrefs::space {
 
 Range RegionLayout::get_rows(Range bytes) const {
+  if (is_preallocation()) return {};
   if (packing) {
     bytes = packing->pack(bytes);
     if (bytes.is_empty()) return {};
@@ -71,6 +72,10 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
       return make_error(EIO, absl::StrCat("region ", layout.id, " names the unknown disk ", shard.disk()));
     }
     layout.shards.push_back({shard.disk(), shard.version(), shard.verified_boot_id(), shard.base_sector()});
+  }
+  if (layout.is_preallocation() && layout.data_shard_count == 1 &&
+      layout.row_count <= kMaxPreallocationRowCount) {
+    return layout;
   }
   if (layout.row_count == 0 || layout.row_count > kMaxRowCount || layout.data_shard_count == 0 ||
       layout.data_shard_count > layout.shards.size() || layout.shards.size() > kMaxShardCount) {

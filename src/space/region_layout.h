@@ -18,6 +18,7 @@ constexpr uint64_t kSectorTrailerSize = 16;
 constexpr uint64_t kSectorPayloadSize = kSectorSize - kSectorTrailerSize;
 constexpr size_t kMaxShardCount = 64;
 constexpr uint64_t kMaxRowCount = uint64_t{1} << 24;
+constexpr uint64_t kMaxPreallocationRowCount = uint64_t{1} << 51;
 
 // A set of shard indexes of one region.
 using ShardSet = std::bitset<kMaxShardCount>;
@@ -50,6 +51,8 @@ struct RegionLayout {
   // Set in a compacted layout, whose rows hold only these ranges of the region.
   std::shared_ptr<const PackedRanges> packing{};
 
+  // A preallocation region has no shards, and its bytes are in no row. They keep as much space free.
+  bool is_preallocation() const { return shards.empty(); }
   uint64_t get_row_size() const { return data_shard_count * kSectorPayloadSize; }
   // Returns the end of the stored bytes.
   uint64_t get_size() const { return packing ? packing->get_logical_end() : row_count * get_row_size(); }

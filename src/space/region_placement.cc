@@ -97,6 +97,14 @@ uint64_t RegionPlacement::count_available_bytes(const DiskMask& disks) const {
   return count_usable_bytes(sector_counts);
 }
 
+uint64_t RegionPlacement::count_withheld_bytes(uint64_t added_bytes) const {
+  // The margin covers partial rows, and the rewritten bytes of writes that are only partly preallocated.
+  constexpr uint64_t kMarginDivisor = 32;
+  constexpr uint64_t kMinMargin = 256 * kKiB;
+  const uint64_t byte_count = table_.get_totals().preallocated_bytes + added_bytes;
+  return byte_count == 0 ? 0 : byte_count + std::max(kMinMargin, byte_count / kMarginDivisor);
+}
+
 std::optional<RegionLayout> RegionPlacement::place_region(const DiskMask& disks, uint64_t size) const {
   std::vector<DiskId> stripe = rank_disks(disks);
   if (stripe.size() <= config_.fault_tolerance) return std::nullopt;

@@ -33,6 +33,8 @@ class RegionPlacement {
   uint64_t count_total_bytes() const;
   // Returns the file data that fits into the available sectors of `disks`.
   uint64_t count_available_bytes(const DiskMask& disks) const;
+  // Returns the file data that other writers leave free for the preallocated bytes, and `added_bytes` more.
+  uint64_t count_withheld_bytes(uint64_t added_bytes = 0) const;
 
   // Returns the widest stripe on `disks`, with `size` bytes or as many as their available sectors hold.
   std::optional<RegionLayout> place_region(const DiskMask& disks, uint64_t size) const;

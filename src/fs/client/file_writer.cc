@@ -16,7 +16,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
-  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
+  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(inode, offset, std::move(data)));
   Result<token::TokenPin> pin = co_await pin_for_logging(inode, range, MetadataUse::kGrowth);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
@@ -36,7 +36,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
   CO_RETURN_IF_ERROR(co_await context_.ensure_metadata_space(MetadataUse::kGrowth));
-  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
+  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
+                      co_await store_payload(inode, std::nullopt, std::move(data)));
   Mutex::Permit lock = co_await inode->request_mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
@@ -144,14 +145,24 @@ Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, 
   }
 }
 
-Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
+Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReference& inode,
+                                                             std::optional<uint64_t> offset, Buffer data) {
+  const Range range{offset.value_or(0), offset.value_or(0) + data.size()};
+  const auto check = [&] {
+    return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt);
+  };
+  const space::PreallocationUse preallocation{.check = std::ref(check), .allows_short_write = true};
+  std::vector<Mapping> mappings;
   if (data.size() <= context_.config.logged_payload_limit) {
-    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
-    co_return std::vector{Mapping::make_inline(offset, std::move(data))};
+    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size(), preallocation));
+  } else {
+    CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(data, true, preallocation));
+    mappings = map_extents(range.begin, extents);
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<space::Extent> extents,
-                      co_await context_.extents.write(std::move(data)));
-  co_return map_extents(offset, extents);
+  const Range logged{mappings.empty() ? range.begin : mappings.back().range.end, range.end};
+  if (!logged.is_empty())
+    mappings.push_back(Mapping::make_inline(range.begin, std::move(data)).get_slice(logged));
+  co_return mappings;
 }
 
 Task<Status> FileWriter::check_unwritten(InodeReference inode, Range range) {
@@ -188,16 +199,20 @@ Task<Status> FileWriter::log_modification(InodeReference inode, Range range, std
 Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapping> mappings,
                              uint64_t minimum_size, WallTime time) {
   proto::WriteRecord record;
-  record.set_inode(inode->id);
-  record.set_sequence(log_.get_next_position());
   record.set_time(time);
   record.set_minimum_size(minimum_size);
   serialize_mappings(mappings, *record.mutable_mappings());
+  co_await log_record(inode, range, std::move(record));
+  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
+}
+
+Task<> FileWriter::log_record(InodeReference inode, Range range, proto::WriteRecord record) {
+  record.set_inode(inode->id);
+  record.set_sequence(log_.get_next_position());
   inode->drop_size(range);
   inode->dirty.push_back(record);
   flusher_.schedule_flush(inode);
   co_await log_.append(record);
-  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
 }
 
 Task<> FileWriter::prefetch_token(InodeReference inode, Range range) {

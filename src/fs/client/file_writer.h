@@ -26,11 +26,16 @@ class FileWriter {
   // Moves the long inline runs of `range` from the block map to extents. Changes neither contents nor times.
   Task<Status> move_inline_data(InodeReference inode, Range range);
 
- private:
   // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
   // has not timed out.
   Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
-  Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
+  // Makes `record` dirty and durable. The caller has a write pin on `range`, which contains its changes.
+  Task<> log_record(InodeReference inode, Range range, proto::WriteRecord record);
+
+ private:
+  // Without `offset`, the payload is for an append, and its mappings start at 0.
+  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode,
+                                                   std::optional<uint64_t> offset, Buffer data);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
   void discard_payload(const std::vector<Mapping>& mappings);

@@ -72,7 +72,7 @@ Task<> Flusher::flush_batch(InodeReference inode) {
   records.reserve(count);
   for (size_t index = 0; index < count; ++index) records.push_back(writes[index].record);
 
-  co_await coalesce_payloads(records);
+  co_await coalesce_payloads(inode, records);
   co_await send_write_batch(context_, *inode, context_.membership.get_incarnation(), std::move(records));
   context_.count_event("flush_count");
 
@@ -84,12 +84,13 @@ Task<> Flusher::flush_batch(InodeReference inode) {
 
 // Replaces `records` by one record, in which the long runs of logged payloads have moved to a new extent.
 // Without space they stay inline, so that a flush never fails (I11).
-Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
+Task<> Flusher::coalesce_payloads(const InodeReference& inode, std::vector<proto::WriteRecord>& records) {
   proto::WriteRecord coalesced;
   MappingSet net_effect;
   for (const proto::WriteRecord& record : records) {
     coalesced.set_time(std::max(coalesced.time(), record.time()));
     coalesced.set_minimum_size(std::max(coalesced.minimum_size(), record.minimum_size()));
+    coalesced.mutable_preallocations()->MergeFrom(record.preallocations());
     for (const proto::FileMapping& mapping : record.mappings()) {
       net_effect.overwrite(Mapping::parse(mapping));
       // Superseded extents stay, for the metanode to free.
@@ -107,8 +108,10 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
     }
   }
   if (packed_data.empty()) co_return;
+  const Range span{packed_ranges.front().begin, packed_ranges.back().end};
   const auto extents =
-      co_await context_.extents.write(concatenate_buffers(packed_data), !GYREFS_GUARD(flush_without_space));
+      co_await context_.extents.write(concatenate_buffers(packed_data), !GYREFS_GUARD(flush_without_space),
+                                      {[&] { return check_preallocation(context_, inode, span); }});
   if (!extents.ok()) {
     context_.count_event("probe_flush_without_space");
     co_return;

@@ -30,7 +30,7 @@ class Flusher {
  private:
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
-  Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
+  Task<> coalesce_payloads(const InodeReference& inode, std::vector<proto::WriteRecord>& records);
   Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, rpc::CallContext& call);
 
   NodeContext context_;

@@ -44,6 +44,12 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
                         std::vector<proto::WriteRecord> records);
 
+// Without `range`, asks about the byte at the committed size.
+Task<Result<proto::GetAllocationReply>> fetch_allocation(const NodeContext& context, CachedInode& inode,
+                                                         std::optional<Range> range);
+// Returns true if part of that range is preallocated.
+Task<bool> check_preallocation(const NodeContext& context, InodeReference inode, std::optional<Range> range);
+
 // Returns how many records from `begin` form one batch.
 template <typename Iterator, typename GetRecord>
 size_t get_batch_length(Iterator begin, Iterator end, GetRecord get_record) {

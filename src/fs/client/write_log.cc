@@ -14,7 +14,7 @@ WriteLog::WriteLog(const NodeContext& context)
 
 Task<> WriteLog::append(const proto::WriteRecord& record) {
   std::vector<space::Extent> extents;
-  collect_extents(record.mappings(), extents);
+  collect_extents(record, extents);
   const storage::LogPosition position = log_.append(record.SerializeAsString());
   retained_positions_.insert({position, position});
   if (GYREFS_GUARD(write_log_wait)) co_await log_.wait_until_durable(position);

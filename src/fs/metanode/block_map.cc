@@ -1,5 +1,7 @@
 #include "fs/metanode/block_map.h"
 
+#include "fs/metanode/preallocation_map.h"
+
 namespace gyrefs::fs {
 namespace {
 
@@ -72,14 +74,14 @@ Task<Result<std::vector<Range>>> select_mapped_ranges(const LockedInode& inode,
 
 }  // namespace
 
-Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count) {
+Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
+                                                  KeyPrefix prefix) {
   std::vector<Mapping> mappings;
   // Most ranges overlap no mapping, or one.
   for (size_t step_count = 1; !range.is_empty() && mappings.size() < max_count; step_count *= 4) {
     step_count = std::min(step_count, max_count - mappings.size());
-    CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await inode.object->scan(make_mapping_key(range.begin + 1),
-                                                    make_end_key(KeyPrefix::kMapping), step_count));
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await inode.object->scan(make_key(prefix, range.begin + 1),
+                                                                        make_end_key(prefix), step_count));
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
       if (message.offset() >= range.end) co_return mappings;
@@ -94,7 +96,12 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
   co_return mappings;
 }
 
-Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings) {
+Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
+                                 std::vector<Mapping> preallocations) {
+  if (inode.record.preallocated_bytes() > 0 || !preallocations.empty()) {
+    for (const Mapping& mapping : mappings) preallocations.push_back({.range = mapping.range});
+    CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations));
+  }
   std::erase_if(mappings, [](const Mapping& mapping) { return mapping.range.is_empty(); });
   std::vector<std::pair<Range, size_t>> order;
   order.reserve(mappings.size());
@@ -153,7 +160,17 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
   const Range removed{inode.record.size(), kInfinity};
   CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, kTruncationStepCount));
-  inode.record.set_is_truncating(overlapping.size() == kTruncationStepCount);
+  bool has_remainder = overlapping.size() == kTruncationStepCount;
+  if (inode.record.preallocated_bytes() > 0) {
+    CO_ASSIGN_OR_RETURN(
+        const auto preallocations,
+        co_await read_block_map(inode, removed, kTruncationStepCount, KeyPrefix::kPreallocation));
+    const bool is_last_step = preallocations.size() < kTruncationStepCount;
+    const Range step{removed.begin, is_last_step ? kInfinity : preallocations.back().range.end};
+    CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, {{.range = step}}));
+    has_remainder |= !is_last_step;
+  }
+  inode.record.set_is_truncating(has_remainder);
   if (inode.record.is_truncating()) change.cleanup_inodes.insert(inode.get_id());
   MappingSet old_mappings;
   for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));

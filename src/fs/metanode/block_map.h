@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/inode_format.h"
 #include "fs/mapping.h"
 #include "fs/metanode/inode_owner.h"
 
@@ -7,16 +8,21 @@
 // edits.
 namespace gyrefs::fs {
 
-// Returns the first `max_count` stored mappings that overlap `range`, whole.
-Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count);
+// Returns the first `max_count` stored mappings that overlap `range`, whole. With kPreallocation, returns
+// those.
+Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
+                                                  KeyPrefix prefix = KeyPrefix::kMapping);
 
-// Stores `mappings` in order. The extents that lose their reference become pending frees in the same change.
-Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings);
+// Stores `preallocations` and then `mappings`, which end the preallocation of their ranges, in order.
+// The extents that lose their reference become pending frees in the same change.
+Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
+                                 std::vector<Mapping> preallocations = {});
 
 // Records the extents of `mappings` as pending frees.
 void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings);
 
-// Removes a bounded number of the mappings beyond the size, and sets is_truncating if some remain.
+// Removes a bounded number of the mappings and preallocations beyond the size, and sets is_truncating if some
+// remain.
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change);
 
 }  // namespace gyrefs::fs

@@ -108,15 +108,14 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
 
 // Only reads the block map, which is removed with the object. After an interruption the next attempt starts
 // again at offset 0, because freeing an extent twice is harmless.
-Task<Status> Cleaner::free_block_map(InodeId id) {
+Task<Status> Cleaner::free_block_map(InodeId id, KeyPrefix prefix) {
   space::ExtentSet extents;
   uint64_t step_count = 0;
-  for (std::string begin = make_key(KeyPrefix::kMapping);;) {
+  for (std::string begin = make_key(prefix);;) {
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
     if (!inode.object->exists()) co_return Status();
-    CO_ASSIGN_OR_RETURN(
-        const auto entries,
-        co_await inode.object->scan(begin, make_end_key(KeyPrefix::kMapping), kFreeStepMappingCount));
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await inode.object->scan(begin, make_end_key(prefix), kFreeStepMappingCount));
     inode = {};
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
@@ -165,7 +164,8 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
 
     inode = {};
     if (needs_block_map_free) {
-      CO_RETURN_IF_ERROR(co_await free_block_map(id));
+      for (const KeyPrefix prefix : {KeyPrefix::kMapping, KeyPrefix::kPreallocation})
+        CO_RETURN_IF_ERROR(co_await free_block_map(id, prefix));
       is_block_map_freed = true;
     }
     std::vector<space::Extent> extents;

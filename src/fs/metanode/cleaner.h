@@ -34,7 +34,7 @@ class Cleaner {
   Task<Result<bool>> clean(InodeId id, bool may_delete);
   Task<Status> delete_inode(InodeId id);
   // Frees the extents of an inode whose deletion is durable.
-  Task<Status> free_block_map(InodeId id);
+  Task<Status> free_block_map(InodeId id, KeyPrefix prefix);
 
   NodeContext context_;
   InodeCache& inodes_;

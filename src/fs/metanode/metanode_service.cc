@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/invariant.h"
-#include "fs/metanode/block_map.h"
+#include "fs/metanode/preallocation_map.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -35,6 +35,8 @@ MetanodeService::MetanodeService(const NodeContext& context, rpc::RpcServer& ser
   service_.add_method(this,
                       &Self::serve<proto::AppendGroupRequest, proto::AppendGroupReply, &Self::append_group>);
   service_.add_method(this, &Self::serve<proto::GetMapRequest, proto::GetMapReply, &Self::get_map>);
+  service_.add_method(
+      this, &Self::serve<proto::GetAllocationRequest, proto::GetAllocationReply, &Self::get_allocation>);
   service_.add_method(this, &Self::serve<proto::GetInodeRequest, proto::GetInodeReply, &Self::get_inode>);
   service_.add_method(
       this, &Self::serve<proto::ReportWritesRequest, proto::ReportWritesReply, &Self::accept_report>);
@@ -91,6 +93,14 @@ Task<Result<proto::GetMapReply>> MetanodeService::get_map(const proto::GetMapReq
   reply.set_size(inode.record.size());
   if (GYREFS_GUARD(undurable_map)) co_await InodeOwner::unlock_durably(inode);
   GYREFS_CHECK_INVARIANT(I4, inode.is_locked_state_durable());
+  co_return reply;
+}
+
+Task<Result<proto::GetAllocationReply>> MetanodeService::get_allocation(
+    const proto::GetAllocationRequest& request, Incarnation) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(request.inode()));
+  auto reply = co_await find_unallocated_ranges(inode, request);
+  co_await InodeOwner::unlock_durably(inode);
   co_return reply;
 }
 

@@ -41,7 +41,8 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
       CO_RETURN_IF_ERROR(co_await add_update(inode, change, **update, merged));
     }
     compactor_.observe_mappings(id, merged.mappings);
-    CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(merged.mappings)));
+    CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(merged.mappings),
+                                                    std::move(merged.preallocations)));
     add_pending_frees(inode, change, merged.abandoned);
     record_modification(inode.record, merged.time, merged.minimum_size);
     if (update == batch.end()) co_return co_await owner_.commit(std::move(change), inode);
@@ -83,6 +84,10 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     }
     merged.time = std::max(merged.time, record.time());
     merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
+    for (const auto& message : record.preallocations()) {
+      merged.preallocations.push_back(Mapping::parse(message));
+      merged.byte_count += kEstimatedEntrySize;
+    }
     for (const auto& message : record.mappings()) {
       (is_append ? merged.abandoned : merged.mappings).push_back(Mapping::parse(message));
       merged.byte_count += kEstimatedEntrySize + message.data().size();

@@ -27,6 +27,7 @@ class WriteApplier {
   struct MergedUpdates {
     std::map<Incarnation, proto::SenderState> senders;
     std::vector<Mapping> mappings;
+    std::vector<Mapping> preallocations;
     std::vector<Mapping> abandoned;
     WallTime time = 0;
     uint64_t minimum_size = 0;

@@ -85,12 +85,18 @@ ExtentStore::ExtentStore(const Environment& environment, cluster::Membership& me
 
 ExtentStore::~ExtentStore() = default;
 
-Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space) {
-  return components_->writer.write(std::move(data), wait_for_space);
+Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space,
+                                                     PreallocationUse preallocation) {
+  return components_->writer.write(std::move(data), {wait_for_space, std::move(preallocation)});
 }
 
-Task<Status> ExtentStore::ensure_space(uint64_t size) {
-  return components_->reserver.ensure_space(size, size, true);
+Task<Status> ExtentStore::ensure_space(uint64_t size, PreallocationUse preallocation) {
+  SpaceDemand demand{.preallocation = std::move(preallocation)};
+  co_return co_await components_->reserver.ensure_space(size, size, demand);
+}
+
+Task<Result<Extent>> ExtentStore::preallocate(uint64_t size) {
+  return components_->reserver.preallocate(size);
 }
 
 void ExtentStore::commit(std::span<const Extent> extents) {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "cluster/membership.h"
+#include "space/client/space_demand.h"
 #include "space/extent.h"
 
 namespace gyrefs::space {
@@ -30,9 +31,13 @@ class ExtentStore {
   // Writes `data` durably, with full redundancy, and returns its extents in order. Retries on other disks
   // until it succeeds. Fails only with ENOSPC: after reclamation across the cluster, or, without
   // `wait_for_space`, as soon as the space manager has none or does not answer promptly.
-  Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true);
+  Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true,
+                                          PreallocationUse preallocation = {});
   // Succeeds if this node has, or can reserve, `size` unwritten bytes. Sends no message in the common case.
-  Task<Status> ensure_space(uint64_t size);
+  Task<Status> ensure_space(uint64_t size, PreallocationUse preallocation = {});
+  // Durably keeps `size` bytes free for writes with a PreallocationUse, until the result is freed. It holds
+  // no data, and is committed or discarded like the result of write. Fails with ENOSPC.
+  Task<Result<Extent>> preallocate(uint64_t size);
   // A record that names `extents` is durable.
   void commit(std::span<const Extent> extents);
   // No record names `extents`, and none will.

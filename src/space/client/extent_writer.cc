@@ -39,24 +39,32 @@ ExtentWriter::ExtentWriter(const Environment& environment, block::BlockClient& b
                            RegionPool& pool, RegionReserver& reserver)
     : environment_(environment), blocks_(blocks), health_(health), pool_(pool), reserver_(reserver) {}
 
-Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, bool wait_for_space) {
+Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, SpaceDemand demand) {
   Pieces pieces;
   RangeSet unwritten;
-  unwritten.insert({0, data.size()});
+  uint64_t end = data.size();
+  unwritten.insert({0, end});
   // Only the first attempt cancels stalled shards, so that a write completes even if no disk is faster.
   for (bool is_first_attempt = true; !unwritten.is_empty(); is_first_attempt = false) {
     std::vector<uint64_t> offsets;
     std::vector<Task<bool>> writes;
     while (const std::optional<Range> range = unwritten.find_next_range(0)) {
-      CO_RETURN_IF_ERROR(co_await reserver_.ensure_space(1, unwritten.get_total_length(), wait_for_space));
+      CO_RETURN_IF_ERROR(co_await reserver_.ensure_space(1, unwritten.get_total_length(), demand));
+      if (demand.space_class == SpaceClass::kPreallocated && demand.preallocation.allows_short_write &&
+          range->end == end) {
+        const uint64_t partial_row_size = range->get_length() % pool_.get_next_row_size(demand.space_class);
+        end -= partial_row_size;
+        unwritten.erase({end, kInfinity});
+        if (partial_row_size > 0) continue;
+      }
       const Allocation& piece =
-          pieces.emplace(range->begin, pool_.allocate(range->get_length())).first->second;
+          pieces.emplace(range->begin, pool_.allocate(range->get_length(), demand.space_class)).first->second;
       const uint64_t length = piece.get_bytes().get_length();
       unwritten.erase({range->begin, range->begin + length});
       offsets.push_back(range->begin);
       writes.push_back(write_piece(piece, data.get_slice(range->begin, length), is_first_attempt));
     }
-    reserver_.reserve_ahead();
+    reserver_.reserve_ahead(demand.space_class);
     const std::vector<bool> results = co_await collect_all(environment_.runtime, std::move(writes));
     for (size_t index = 0; index < offsets.size(); ++index) {
       if (results[index]) continue;

@@ -12,7 +12,7 @@ class ExtentWriter {
                RegionPool& pool, RegionReserver& reserver);
 
   // See ExtentStore::write.
-  Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space);
+  Task<Result<std::vector<Extent>>> write(Buffer data, SpaceDemand demand);
 
  private:
   struct PieceProgress {

@@ -5,6 +5,7 @@
 
 #include "base/range_set.h"
 #include "runtime/synchronization.h"
+#include "space/client/space_demand.h"
 #include "space/region_layout.h"
 
 namespace gyrefs::space {
@@ -28,6 +29,8 @@ struct OpenRegion {
   }
 
   RegionLayout layout;
+  // Writes of a lower class may not use it.
+  SpaceClass space_class = SpaceClass::kOrdinary;
   uint64_t next_row = 0;
   // No more rows are allocated.
   bool is_retired = false;

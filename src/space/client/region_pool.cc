@@ -30,28 +30,35 @@ RegionPool::RegionPool(const Environment& environment, cluster::Membership& memb
   tasks_.spawn(run_maintenance());
 }
 
-void RegionPool::add_region(RegionLayout layout) {
-  const auto region = std::make_shared<OpenRegion>();
-  region->layout = std::move(layout);
-  regions_.emplace(region->layout.id, region);
-  writable_regions_.push_back(region);
-  unused_bytes_ += region->get_unused_bytes();
+void RegionPool::add_region(RegionLayout layout, SpaceClass space_class) {
+  const std::shared_ptr<OpenRegion> region = insert_region(std::move(layout));
+  region->space_class = space_class;
+  get_writable(*region).regions.push_back(region);
+  get_writable(*region).unused_bytes += region->get_unused_bytes();
   record_use();
-  tasks_.spawn(run_releases(region));
-  changed_.notify_all();
 }
 
-Allocation RegionPool::allocate(uint64_t size) {
-  const size_t candidate_count = std::min(
-      writable_regions_.size(), get_rotation_length(environment_.config, membership_.get_view().disk_table));
-  const std::shared_ptr<OpenRegion> region = writable_regions_[allocation_count_++ % candidate_count];
+Allocation RegionPool::add_preallocation(RegionLayout layout, uint64_t size) {
+  const std::shared_ptr<OpenRegion> region = insert_region(std::move(layout));
+  region->is_retired = true;
+  return {region, {region->layout.id, 0, size}};
+}
+
+uint64_t RegionPool::get_unused_bytes(SpaceClass space_class) const {
+  const auto& [ordinary, preallocated] = writable_;
+  return ordinary.unused_bytes + (space_class == SpaceClass::kPreallocated ? preallocated.unused_bytes : 0);
+}
+
+Allocation RegionPool::allocate(uint64_t size, SpaceClass space_class) {
+  const std::shared_ptr<OpenRegion> region = get_next_region(space_class);
+  ++allocation_count_;
   const RegionLayout& layout = region->layout;
   if (size > kPieceSize + kPieceSize / 2) size = kPieceSize / layout.get_row_size() * layout.get_row_size();
   const uint64_t offset = region->next_row * layout.get_row_size();
   const Range bytes{offset, offset + std::min(size, region->get_unused_bytes())};
   const Range rows = layout.get_rows(bytes);
   region->next_row = rows.end;
-  unused_bytes_ -= layout.get_bytes(rows).get_length();
+  get_writable(*region).unused_bytes -= layout.get_bytes(rows).get_length();
   record_use();
   if (region->get_unused_bytes() == 0) retire_region(*region);
   return {region, make_written_extent(layout, bytes)};
@@ -116,6 +123,24 @@ Task<> RegionPool::release_regions() {
   }
 }
 
+std::shared_ptr<OpenRegion> RegionPool::insert_region(RegionLayout layout) {
+  auto region = std::make_shared<OpenRegion>();
+  region->layout = std::move(layout);
+  regions_.emplace(region->layout.id, region);
+  tasks_.spawn(run_releases(region));
+  changed_.notify_all();
+  return region;
+}
+
+const std::shared_ptr<OpenRegion>& RegionPool::get_next_region(SpaceClass space_class) const {
+  const auto& [ordinary, preallocated] = writable_;
+  const auto& regions =
+      (space_class == SpaceClass::kPreallocated && !preallocated.regions.empty() ? preallocated : ordinary)
+          .regions;
+  const size_t rotation_length = get_rotation_length(environment_.config, membership_.get_view().disk_table);
+  return regions[allocation_count_ % std::min(regions.size(), rotation_length)];
+}
+
 OpenRegion* RegionPool::find_region(RegionId id) const {
   const auto found = regions_.find(id);
   return found == regions_.end() ? nullptr : found->second.get();
@@ -124,13 +149,14 @@ OpenRegion* RegionPool::find_region(RegionId id) const {
 void RegionPool::retire_region(OpenRegion& region) {
   if (std::exchange(region.is_retired, true)) return;
   if (region.get_unused_bytes() > 0) ++region.release_request_count;
-  unused_bytes_ -= region.get_unused_bytes();
-  std::erase_if(writable_regions_, [&](const auto& writable) { return writable.get() == &region; });
+  get_writable(region).unused_bytes -= region.get_unused_bytes();
+  std::erase_if(get_writable(region).regions,
+                [&](const auto& writable) { return writable.get() == &region; });
   region.changed.notify_all();
 }
 
 void RegionPool::retire_all_regions() {
-  while (!writable_regions_.empty()) retire_region(*writable_regions_.back());
+  for (const auto& [id, region] : regions_) retire_region(*region);
 }
 
 Task<> RegionPool::run_releases(std::shared_ptr<OpenRegion> region) {

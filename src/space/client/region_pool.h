@@ -12,11 +12,17 @@ class RegionPool {
  public:
   RegionPool(const Environment& environment, cluster::Membership& membership, SpaceClient& manager);
 
-  void add_region(RegionLayout layout);
-  // Returns the bytes that can be allocated.
-  uint64_t get_unused_bytes() const { return unused_bytes_; }
-  // Allocates one piece of a write of `size` bytes. Requires get_unused_bytes() > 0.
-  Allocation allocate(uint64_t size);
+  void add_region(RegionLayout layout, SpaceClass space_class);
+  // Returns the first `size` bytes of a preallocation region, which is then retired.
+  Allocation add_preallocation(RegionLayout layout, uint64_t size);
+  // Returns the bytes that a write of `space_class` can allocate.
+  uint64_t get_unused_bytes(SpaceClass space_class) const;
+  // These two require get_unused_bytes(space_class) > 0. The second allocates one piece of a write of `size`
+  // bytes.
+  uint64_t get_next_row_size(SpaceClass space_class) const {
+    return get_next_region(space_class)->layout.get_row_size();
+  }
+  Allocation allocate(uint64_t size, SpaceClass space_class);
   // Defers the release of the regions as idle.
   void record_use() { is_used_ = true; }
 
@@ -33,6 +39,18 @@ class RegionPool {
   Task<> release_regions();
 
  private:
+  // The regions of one SpaceClass that are not retired.
+  struct WritableRegions {
+    // Oldest first.
+    std::vector<std::shared_ptr<OpenRegion>> regions;
+    uint64_t unused_bytes = 0;
+  };
+
+  std::shared_ptr<OpenRegion> insert_region(RegionLayout layout);
+  WritableRegions& get_writable(const OpenRegion& region) {
+    return writable_[static_cast<size_t>(region.space_class)];
+  }
+  const std::shared_ptr<OpenRegion>& get_next_region(SpaceClass space_class) const;
   OpenRegion* find_region(RegionId id) const;
   void retire_region(OpenRegion& region);
   void retire_all_regions();
@@ -43,9 +61,8 @@ class RegionPool {
   cluster::Membership& membership_;
   SpaceClient& manager_;
   std::map<RegionId, std::shared_ptr<OpenRegion>> regions_;
-  // The regions that are not retired, oldest first.
-  std::vector<std::shared_ptr<OpenRegion>> writable_regions_;
-  uint64_t unused_bytes_ = 0;
+  // Indexed by SpaceClass.
+  std::array<WritableRegions, 2> writable_;
   uint64_t allocation_count_ = 0;
   bool is_used_ = false;
   // Notified when a region is added and after each release.

@@ -14,9 +14,11 @@ class RegionReserver {
 
   // Succeeds once the pool has `minimum_bytes`; a reservation that this needs asks for `expected_bytes`.
   // Fails with ENOSPC as ExtentStore::write does.
-  Task<Status> ensure_space(uint64_t minimum_bytes, uint64_t expected_bytes, bool wait_for_space);
+  Task<Status> ensure_space(uint64_t minimum_bytes, uint64_t expected_bytes, SpaceDemand& demand);
+  // See ExtentStore::preallocate.
+  Task<Result<Extent>> preallocate(uint64_t size);
   // Starts a reservation if the pool is running low.
-  void reserve_ahead();
+  void reserve_ahead(SpaceClass space_class);
   // Waits for the reservation in progress, if any.
   Task<> wait_for_reservation();
 
@@ -24,18 +26,26 @@ class RegionReserver {
   // One request, retried until it is answered.
   struct Reservation {
     TimePoint start_time;
+    SpaceClass space_class = SpaceClass::kOrdinary;
     uint64_t required_bytes = 0;
+    // If not 0, the request is for `preallocation`, and for no space to write to.
+    uint64_t preallocation_size = 0;
+    std::optional<Allocation> preallocation;
     // The manager had nothing for a request with required bytes.
     bool is_refused = false;
     // The refusal does not mean that the file system is full.
     bool should_retry = false;
+    bool has_only_preallocated_space = false;
     Event finished;
   };
 
-  std::shared_ptr<Reservation> start_reservation();
+  // Returns the reservation in progress, if there is one, whatever its class.
+  std::shared_ptr<Reservation> start_reservation(SpaceClass space_class);
+  // Returns true if the write turns out to be preallocated, and has changed its class.
+  static Task<bool> try_preallocated_space(SpaceDemand& demand);
   Task<> run_reservation(std::shared_ptr<Reservation> reservation);
-  uint64_t accept_regions(const proto::SpaceReserveReply& reply);
-  Task<bool> is_full_after_reclamation(uint64_t required_bytes);
+  uint64_t accept_regions(const proto::SpaceReserveReply& reply, Reservation& reservation);
+  Task<bool> is_full_after_reclamation(uint64_t required_bytes, SpaceClass space_class);
   Task<> retire_regions_on_down_disks();
 
   Environment environment_;

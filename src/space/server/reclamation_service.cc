@@ -39,7 +39,8 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
     CO_RETURN_IF_ERROR(co_await reclamation_.submit());
-    if (placement_.count_available_bytes(disks) >= required_bytes) co_return reply;
+    const uint64_t withheld_bytes = request.uses_preallocation() ? 0 : placement_.count_withheld_bytes();
+    if (placement_.count_available_bytes(disks) >= required_bytes + withheld_bytes) co_return reply;
     is_incomplete |= is_reclamation_incomplete_;
   }
   // A late member or a recovery may free space. Recovery runs on the leader, whose own writes do not wait.
@@ -48,7 +49,7 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   // Other writers have taken the freed space, but if they overwrite, a further round frees as much again.
   const bool has_recent_frees = releases_.get_free_count() != earlier_free_count;
   reply.set_is_full(!awaits_members && !has_recent_frees &&
-                    usage_.compute_usage().free_bytes() <
+                    usage_.compute_usage(request.uses_preallocation()).free_bytes() <
                         required_bytes + placement_.count_total_bytes() / kFullSpaceDivisor);
   if (!reply.is_full()) {
     environment_.count_event("probe_space_enospc_deferred");

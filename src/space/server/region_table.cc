@@ -95,7 +95,7 @@ RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, 
   RegionHandle handle =
       cache_.insert_region({.layout = std::move(layout), .owner = owner, .is_narrowed = is_narrowed});
   Region& region = cache_.start_change(handle);
-  region.live_row_count = region.layout.row_count;
+  region.live_row_count = region.layout.get_rows({0, region.layout.get_size()}).get_length();
   update_ranges(TablePrefix::kRegion, region.layout.id, region.live_bytes, {0, region.layout.get_size()},
                 true);
   store_record(region);

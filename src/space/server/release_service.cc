@@ -57,8 +57,8 @@ auto ReleaseService::handle_free(const proto::SpaceFreeRequest& request, rpc::Ca
   for (const auto& [id, bytes] : group_by_region(request.extents())) {
     CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(id));
     if (region != nullptr) table_.free_bytes(region, bytes.get_ranges());
+    if (region == nullptr || !region->layout.is_preallocation()) ++free_count_;
   }
-  ++free_count_;
   co_return co_await commit_table();
 }
 

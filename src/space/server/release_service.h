@@ -10,7 +10,7 @@ class ReleaseService {
   ReleaseService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
                  RegionTable& table, UsageService& usage);
 
-  // Returns the number of SpaceFreeRequests served.
+  // Increases with each free, except of preallocations, whose space a write has usually taken.
   uint64_t get_free_count() const { return free_count_; }
 
  private:

@@ -42,16 +42,25 @@ Task<Result<proto::SpaceReserveReply>> ReservationService::handle_reserve(
   excluded_disks.insert(excluded_disks.end(), request.slow_disks().begin(), request.slow_disks().end());
   if (!list_granted_regions().empty()) environment_.count_event("probe_space_reserve_repeated");
   for (const DiskMask& disks : {placement_.get_usable_disks(excluded_disks), usable_disks}) {
-    if (list_granted_regions().empty()) create_regions(request, owner, disks, usable_disks);
+    if (!list_granted_regions().empty()) break;
+    if (request.preallocation_size() > 0) {
+      create_preallocation(request.preallocation_size(), owner, disks);
+    } else {
+      create_regions(request, owner, disks, usable_disks);
+    }
   }
 
   proto::SpaceReserveReply reply;
   for (const RegionHandle& region : list_granted_regions())
     *reply.add_layouts() = encode_layout(region->layout);
-  if (reply.layouts().empty() && request.required_bytes() > 0) {
+  if (reply.layouts().empty() && (request.required_bytes() > 0 || request.preallocation_size() > 0)) {
     mover_.serve_waiting_writer(owner);
     reply.set_awaits_widening(mover_.is_recovering_space());
   }
+  reply.set_has_only_preallocated_space(
+      table_.get_totals().preallocated_bytes > 0 &&
+      (reply.layouts().empty() ||
+       placement_.count_available_bytes(usable_disks) < placement_.count_withheld_bytes()));
   reply.set_lacks_disks(!placement_.has_enough_groups(usable_disks));
   const uint64_t change_count = table_.get_change_count();
   CO_RETURN_IF_ERROR(co_await table_.commit());
@@ -73,13 +82,24 @@ bool ReservationService::accept_attempt(Incarnation owner, uint64_t attempt) {
   return true;
 }
 
+void ReservationService::create_preallocation(uint64_t size, Incarnation owner, const DiskMask& disks) {
+  const uint64_t available_bytes = placement_.count_available_bytes(disks);
+  if (size > available_bytes || placement_.count_withheld_bytes(size) > available_bytes) return;
+  const RegionHandle region = table_.create_region(
+      {.row_count = divide_rounding_up(size, kSectorPayloadSize), .data_shard_count = 1}, owner, false);
+  table_.free_bytes(region, std::array{Range{size, kInfinity}});
+}
+
 void ReservationService::create_regions(const proto::SpaceReserveRequest& request, Incarnation owner,
                                         const DiskMask& disks, const DiskMask& usable_disks) {
-  const uint64_t available_bytes = placement_.count_available_bytes(disks);
+  const uint64_t withheld_bytes = request.uses_preallocation() ? 0 : placement_.count_withheld_bytes();
+  const uint64_t available_bytes =
+      Range{withheld_bytes, placement_.count_available_bytes(disks)}.get_length();
   if (request.required_bytes() == 0 && available_bytes < placement_.count_total_bytes() / kLowSpaceDivisor)
     return;
   const uint64_t share = available_bytes / (2 * (table_.get_open_regions().size() + 2));
   uint64_t remaining_bytes = std::max(request.required_bytes(), std::min(request.desired_bytes(), share));
+  if (withheld_bytes > 0) remaining_bytes = std::min(remaining_bytes, available_bytes);
   const uint64_t region_size = std::clamp(
       divide_rounding_up(remaining_bytes, get_rotation_length(environment_.config, view_.disk_table)),
       kMinRotatedRegionSize, kMaxRegionSize);

@@ -9,7 +9,7 @@ UsageService::UsageService(const Environment& environment, cluster::Membership& 
   service_.add_method(this, &UsageService::handle_usage);
 }
 
-proto::SpaceUsageReply UsageService::compute_usage() const {
+proto::SpaceUsageReply UsageService::compute_usage(bool includes_preallocations) const {
   std::vector<uint64_t> sector_counts(view_.disks.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
     sector_counts[disk] = table_.get_unoccupied_sectors(disk);
@@ -28,7 +28,9 @@ proto::SpaceUsageReply UsageService::compute_usage() const {
   }
   proto::SpaceUsageReply usage;
   usage.set_total_bytes(placement_.count_total_bytes());
-  usage.set_free_bytes(std::min(usage.total_bytes(), placement_.count_usable_bytes(sector_counts)));
+  const uint64_t free_bytes = std::min(usage.total_bytes(), placement_.count_usable_bytes(sector_counts));
+  const uint64_t withheld_bytes = includes_preallocations ? 0 : placement_.count_withheld_bytes();
+  usage.set_free_bytes(free_bytes - std::min(free_bytes, withheld_bytes));
   return usage;
 }
 

@@ -10,7 +10,8 @@ class UsageService {
   UsageService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
                RegionTable& table, const RegionPlacement& placement);
 
-  proto::SpaceUsageReply compute_usage() const;
+  // With `includes_preallocations`, the space that is withheld for them counts as free.
+  proto::SpaceUsageReply compute_usage(bool includes_preallocations = false) const;
   // The owner of `region` has returned its unused rows, and may have closed it.
   void record_release(const Region& region);
 

@@ -1,0 +1,56 @@
+#include "fs/metanode/preallocation_map.h"
+
+#include "base/range_set.h"
+
+namespace gyrefs::fs {
+
+Task<Status> overwrite_preallocations(LockedInode& inode, InodeChange& change,
+                                      const std::vector<Mapping>& mappings) {
+  constexpr KeyPrefix kPrefix = KeyPrefix::kPreallocation;
+  RangeSet changed_ranges;
+  for (const Mapping& mapping : mappings) changed_ranges.insert(mapping.range);
+  MappingSet preallocations;
+  for (const Range& range : changed_ranges.get_ranges()) {
+    CO_ASSIGN_OR_RETURN(auto stored, co_await read_block_map(inode, range, SIZE_MAX, kPrefix));
+    for (Mapping& old : stored) preallocations.overwrite(std::move(old));
+  }
+  uint64_t byte_count = inode.record.preallocated_bytes();
+  for (const Mapping& old : preallocations.get_mappings()) {
+    change.transaction.erase(*inode.object, make_key(kPrefix, old.range.end));
+    byte_count -= old.range.get_length();
+  }
+  std::vector<Mapping> displaced;
+  for (const Mapping& mapping : mappings) preallocations.overwrite(mapping, &displaced);
+  for (const Mapping& mapping : preallocations.get_mappings()) {
+    if (mapping.kind != Mapping::Kind::kExtent) continue;
+    proto::FileMapping message;
+    mapping.serialize(message);
+    change.transaction.put(*inode.object, make_key(kPrefix, mapping.range.end), message.SerializeAsString());
+    byte_count += mapping.range.get_length();
+  }
+  inode.record.set_preallocated_bytes(byte_count);
+  change.update(inode);
+  add_pending_frees(inode, change, displaced);
+  co_return Status();
+}
+
+Task<Result<proto::GetAllocationReply>> find_unallocated_ranges(const LockedInode& inode,
+                                                                const proto::GetAllocationRequest& request) {
+  constexpr size_t kMaxEntryCount = 1024;
+  const uint64_t base = request.is_relative_to_size() ? inode.record.size() : 0;
+  Range range{base + request.begin(), base + request.end()};
+  proto::GetAllocationReply reply;
+  RangeSet allocated;
+  for (const KeyPrefix prefix : {KeyPrefix::kPreallocation, KeyPrefix::kMapping}) {
+    CO_ASSIGN_OR_RETURN(const auto mappings, co_await read_block_map(inode, range, kMaxEntryCount, prefix));
+    if (prefix == KeyPrefix::kPreallocation) reply.set_has_preallocation(!mappings.empty());
+    if (mappings.size() == kMaxEntryCount) range.end = std::min(range.end, mappings.back().range.end);
+    for (const Mapping& mapping : mappings) allocated.insert(mapping.range);
+  }
+  for (const Range& gap : allocated.get_gaps(range))
+    Mapping{.range = gap}.serialize(*reply.add_unallocated_ranges());
+  reply.set_end(range.end);
+  co_return reply;
+}
+
+}  // namespace gyrefs::fs
