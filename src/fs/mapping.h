@@ -14,6 +14,9 @@ namespace gyrefs::fs {
 // A contiguous run of at most this size is stored in the block map, because an extent takes a whole row.
 constexpr uint64_t kInlineDataLimit = 2 * kKiB;
 
+// The most ranges in a GetAllocationReply.
+constexpr size_t kMaxUnallocatedRangeCount = 32;
+
 // The contents of a file range.
 struct Mapping {
   enum class Kind : uint8_t { kHole, kExtent, kInline };

@@ -20,7 +20,9 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       locks_(environment, membership, server),
       objects_(environment, blocks_, membership.get_incarnation()),
       request_leases_(environment, membership, server),
-      context_{environment, membership, blocks_, extents_, tokens_, request_leases_},
+      metadata_admission_(environment, blocks_, membership.get_incarnation(),
+                          [this] { return reclaim_metadata_space(); }),
+      context_{environment, membership, blocks_, extents_, tokens_, request_leases_, metadata_admission_},
       inodes_(context_),
       write_log_(context_),
       flusher_(context_, server, inodes_, write_log_),
@@ -33,6 +35,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
+      owner_notifier_(context_, server, inodes_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
@@ -83,6 +86,11 @@ Task<> NodeInstance::reclaim_space() {
   co_await cleaner_.run_now();
 }
 
+Task<> NodeInstance::reclaim_metadata_space() {
+  co_await cleaner_.run_now();
+  co_await objects_.checkpoint_all();
+}
+
 Task<> NodeInstance::hand_over() {
   co_await reclaim_space();
   co_await inodes_.evict_all();
@@ -99,7 +107,10 @@ Task<Result<Attributes>> NodeInstance::get_attributes(InodeId inode) {
 
 Task<Result<Attributes>> NodeInstance::set_attributes(InodeId inode, AttributeChanges changes,
                                                       Credentials caller) {
-  return attributes_.set_attributes(inode, changes, std::move(caller));
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await attributes_.set_attributes(inode, changes, std::move(caller)));
+  if (changes.user_id || changes.group_id) co_await owner_notifier_.notify_holders(attributes);
+  co_return attributes;
 }
 
 Task<Result<Attributes>> NodeInstance::create(InodeId directory, std::string name, NewInode properties,
@@ -174,11 +185,6 @@ Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, ui
   co_return data;
 }
 
-Task<Result<BufferList>> NodeInstance::read_without_token(FileHandle file, uint64_t offset, uint64_t size) {
-  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await reader_.read_without_token(open_file.inode, make_read_range(offset, size));
-}
-
 Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   co_return co_await writer_.write(open_file.inode, offset, std::move(data), mode);
@@ -239,8 +245,10 @@ Task<Result<std::optional<token::FileLock>>> NodeInstance::find_conflicting_lock
   co_return co_await locks_.find_conflict(lock);
 }
 
-Task<Result<space::SpaceUsage>> NodeInstance::get_space_usage() {
-  space::SpaceUsage usage = co_await extents_.get_usage();
+Task<Result<FileSystemUsage>> NodeInstance::get_space_usage() {
+  const block::InodeUsage inodes = co_await blocks_.fetch_inode_usage();
+  FileSystemUsage usage{co_await extents_.get_usage(), inodes.used_count + inodes.free_count,
+                        inodes.free_count};
   if (blocks_.is_nearly_full()) usage.free_bytes = 0;
   co_return usage;
 }

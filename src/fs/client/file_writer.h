@@ -26,16 +26,17 @@ class FileWriter {
   // Moves the long inline runs of `range` from the block map to extents. Changes neither contents nor times.
   Task<Status> move_inline_data(InodeReference inode, Range range);
 
-  // Returns a write pin on `range` at a time at which the log and the metadata areas have space, and the call
-  // has not timed out.
-  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range, MetadataUse use);
+  // Returns a write pin on `range` at a time at which the log has space, and the call has not timed out.
+  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range);
   // Makes `record` dirty and durable. The caller has a write pin on `range`, which contains its changes.
   Task<> log_record(InodeReference inode, Range range, proto::WriteRecord record);
 
  private:
-  // Without `offset`, the payload is for an append, and its mappings start at 0.
-  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode,
-                                                   std::optional<uint64_t> offset, Buffer data);
+  // Reserves the metadata space for a write of `size` bytes, of which the extents lack `tail_size`.
+  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size, uint64_t tail_size = 0);
+  // Without `offset`, the payload is for an append, and its mappings start at 0. May replace `reservation`.
+  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode, std::optional<uint64_t> offset,
+                                                   Buffer data, block::MetadataReservation& reservation);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
   void discard_payload(const std::vector<Mapping>& mappings);

@@ -3,6 +3,12 @@
 #include "fs/client/metanode_client.h"
 
 namespace gyrefs::fs {
+namespace {
+
+// Upper bound of the bytes of the entries for one reply of the metanode.
+constexpr uint64_t kMaxStepSize = kMaxUnallocatedRangeCount * 64;
+
+}  // namespace
 
 // No token is held while the space is reserved (I6), so the holes may change between the count and the
 // record.
@@ -29,7 +35,7 @@ Task<Status> Preallocator::preallocate(InodeReference inode, Range range) {
       }
       return preallocations;
     };
-    const Status status = co_await run_steps(inode, range, MetadataUse::kGrowth, std::move(assign_space));
+    const Status status = co_await run_steps(inode, range, block::MetadataUse::kGrowth, std::move(assign_space));
     context_.extents.discard(std::array{*unused});
     CO_RETURN_IF_ERROR(status);
   }
@@ -38,7 +44,7 @@ Task<Status> Preallocator::preallocate(InodeReference inode, Range range) {
 
 Task<Status> Preallocator::deallocate(InodeReference inode, Range range) {
   if (!co_await check_preallocation(context_, inode, range)) co_return Status();
-  co_return co_await run_steps(inode, range, MetadataUse::kDeallocation,
+  co_return co_await run_steps(inode, range, block::MetadataUse::kDeallocation,
                                [](Range step, const proto::GetAllocationReply& /*allocation*/) {
                                  return std::vector{Mapping{.range = step}};
                                });
@@ -51,14 +57,15 @@ Task<Result<uint64_t>> Preallocator::count_unallocated_bytes(InodeReference inod
     return std::vector<Mapping>();
   };
   CO_RETURN_IF_ERROR(
-      co_await run_steps(std::move(inode), range, MetadataUse::kGrowth, std::move(count_bytes)));
+      co_await run_steps(std::move(inode), range, block::MetadataUse::kGrowth, std::move(count_bytes)));
   co_return byte_count;
 }
 
-Task<Status> Preallocator::run_steps(InodeReference inode, Range range, MetadataUse use,
+Task<Status> Preallocator::run_steps(InodeReference inode, Range range, block::MetadataUse use,
                                      StepFunction run_step) {
   while (!range.is_empty()) {
-    CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await writer_.pin_for_logging(inode, range, use));
+    CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(use, inode->id, kMaxStepSize));
+    CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await writer_.pin_for_logging(inode, range));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, range));
     const Range step{std::exchange(range.begin, allocation.end()), allocation.end()};

@@ -23,7 +23,7 @@ class Preallocator {
 
   Task<Result<uint64_t>> count_unallocated_bytes(InodeReference inode, Range range);
   // Calls `run_step` for successive parts of `range`, each under its write token and without dirty writes.
-  Task<Status> run_steps(InodeReference inode, Range range, MetadataUse use, StepFunction run_step);
+  Task<Status> run_steps(InodeReference inode, Range range, block::MetadataUse use, StepFunction run_step);
 
   NodeContext context_;
   FileWriter& writer_;

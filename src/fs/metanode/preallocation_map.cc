@@ -47,8 +47,12 @@ Task<Result<proto::GetAllocationReply>> find_unallocated_ranges(const LockedInod
     if (mappings.size() == kMaxEntryCount) range.end = std::min(range.end, mappings.back().range.end);
     for (const Mapping& mapping : mappings) allocated.insert(mapping.range);
   }
-  for (const Range& gap : allocated.get_gaps(range))
-    Mapping{.range = gap}.serialize(*reply.add_unallocated_ranges());
+  std::vector<Range> gaps = allocated.get_gaps(range);
+  if (gaps.size() > kMaxUnallocatedRangeCount) {
+    range.end = gaps[kMaxUnallocatedRangeCount].begin;
+    gaps.resize(kMaxUnallocatedRangeCount);
+  }
+  for (const Range& gap : gaps) Mapping{.range = gap}.serialize(*reply.add_unallocated_ranges());
   reply.set_end(range.end);
   co_return reply;
 }
