@@ -46,8 +46,11 @@ Task<Reply> DataRequests::allocate_range(const Request& request) {
   const Range range{input.offset, input.offset + input.length};
   const bool keeps_size = (input.mode & FALLOC_FL_KEEP_SIZE) != 0;
   const uint64_t generation = request.node->size.get_generation();
-  CO_RETURN_IF_ERROR(co_await context_.call(request, &fs::FileSystem::allocate, file, range,
-                                            (input.mode & kZeroingModes) != 0, keeps_size));
+  if ((input.mode & kZeroingModes) != 0)
+    CO_RETURN_IF_ERROR(co_await context_.call(request, &fs::FileSystem::allocate, file, range, true, true));
+  if ((input.mode & FALLOC_FL_PUNCH_HOLE) == 0)
+    CO_RETURN_IF_ERROR(
+        co_await context_.call(request, &fs::FileSystem::allocate, file, range, false, keeps_size));
   if (!keeps_size) co_await context_.cache.finish_extension(request, request.node, generation, range.end);
   co_return make_reply();
 }

@@ -4,9 +4,13 @@
 
 namespace gyrefs::space {
 
-// For fsck. Describes each closed region without live bytes, each shard on a removed disk or in the failure
-// group of another, each disk with more live rows than sectors, each pending trim of live rows, and each
-// index entry or counter that does not follow from the regions.
-std::vector<std::string> check_region_table(const DiskTable& disks, const RegionTableContents& table);
+// Checks for fsck. Each returns one description for each problem.
+
+// Finds what a salvage repairs: closed regions without live bytes, pending trims of live rows, and index
+// entries and counters that do not follow from the regions.
+std::vector<std::string> check_table_consistency(const RegionTableContents& table);
+// Finds shards on removed disks or in the failure group of another, and disks with more live rows than
+// sectors.
+std::vector<std::string> check_table_placement(const DiskTable& disks, const RegionTableContents& table);
 
 }  // namespace gyrefs::space

@@ -48,7 +48,8 @@ void run_fuzz_case(FuzzInput& input) {
   for (const auto& [id, region] : table->regions) {
     GYREFS_CHECK(region.live_bytes.is_empty() || region.live_bytes.get_end() <= region.layout.get_size());
   }
-  space::check_region_table(disks, *table);
+  space::check_table_consistency(*table);
+  space::check_table_placement(disks, *table);
 }
 
 }  // namespace gyrefs

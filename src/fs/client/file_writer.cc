@@ -23,7 +23,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
-  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(inode, offset, std::move(data), reservation));
+  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings,
+                      co_await store_payload(inode, offset, std::move(data), reservation));
   Result<token::TokenPin> pin = co_await pin_for_logging(inode, range);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
@@ -44,7 +45,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
   CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, data.size()));
-  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(inode, std::nullopt, std::move(data), reservation));
+  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
+                      co_await store_payload(inode, std::nullopt, std::move(data), reservation));
   Mutex::Permit lock = co_await inode->request_mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
@@ -144,7 +146,8 @@ Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
   co_return Status();
 }
 
-Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size, uint64_t tail_size) {
+Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size,
+                                                                      uint64_t tail_size) {
   // A payload is split where it reaches the end of a region.
   const uint64_t byte_count =
       size <= context_.config.logged_payload_limit ? size : (2 + size / kMiB) * kMaxMappingSize + tail_size;
@@ -164,10 +167,13 @@ Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, 
   }
 }
 
-Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReference& inode, std::optional<uint64_t> offset,
-    Buffer data, block::MetadataReservation& reservation) {
+Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReference& inode,
+                                                             std::optional<uint64_t> offset, Buffer data,
+                                                             block::MetadataReservation& reservation) {
   const Range range{offset.value_or(0), offset.value_or(0) + data.size()};
-  const auto check = [&] { return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt); };
+  const auto check = [&] {
+    return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt);
+  };
   const space::PreallocationUse preallocation{.check = std::ref(check), .allows_short_write = true};
   if (data.size() <= context_.config.logged_payload_limit) {
     CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size(), preallocation));
@@ -181,7 +187,8 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReferenc
   auto larger_reservation = co_await reserve_metadata(inode->id, data.size(), tail.get_length());
   if (!larger_reservation.ok()) discard_payload(mappings);
   CO_ASSIGN_OR_RETURN(reservation, std::move(larger_reservation));
-  mappings.push_back(Mapping::make_inline(tail.begin, Buffer::copy_from(data.get_view().substr(tail.begin - range.begin))));
+  mappings.push_back(
+      Mapping::make_inline(tail.begin, Buffer::copy_from(data.get_view().substr(tail.begin - range.begin))));
   co_return mappings;
 }
 

@@ -33,10 +33,12 @@ class FileWriter {
 
  private:
   // Reserves the metadata space for a write of `size` bytes, of which the extents lack `tail_size`.
-  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size, uint64_t tail_size = 0);
+  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size,
+                                                            uint64_t tail_size = 0);
   // Without `offset`, the payload is for an append, and its mappings start at 0. May replace `reservation`.
-  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode, std::optional<uint64_t> offset,
-                                                   Buffer data, block::MetadataReservation& reservation);
+  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode,
+                                                   std::optional<uint64_t> offset, Buffer data,
+                                                   block::MetadataReservation& reservation);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
   void discard_payload(const std::vector<Mapping>& mappings);

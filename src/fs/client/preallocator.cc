@@ -35,7 +35,8 @@ Task<Status> Preallocator::preallocate(InodeReference inode, Range range) {
       }
       return preallocations;
     };
-    const Status status = co_await run_steps(inode, range, block::MetadataUse::kGrowth, std::move(assign_space));
+    const Status status =
+        co_await run_steps(inode, range, block::MetadataUse::kGrowth, std::move(assign_space));
     context_.extents.discard(std::array{*unused});
     CO_RETURN_IF_ERROR(status);
   }
@@ -64,7 +65,8 @@ Task<Result<uint64_t>> Preallocator::count_unallocated_bytes(InodeReference inod
 Task<Status> Preallocator::run_steps(InodeReference inode, Range range, block::MetadataUse use,
                                      StepFunction run_step) {
   while (!range.is_empty()) {
-    CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(use, inode->id, kMaxStepSize));
+    CO_ASSIGN_OR_RETURN(const auto reservation,
+                        co_await context_.metadata_admission.reserve_for_write(use, inode->id, kMaxStepSize));
     CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await writer_.pin_for_logging(inode, range));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, range));

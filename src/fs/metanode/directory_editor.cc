@@ -154,6 +154,7 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
       status = make_error(EIO);
       if (lease_status.ok()) status = co_await add_change(attempt);
       if (has_error(status, ClusterError::kConflict)) co_return false;
+      if (lease_status.ok() && has_error(status, EIO)) co_return status;
       advance_request_sequence(sender, request.sequence());
       sender.set_result(attempt.new_id);
       *sender.mutable_moved_directories() = attempt.reply.moved_directories();
@@ -230,6 +231,7 @@ Task<Status> DirectoryEditor::add_creation(Attempt& attempt, const OptionalEntry
     set_permissions(record, permissions);
     record.set_link_count(S_ISDIR(record.mode()) ? 2 : 1);
     record.set_access_time(attempt.time);
+    record.set_content_epoch(context_.membership.get_view().epoch);
     record_modification(record, attempt.time, record.symlink_target().size());
   }
   add_entry(directory, attempt.change, request.name(), child, attempt.time);
@@ -273,7 +275,8 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   if (S_ISDIR(entry.type())) moved_directories.insert(entry.inode());
   if (target && S_ISDIR(target->type())) moved_directories.insert(target->inode());
   const MovableDirectories& movable_directories = attempt.caller.movable_directories;
-  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories))
+  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories) &&
+      GYREFS_GUARD(move_permit))
     co_return make_error(ClusterError::kMissingMovePermit);
   attempt.reply.mutable_moved_directories()->Add(moved_directories.begin(), moved_directories.end());
   InodeChange& change = attempt.change;

@@ -77,14 +77,16 @@ class TableCluster {
     EXPECT_OK(run([](RegionTable& table) { return table.commit(); }));
     RegionTableContents table = cluster_.read_stored_table();
     const DiskTable& disks = cluster_.get_fixture().get_node(0).get_membership().get_view().disk_table;
-    EXPECT_THAT(check_region_table(disks, table), IsEmpty());
+    EXPECT_THAT(check_table_consistency(table), IsEmpty());
+    EXPECT_THAT(check_table_placement(disks, table), IsEmpty());
     return table;
   }
 
  private:
   Task<> run_leader(MemberContext context, storage::ObjectStore& objects) {
     if (!initial_entries_.empty()) co_await write_initial_entries(objects);
-    const auto table = co_await RegionTable::open(context.environment, context.membership, objects);
+    storage::Object* const object = (co_await objects.open(kRegionTableObject)).value();
+    const auto table = co_await RegionTable::open(context.environment, context.membership, objects, *object);
     CO_ASSERT_OK(table);
     ShardAllocator allocator(context.environment, context.membership, **table);
     table_ = table->get();
