@@ -19,7 +19,8 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
-    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_));
+    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_) &&
+                                GYREFS_GUARD(repair_exclusion));
     if (reply.is_repair_running())
       reply.set_retry_delay(std::max(reply.retry_delay(), timing_.node.renewal_interval.count()));
     if (reply.retry_delay() > 0) co_return reply;
@@ -101,9 +102,8 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
     work_added_.notify_all();
   // The writers of a disk that is out of service have abandoned their writes.
-  if (view_.disks[disk].is_up()) {
-    for (const Incarnation writer : request.waiting_writers()) arbiter_.record_disk_wait(writer);
-  }
+  if (request.has_pending_writes() && report.latency >= kSlowDiskLatency && view_.disks[disk].is_up())
+    arbiter_.record_disk_wait();
   for (const DiskId unavailable : view_.list_unavailable_disks()) reply.add_unavailable_disks(unavailable);
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
   while (request.fence_epoch() >= leases_.get_fence_epoch()) {

@@ -8,8 +8,8 @@ namespace gyrefs::block {
 
 const StoreKey AccessControl::kFenceTableKey = StoreKey::make(MetadataStore::kLocalSet, 0, 0, 0);
 
-AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller)
-    : access_(access), caller_(caller) {
+AccessControl::AcceptedWrite::AcceptedWrite(AccessControl& access, Incarnation caller, bool is_background)
+    : access_(access), caller_(caller), is_background_(is_background) {
   // The stored table may be outdated. The first lease of a process follows the current one.
   GYREFS_CHECK_INVARIANT(I2, access.has_had_lease_);
   access.accepted_writes_.push_back(*this);
@@ -59,12 +59,6 @@ void AccessControl::extend_lease(TimePoint deadline) {
   lease_.extend(environment_.runtime.get_time(), deadline);
   has_had_lease_ = true;
   lease_extended_.notify_all();
-}
-
-std::set<Incarnation> AccessControl::list_writers() const {
-  std::set<Incarnation> writers;
-  for (const AcceptedWrite& write : accepted_writes_) writers.insert(write.get_caller());
-  return writers;
 }
 
 Task<> AccessControl::wait_for_lease(Incarnation caller) {

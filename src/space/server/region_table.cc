@@ -24,13 +24,8 @@ Task<Result<std::unique_ptr<RegionTable>>> RegionTable::open(Environment environ
   CO_ASSIGN_OR_RETURN(proto::SpaceTableHeader header,
                       object.exists() ? parse_table_header(object.get_header()) : make_empty_table_header());
   if (!object.exists()) header.set_table_id(environment.runtime.get_random_number());
-  // Each leader has region ids and shard versions of its own, so none is reused even if the table is
-  // outdated.
-  const uint64_t first_number = uint64_t{membership.get_incarnation()} << 32;
-  header.set_next_region(std::max(header.next_region(), first_number));
-  header.set_move_count(std::max(header.move_count(), first_number));
   auto table = std::make_unique<RegionTable>(environment, membership, objects, object, std::move(header));
-  table->object_.mark_changed();
+  if (!object.exists()) table->object_.mark_changed();
   CO_RETURN_IF_ERROR(co_await table->object_.visit_entries(
       make_table_key(TablePrefix::kDiskCounter),
       std::bind_front(&RegionCounters::load_disk_counter, &table->counters_)));
@@ -51,6 +46,7 @@ RegionTable::RegionTable(const Environment& environment, cluster::Membership& me
                          proto::SpaceTableHeader header)
     : environment_(environment),
       view_(membership.get_view()),
+      first_number_(uint64_t{membership.get_incarnation()} << 32),
       header_(std::move(header)),
       object_(environment, membership, objects, object, [this] { return prepare_transaction(); }),
       cache_(view_, object_, environment.config.page_cache_size),
@@ -98,7 +94,7 @@ uint64_t RegionTable::get_available_sectors(DiskId disk) const {
 }
 
 RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
-  layout.id = header_.next_region();
+  layout.id = std::max(header_.next_region(), first_number_);
   header_.set_next_region(layout.id + 1);
   layout.checksum_seed = environment_.runtime.get_random_number();
   for (Shard& shard : layout.shards) shard.version = kFirstShardVersion;
@@ -149,6 +145,7 @@ void RegionTable::close_region(const RegionHandle& region) {
     changed.owner = kNoIncarnation;
     store_record(changed);
   });
+  for (const Shard& shard : region->layout.shards) shard_listener_(region->layout.id, shard);
   open_regions_.erase(key);
   changed_.notify_all();
 }
@@ -164,6 +161,7 @@ void RegionTable::set_verified_boot_id(const RegionHandle& region, size_t shard_
   update_region(region, [&](Region& changed) {
     changed.layout.shards.at(shard_index).verified_boot_id = boot_id;
     store_record(changed);
+    shard_listener_(changed.layout.id, changed.layout.shards[shard_index]);
   });
 }
 

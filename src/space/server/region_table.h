@@ -80,6 +80,10 @@ class RegionTable {
   ShardTotals get_unverified_totals(DiskId disk) const {
     return counters_.get_unverified_totals(disk, {view_.disks[disk].boot_id, view_.disks[disk].content_id});
   }
+  // Counts the shards of `disk` that its next restart would make unverified, or that are already.
+  uint64_t count_unconfirmed_shards(DiskId disk) const {
+    return counters_.get_unverified_totals(disk, {view_.disks[disk].content_id}).shard_count;
+  }
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
   // These count sectors of `disk`, which is in the view: all, those without a live row, and those of them
@@ -89,6 +93,11 @@ class RegionTable {
   uint64_t get_available_sectors(DiskId disk) const;
   SpaceHold hold_space(std::vector<DiskId> disks, uint64_t sector_count) {
     return {held_sector_counts_, std::move(disks), sector_count};
+  }
+
+  // `listener` is called for the shards of a region that is closed or moved, and for a verified shard.
+  void set_shard_listener(std::function<void(RegionId, const Shard&)> listener) {
+    shard_listener_ = std::move(listener);
   }
 
   // Assigns the id, the checksum seed and the versions of the shards.
@@ -142,11 +151,15 @@ class RegionTable {
 
   Environment environment_;
   const cluster::ClusterView& view_;
+  // Each leader has region ids and shard versions of its own, so none is reused even if the table is
+  // outdated.
+  const uint64_t first_number_;
   proto::SpaceTableHeader header_;
   RegionCounters counters_;
   TableObject object_;
   RegionCache cache_;
   TrimQueue trims_;
+  std::function<void(RegionId, const Shard&)> shard_listener_ = [](RegionId, const Shard&) {};
   OpenRegions open_regions_;
   std::map<RegionId, RegionMove*> moves_;
   // Indexed by DiskId.
