@@ -109,7 +109,8 @@ class FileSystem {
   virtual Task<Status> clear_privileges(FileHandle file, Credentials caller = {}) = 0;
   // For fsync and close: makes the allocated bytes exact on every node. Cheap if nothing is dirty.
   virtual Task<Status> flush(FileHandle file) = 0;
-  // fallocate: turns `range` into a hole if `punch_hole`, and extends the file over it unless `keep_size`.
+  // fallocate: turns `range` into a hole if `punch_hole`, and otherwise reserves space for its holes. Extends
+  // the file over it unless `keep_size`.
   virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) = 0;
   virtual Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) = 0;
 

@@ -1,0 +1,169 @@
+#include "file_system_fixture.h"
+
+namespace gyrefs::fs {
+namespace {
+
+class PreallocationTest : public FileSystemFixture {
+ protected:
+  PreallocationTest() { simulator_.get_config().flush_interval = 100ms; }
+
+  static Status allocate(TestNode& node, InodeId inode, Range range, bool keeps_size = false) {
+    const FileHandle file = node.get_handle(inode);
+    return node.run([=](FileSystem& fs) { return fs.allocate(file, range, false, keeps_size); });
+  }
+  static Status try_write(TestNode& node, InodeId inode, uint64_t offset, uint64_t size) {
+    const FileHandle file = node.get_handle(inode);
+    return node.run(
+        [=](FileSystem& fs) { return fs.write(file, offset, Buffer::copy_from(std::string(size, 'x'))); });
+  }
+  // Writes to a new file until ENOSPC, with decreasing sizes. Returns its size.
+  static uint64_t fill_file_system(TestNode& node, const std::string& name) {
+    const InodeId inode = node.create_file(name);
+    uint64_t offset = 0;
+    for (const uint64_t size : {kMiB, 32 * kKiB}) {
+      while (try_write(node, inode, offset, size).ok()) offset += size;
+    }
+    EXPECT_ERROR(ENOSPC, try_write(node, inode, offset, 32 * kKiB));
+    return offset;
+  }
+  uint64_t get_free_bytes() {
+    simulator_.run_for(2s);
+    return observer_.run([](FileSystem& fs) { return fs.get_space_usage(); }).value().free_bytes;
+  }
+  uint64_t get_allocated_bytes() {
+    return observer_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); }).value().allocated_bytes;
+  }
+  void expect_clean_fsck() { EXPECT_THAT(run_fsck(), testing::IsEmpty()); }
+
+  TestNode& writer_ = nodes_[0];
+  TestNode& other_writer_ = nodes_[1];
+  TestNode& observer_ = nodes_[2];
+  const InodeId inode_ = writer_.create_file("file");
+  const uint64_t capacity_ = get_free_bytes();
+};
+
+TEST_F(PreallocationTest, RefusesMoreThanTheFreeSpaceAndChangesNothing) {
+  const Range range{0, capacity_ * 7 / 10};
+  ASSERT_OK(allocate(writer_, inode_, range));
+  const uint64_t free_bytes = get_free_bytes();
+  EXPECT_LT(free_bytes, capacity_ * 30 / 100);
+  EXPECT_GT(free_bytes, capacity_ * 27 / 100);
+  EXPECT_EQ(get_allocated_bytes(), range.end);
+  EXPECT_ERROR(ENOSPC, allocate(other_writer_, other_writer_.create_file("second"), range));
+  EXPECT_ERROR(ENOSPC, allocate(writer_, inode_, {0, 2 * range.end}));
+  EXPECT_OK(allocate(other_writer_, inode_, range));
+  EXPECT_EQ(get_free_bytes(), free_bytes);
+  EXPECT_EQ(observer_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); })->size, range.end);
+  expect_clean_fsck();
+}
+
+TEST_F(PreallocationTest, ConcurrentCallsForOneRangeAllSucceed) {
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  for (TestNode& node : nodes_) node.get_handle(inode_);
+  for (TestNode& node : nodes_) {
+    results.push_back(node.start([&, file = node.get_handle(inode_)](FileSystem& fs) {
+      return fs.allocate(file, {0, capacity_ * 7 / 10}, false, false);
+    }));
+  }
+  for (const auto& result : results) {
+    wait_until([&] { return result->has_value(); });
+    EXPECT_OK(result->value());
+  }
+  EXPECT_GT(get_free_bytes(), capacity_ * 27 / 100);
+  expect_clean_fsck();
+}
+
+class PreallocatedWriteTest : public PreallocationTest, public testing::WithParamInterface<uint64_t> {};
+
+// The padding of the larger sizes would exceed the margin of the preallocation.
+TEST_P(PreallocatedWriteTest, FirstWritesSucceedOnAFullFileSystem) {
+  const uint64_t write_size = GetParam();
+  const uint64_t size = 24 * kMiB / write_size * write_size;
+  ASSERT_OK(allocate(writer_, inode_, {0, size}));
+  EXPECT_GT(fill_file_system(observer_, "other"), (capacity_ - size) * 97 / 100);
+  const InodeId other_inode = writer_.create_file("not-preallocated");
+  for (uint64_t index = 0; index * write_size < size; ++index) {
+    ASSERT_OK(try_write(nodes_[index % 2], inode_, index * write_size, write_size)) << index;
+    // The regions that the node has for preallocated writes are for no others.
+    if (index == 4) {
+      EXPECT_ERROR(ENOSPC, try_write(writer_, other_inode, 0, kMiB));
+    }
+  }
+  EXPECT_TRUE(observer_.read_file(inode_) == std::string(size, 'x'));
+  EXPECT_EQ(get_allocated_bytes(), size);
+  EXPECT_EQ(simulator_.get_counter_total("probe_flush_without_space"), 0);
+  expect_clean_fsck();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, PreallocatedWriteTest, testing::Values(12'000, 17'000, 56'000, kMiB + 1));
+
+TEST_F(PreallocationTest, AppendsUseAPreallocationBeyondTheSize) {
+  constexpr uint64_t kAppendSize = 100'000;
+  ASSERT_OK(allocate(writer_, inode_, {0, 50 * kAppendSize}, true));
+  fill_file_system(observer_, "other");
+  const FileHandle file = other_writer_.get_handle(inode_);
+  for (uint64_t index = 0; index < 50; ++index) {
+    const Buffer data = Buffer::copy_from(std::string(kAppendSize, 'a'));
+    EXPECT_EQ(other_writer_.run([=](FileSystem& fs) { return fs.append(file, data); }).value(),
+              index * kAppendSize);
+  }
+  EXPECT_TRUE(observer_.read_file(inode_) == std::string(50 * kAppendSize, 'a'));
+  expect_clean_fsck();
+}
+
+TEST_F(PreallocationTest, CoversOnlyTheHolesAndKeepsTheContents) {
+  std::string expected(8 * kMiB, '\0');
+  for (uint64_t offset = 0; offset < 4 * kMiB; offset += 40'000) {
+    other_writer_.write(inode_, offset, std::string(20'000, 'd'));
+    expected.replace(offset, 20'000, 20'000, 'd');
+  }
+  ASSERT_OK(allocate(writer_, inode_, {0, expected.size()}));
+  EXPECT_EQ(get_allocated_bytes(), expected.size());
+  EXPECT_TRUE(observer_.read_file(inode_) == expected);
+  expect_clean_fsck();
+}
+
+TEST_F(PreallocationTest, EndsWithAHolePunchATruncationAndADeletion) {
+  ASSERT_OK(allocate(writer_, inode_, {0, 40 * kMiB}));
+  const FileHandle file = writer_.get_handle(inode_);
+  ASSERT_OK(
+      writer_.run([=](FileSystem& fs) { return fs.allocate(file, {10 * kMiB, 20 * kMiB}, true, true); }));
+  EXPECT_EQ(get_allocated_bytes(), 30 * kMiB);
+  ASSERT_OK(
+      other_writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 25 * kMiB}); }));
+  EXPECT_EQ(get_allocated_bytes(), 15 * kMiB);
+  EXPECT_GT(get_free_bytes(), capacity_ - 16 * kMiB);
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.close(file); }));
+  ASSERT_OK(writer_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
+  EXPECT_EQ(get_free_bytes(), capacity_);
+  expect_clean_fsck();
+}
+
+TEST_F(PreallocationTest, SurvivesTheLossOfTheNodeAndOfTheLeader) {
+  ASSERT_OK(allocate(writer_, inode_, {0, 40 * kMiB}));
+  writer_.get_process().crash();
+  get_leader().crash();
+  fill_file_system(observer_, "other");
+  for (uint64_t offset = 0; offset < 40 * kMiB; offset += kMiB)
+    ASSERT_OK(try_write(other_writer_, inode_, offset, kMiB));
+  expect_clean_fsck();
+}
+
+class PreallocationCrashTest : public PreallocationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(PreallocationCrashTest, LeaksNothing) {
+  writer_.start([file = writer_.get_handle(inode_)](FileSystem& fs) {
+    return fs.allocate(file, {0, 40 * kMiB}, false, true);
+  });
+  simulator_.run_for(GetParam() * 500us);
+  writer_.get_process().crash();
+  simulator_.run_for(20s);
+  const uint64_t allocated_bytes = get_allocated_bytes();
+  EXPECT_EQ(get_free_bytes(), capacity_ - allocated_bytes - allocated_bytes / 32);
+  expect_clean_fsck();
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, PreallocationCrashTest, testing::Range(0, 12));
+
+}  // namespace
+}  // namespace gyrefs::fs
