@@ -25,21 +25,24 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       context_{environment, membership, blocks_, extents_, tokens_, request_leases_, metadata_admission_},
       inodes_(context_),
       write_log_(context_),
-      flusher_(context_, server, inodes_, write_log_),
+      packer_(context_),
+      flusher_(context_, server, inodes_, write_log_, packer_),
       notifier_(context_, server, inodes_, flusher_),
       publisher_(context_, flusher_, notifier_),
       append_router_(context_, server),
-      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_),
+      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_, packer_),
       reader_(context_, write_log_, flusher_),
       metadata_(context_, inodes_, flusher_, publisher_),
+      refresher_(context_, inodes_, metadata_),
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
       owner_notifier_(context_, server, inodes_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
+      compactor_(context_, owner_, write_log_, packer_),
       attributes_(context_, inodes_, owner_, flusher_, metadata_),
-      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, writer_, metadata_, notifier_),
+      metanode_(context_, server, inodes_, owner_, cleaner_, flusher_, compactor_, metadata_, notifier_),
       inspector_(context_, server, inodes_),
       tasks_(environment.tasks) {
   tasks_.spawn(watch_for_isolation());
@@ -117,6 +120,7 @@ Task<> NodeInstance::stamp_logs() {
 
 Task<> NodeInstance::release_resources() {
   co_await reclaim_space();
+  co_await compactor_.drain_backlog();
   co_await inodes_.evict_all();
   co_await extents_.release_regions();
 }
@@ -206,6 +210,7 @@ Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, ui
                                                              open_file.read_ahead));
   if (const uint64_t length = get_total_size(data); length > 0 && GYREFS_GUARD(read_publication))
     CO_RETURN_IF_ERROR(co_await publisher_.publish_size(open_file.inode, offset + length));
+  CO_RETURN_IF_ERROR(co_await refresher_.refresh_size(open_file.inode));
   co_return data;
 }
 
@@ -255,11 +260,15 @@ Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, Seek
 }
 
 Task<Status> NodeInstance::set_lock(FileHandle file, token::FileLock lock, Event* cancellation) {
-  CO_RETURN_IF_ERROR(files_.find(file));
+  CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   lock.inode = file.inode;
   if (lock.mode == token::TokenMode::kNone && !locks_.has_locks(lock.inode, lock.family, lock.owner))
     co_return Status();
-  co_return co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline());
+  CO_RETURN_IF_ERROR(co_await locks_.set_lock(lock, cancellation, co_await GetCallDeadline()));
+  // The lock is held by now, so the call must succeed.
+  if (lock.mode != token::TokenMode::kNone)
+    (co_await refresher_.refresh_size_after_grant(open_file.inode)).IgnoreError();
+  co_return Status();
 }
 
 Task<Result<std::optional<token::FileLock>>> NodeInstance::find_conflicting_lock(FileHandle file,

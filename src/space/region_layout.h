@@ -19,6 +19,8 @@ constexpr uint64_t kSectorPayloadSize = kSectorSize - kSectorTrailerSize;
 constexpr size_t kMaxShardCount = 64;
 constexpr uint64_t kMaxRowCount = uint64_t{1} << 24;
 constexpr uint64_t kMaxPreallocationRowCount = uint64_t{1} << 51;
+// The leader keeps this fraction more than the preallocated bytes free. Padding may take half of that.
+constexpr uint64_t kPreallocationMarginDivisor = 32;
 
 // A set of shard indexes of one region.
 using ShardSet = std::bitset<kMaxShardCount>;

@@ -17,7 +17,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   const Range range{offset, offset + data.size()};
   const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, data.size()));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
   if (data.size() > context_.config.logged_payload_limit &&
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
@@ -44,7 +45,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, data.size()));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
                       co_await store_payload(inode, std::nullopt, std::move(data), reservation));
   Mutex::Permit lock = co_await inode->request_mutex.acquire();
@@ -119,7 +121,7 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0, 0));
   CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte));
   log_.attach_reservation(std::move(reservation));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
@@ -127,30 +129,10 @@ Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   co_return co_await publisher_.publish_size(inode, size);
 }
 
-Task<Status> FileWriter::move_inline_data(InodeReference inode, Range range) {
-  CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(
-                                                  block::MetadataUse::kDeallocation, inode->id,
-                                                  range.get_length() / kInlineDataLimit * kMaxMappingSize));
-  co_await log_.wait_for_space();
-  const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
-                                                               token::TokenMode::kWrite, range);
-  co_await flusher_.flush(inode);
-  CO_ASSIGN_OR_RETURN(const auto mappings, co_await fetch_committed_mappings(context_, *inode, range));
-  for (const Mapping& run : join_inline_runs(mappings)) {
-    if (run.data.size() <= kInlineDataLimit) continue;
-    CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(run.data, false));
-    co_await log_write(inode, run.range, map_extents(run.range.begin, extents), 0, 0);
-    context_.count_event("inline_compaction_count");
-  }
-  co_await flusher_.flush(inode);
-  co_return Status();
-}
-
 Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size,
-                                                                      uint64_t tail_size) {
+                                                                      uint64_t inline_size) {
   // A payload is split where it reaches the end of a region.
-  const uint64_t byte_count =
-      size <= context_.config.logged_payload_limit ? size : (2 + size / kMiB) * kMaxMappingSize + tail_size;
+  const uint64_t byte_count = inline_size + (inline_size < size ? (2 + size / kMiB) * kMaxMappingSize : 0);
   return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode, byte_count);
 }
 
@@ -167,6 +149,14 @@ Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, 
   }
 }
 
+uint64_t FileWriter::get_inline_size(uint64_t size) const {
+  const uint64_t limit = context_.config.logged_payload_limit;
+  if (size <= limit) return size;
+  // A last row that would be mostly padding is packed later, with other small runs.
+  const uint64_t remainder = size - packer_.get_packable_size(size);
+  return remainder <= limit ? remainder : 0;
+}
+
 Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReference& inode,
                                                              std::optional<uint64_t> offset, Buffer data,
                                                              block::MetadataReservation& reservation) {
@@ -174,21 +164,25 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReferenc
   const auto check = [&] {
     return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt);
   };
-  const space::PreallocationUse preallocation{.check = std::ref(check), .allows_short_write = true};
-  if (data.size() <= context_.config.logged_payload_limit) {
-    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size(), preallocation));
+  const uint64_t inline_size = get_inline_size(data.size());
+  if (inline_size == data.size()) {
+    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size(), std::ref(check)));
     co_return std::vector{Mapping::make_inline(range.begin, std::move(data))};
   }
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(data, true, preallocation));
+  CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await context_.extents.write(data.get_slice(0, data.size() - inline_size), true, std::ref(check)));
   std::vector<Mapping> mappings = map_extents(range.begin, extents);
-  // A short write leaves a tail, which is logged, and packed with others by the flush.
   const Range tail{mappings.empty() ? range.begin : mappings.back().range.end, range.end};
-  if (tail.is_empty()) co_return mappings;
-  auto larger_reservation = co_await reserve_metadata(inode->id, data.size(), tail.get_length());
-  if (!larger_reservation.ok()) discard_payload(mappings);
-  CO_ASSIGN_OR_RETURN(reservation, std::move(larger_reservation));
-  mappings.push_back(
-      Mapping::make_inline(tail.begin, Buffer::copy_from(data.get_view().substr(tail.begin - range.begin))));
+  if (tail.get_length() > inline_size) {
+    auto larger_reservation = co_await reserve_metadata(inode->id, data.size(), tail.get_length());
+    if (!larger_reservation.ok()) discard_payload(mappings);
+    CO_ASSIGN_OR_RETURN(reservation, std::move(larger_reservation));
+  }
+  // The copy keeps the cached mapping from holding the whole payload.
+  if (!tail.is_empty())
+    mappings.push_back(Mapping::make_inline(
+        tail.begin, Buffer::copy_from(data.get_view().substr(tail.begin - range.begin))));
   co_return mappings;
 }
 

@@ -99,7 +99,10 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations) {
   if (inode.record.preallocated_bytes() > 0 || !preallocations.empty()) {
-    for (const Mapping& mapping : mappings) preallocations.push_back({.range = mapping.range});
+    // Inline data keeps its preallocation until it moves to an extent.
+    for (const Mapping& mapping : mappings) {
+      if (mapping.kind != Mapping::Kind::kInline) preallocations.push_back({.range = mapping.range});
+    }
     CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations));
   }
   std::erase_if(mappings, [](const Mapping& mapping) { return mapping.range.is_empty(); });

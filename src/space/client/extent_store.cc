@@ -86,12 +86,12 @@ ExtentStore::ExtentStore(const Environment& environment, cluster::Membership& me
 ExtentStore::~ExtentStore() = default;
 
 Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space,
-                                                     PreallocationUse preallocation) {
-  return components_->writer.write(std::move(data), {wait_for_space, std::move(preallocation)});
+                                                     PreallocationCheck check) {
+  return components_->writer.write(std::move(data), {wait_for_space, std::move(check)});
 }
 
-Task<Status> ExtentStore::ensure_space(uint64_t size, PreallocationUse preallocation) {
-  SpaceDemand demand{.preallocation = std::move(preallocation)};
+Task<Status> ExtentStore::ensure_space(uint64_t size, PreallocationCheck check) {
+  SpaceDemand demand{.check_preallocation = std::move(check)};
   co_return co_await components_->reserver.ensure_space(size, size, demand);
 }
 

@@ -50,12 +50,14 @@ Task<Result<std::vector<Extent>>> ExtentWriter::write(Buffer data, SpaceDemand d
     std::vector<Task<bool>> writes;
     while (const std::optional<Range> range = unwritten.find_next_range(0)) {
       CO_RETURN_IF_ERROR(co_await reserver_.ensure_space(1, unwritten.get_total_length(), demand));
-      if (demand.space_class == SpaceClass::kPreallocated && demand.preallocation.allows_short_write &&
-          range->end == end) {
-        const uint64_t partial_row_size = range->get_length() % pool_.get_next_row_size(demand.space_class);
-        end -= partial_row_size;
-        unwritten.erase({end, kInfinity});
-        if (partial_row_size > 0) continue;
+      if (demand.space_class == SpaceClass::kPreallocated && range->end == end) {
+        const uint64_t row_size = pool_.get_next_row_size(demand.space_class);
+        const uint64_t last_row_size = range->get_length() % row_size;
+        if (last_row_size > 0 && row_size - last_row_size > data.size() / (2 * kPreallocationMarginDivisor)) {
+          end -= last_row_size;
+          unwritten.erase({end, kInfinity});
+          continue;
+        }
       }
       const Allocation& piece =
           pieces.emplace(range->begin, pool_.allocate(range->get_length(), demand.space_class)).first->second;

@@ -37,7 +37,7 @@ Task<Status> RegionReserver::ensure_space(uint64_t minimum_bytes, uint64_t expec
   pool_.record_use();
   const auto get_unused_bytes = [&] { return pool_.get_unused_bytes(demand.space_class); };
   while (get_unused_bytes() < minimum_bytes) {
-    if (demand.preallocation.check && pool_.get_unused_bytes(SpaceClass::kPreallocated) >= minimum_bytes) {
+    if (demand.check_preallocation && pool_.get_unused_bytes(SpaceClass::kPreallocated) >= minimum_bytes) {
       co_await try_preallocated_space(demand);
       continue;
     }
@@ -105,7 +105,7 @@ auto RegionReserver::start_reservation(SpaceClass space_class) -> std::shared_pt
 }
 
 Task<bool> RegionReserver::try_preallocated_space(SpaceDemand& demand) {
-  const auto check = std::exchange(demand.preallocation.check, nullptr);
+  const auto check = std::exchange(demand.check_preallocation, nullptr);
   if (!check || !co_await check()) co_return false;
   demand.space_class = SpaceClass::kPreallocated;
   co_return true;

@@ -13,18 +13,13 @@ enum class SpaceClass : uint8_t {
   kPreallocated,
 };
 
-// How a write can use preallocated space.
-struct PreallocationUse {
-  // Called at most once, when no other space is left. Returns true if the write is to a preallocated range.
-  std::function<Task<bool>()> check{};
-  // Such a write then omits its last partial row, whose padding the preallocation does not cover.
-  bool allows_short_write = false;
-};
+// Called at most once, when no other space is left. Returns true if the write is to a preallocated range.
+using PreallocationCheck = std::function<Task<bool>()>;
 
 // The state of one write's search for space.
 struct SpaceDemand {
   bool waits_for_space = true;
-  PreallocationUse preallocation{};
+  PreallocationCheck check_preallocation{};
   SpaceClass space_class = SpaceClass::kOrdinary;
 };
 

@@ -89,9 +89,10 @@ TEST_P(PreallocatedWriteTest, FirstWritesSucceedOnAFullFileSystem) {
       EXPECT_ERROR(ENOSPC, try_write(writer_, other_inode, 0, kMiB));
     }
   }
-  EXPECT_TRUE(observer_.read_file(inode_) == std::string(size, 'x'));
-  EXPECT_EQ(get_allocated_bytes(), size);
-  EXPECT_EQ(simulator_.get_counter_total("probe_flush_without_space"), 0);
+  EXPECT_TRUE(observer_.try_to_read(inode_, {0, 2 * size}).value() == std::string(size, 'x'));
+  simulator_.run_for(5s);
+  // Bytes that are still inline count twice.
+  EXPECT_LT(get_allocated_bytes(), size + 32 * kKiB);
   expect_clean_fsck();
 }
 
