@@ -14,7 +14,7 @@ RECORD_SIZE = 100_000
 
 @pytest.fixture
 def cluster(make_cluster):
-    return make_cluster(nodes=3, disk_size="32MiB")
+    return make_cluster(nodes=3, disk_size="64MiB")
 
 
 def preallocate(path, size):
