@@ -35,6 +35,8 @@ deleted 60,000 extents with 4 to 6 ms in each direction. It does not count CPU t
 
 ## Not measured
 
+[A later benchmark](paged-region-table.md#deletion) includes the region table.
+
 The regions of these extents did not exist, so the leader's work on the region table is missing from all figures. The run on
 separate machines was not repeated. Concurrent free requests were not tried. A truncation still goes through pending frees,
 because the file stays in use.

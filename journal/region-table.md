@@ -1,5 +1,8 @@
 # One region table with live byte ranges
 
+The live ranges remain. [Paging](paged-region-table.md) has since replaced the table in memory, and block servers that allocate their own
+sectors have replaced the quarantines.
+
 ## Problem
 
 Nodes allocate without messages, any node may free any extent, and an owner may die at any point. Frees, releases
