@@ -66,8 +66,8 @@ Task<Result<proto::SectorsReply>> DataService::write_rows(const proto::WriteRows
     }
   }
   const uint64_t allocation_position = shards_.get_allocation_position(shard);
-  const ShardTable::WritePin pin(shards_, shards_.get_runs(shard, rows));
-  CO_RETURN_IF_ERROR(co_await write_runs(pin.get_runs(), std::move(context.payload), context.caller,
+  const ShardTable::WriteHold hold(shards_, shards_.get_runs(shard, rows));
+  CO_RETURN_IF_ERROR(co_await write_runs(hold.get_runs(), std::move(context.payload), context.caller,
                                          request.is_background()));
   if (GYREFS_GUARD(allocation_durability)) co_await store_.flush_until(allocation_position);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
@@ -105,7 +105,9 @@ Task<Status> DataService::write_runs(const std::vector<ShardRun>& runs, Buffer d
   const std::vector<Status> statuses = co_await collect_all(environment_.runtime, std::move(writes));
   permit.reset();
   for (const ShardRun& run : runs) cache_.invalidate(0, get_byte_range(run));
-  for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+  for (const Status& status : statuses) {
+    if (!status.ok()) co_return status;
+  }
   if (is_logged) co_return Status();
   co_return co_await syncs_.submit();
 }
