@@ -40,7 +40,7 @@ Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& requ
     }
     const Status status = co_await check(attributes);
     if (has_error(status, ClusterError::kConflict)) continue;
-    CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) co_return status;
     if (directory != 0 && !is_watched_since(directory, start_sequence)) continue;
     std::move(release_directory).Cancel();
     co_return attributes;

@@ -123,7 +123,7 @@ Task<Status> LookupRequests::retain_file(const Request& request, InodeId inode) 
   const Result<fs::FileHandle> file =
       co_await context_.call(request, &fs::FileSystem::open, inode, fs::OpenMode::kUnreadable);
   if (has_error(file, ESTALE)) co_return make_error(ClusterError::kConflict, "the file has been replaced");
-  CO_RETURN_IF_ERROR(file);
+  if (!file.ok()) co_return file.status();
   context_.threads.get_state(request).retry.count_retained_file();
   opens_.retain_file(*file);
   co_return Status();
