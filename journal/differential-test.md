@@ -69,3 +69,8 @@ The allowances now apply only if the truncation concerns the file of the copy, a
 copy was short *after* a truncation from 20 to 15 bytes. A local append of 2 bytes had taken the offset 20 from the cached size, and
 `fuse_write_update_attr` raised the size to 22 as it returned. The daemon can correct that only afterwards. Meanwhile a copy took 22 as its limit, and other
 appends made the file longer. The bytes were right and the count was not 0, so the allowance covers a copy that races a change after such an append.
+
+Another round gave a real fault: `splice` returned 18 zeros for bytes that another node was writing. Its thread had been woken with the short last page, and had
+not run yet when the page was invalidated and the size raised. A test with a reader that shares a processor with a busy loop reproduced it with plain appends, in 2 of 3
+runs. An invalidation now waits until each thread with a short page READ has run. In that test an append then takes 8 ms, and 50 ms when compilers share the
+processor too. A thread that finds the page cached sends no request, so it stays exposed if it is preempted between two adjacent statements.

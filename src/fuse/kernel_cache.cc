@@ -61,6 +61,15 @@ KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, Threa
       agents_(environment, mount),
       tasks_(environment.tasks) {}
 
+// A thread that has a page reads the size next. If that rises first, the thread takes the zeros after the old
+// end of the file for data, although the page has left the cache.
+Task<> KernelCache::invalidate_pages(InodeId inode, Range range) {
+  const bool may_have_pages = pages_.may_have_pages(inode, range) || pages_.has_pending_reads(inode);
+  co_await pages_.invalidate_pages(inode, range);
+  if (!may_have_pages) co_return;
+  for (const NodeReference& node : nodes_.get_nodes(inode)) co_await wait_for_unapplied_replies(*node, false);
+}
+
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) node->size.record_size(generation, size);
 }
@@ -94,7 +103,7 @@ Task<> KernelCache::raise_size(NodeReference node) {
   const Range growth{node->size.get_lower_bound(), node->size.get_size()};
   node->size.record_extension(generation, growth.end);
   // The zeros after the old end of the last page would show the new size without a request.
-  if (pages_.may_have_pages(inode, growth)) co_await pages_.invalidate_pages(inode, growth);
+  if (pages_.may_have_pages(inode, growth)) co_await invalidate_pages(inode, growth);
   const std::shared_ptr<Event> raised =
       pages_.start_notification(inode, {.node_id = node->id, .minimum_size = growth.end});
   tasks_.spawn(repeat_correction(node, generation, growth.end, raised));
@@ -241,11 +250,15 @@ fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, Ke
   return node.get_attributes();
 }
 
-Task<Result<BufferList>> KernelCache::read_pages(NodeReference node, Range range,
+Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range range,
                                                  PageCacheTracker::ReadFunction read) {
-  return pages_.read_pages(
+  const NodeReference& node = request.node;
+  Result<BufferList> data = co_await pages_.read_pages(
       node->attributes.inode, node->id, range,
       std::bind_front(&KernelCache::read_checked_pages, this, node, range, std::move(read)));
+  if (data.ok() && get_total_size(*data) < range.get_length())
+    threads_.get_state(request).add_unapplied_reply(request, *node, true);
+  co_return data;
 }
 
 Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,

@@ -15,9 +15,7 @@ class KernelCache : public fs::KernelCacheListener {
   KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
               DirectoryTracker& directories, CallerInspector& callers, const MountIdentity& mount);
 
-  Task<> invalidate_pages(InodeId inode, Range range) override {
-    return pages_.invalidate_pages(inode, range);
-  }
+  Task<> invalidate_pages(InodeId inode, Range range) override;
   void end_incarnation() override { directories_.renew_watches(); }
   std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
     return directories_.start_update(inode, std::move(names));
@@ -49,7 +47,8 @@ class KernelCache : public fs::KernelCacheListener {
 
   // Serves a READ that fills the pages of `range`. If the file ends in it, the kernel's size is corrected
   // first, because the kernel would take the missing bytes for zeros. Fails with EIO if that is not possible.
-  Task<Result<BufferList>> read_pages(NodeReference node, Range range, PageCacheTracker::ReadFunction read);
+  Task<Result<BufferList>> read_pages(const Request& request, Range range,
+                                      PageCacheTracker::ReadFunction read);
 
  private:
   struct PendingStat {

@@ -11,7 +11,7 @@ Task<Reply> PageReadRequests::read_pages(const Request& request) {
   const auto read = [&] { return reopener_.run_request(request, [&] { return read_data(request); }); };
   while (!is_shutting_down_) {
     CO_ASSIGN_OR_RETURN(BufferList data, co_await context_.cache.read_pages(
-                                             request.node, {input.offset, input.offset + input.size}, read));
+                                             request, {input.offset, input.offset + input.size}, read));
     request.slot->set_replying(true);
     const bool has_lease = context_.runtime.get_time() < shared_state_.get_lease_end();
     // A supervisor can set a marker just after a renewal.
