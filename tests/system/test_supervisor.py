@@ -172,7 +172,7 @@ def test_mapped_page_stays_if_both_processes_are_stopped(cluster, start_readers)
     finally:
         os.kill(supervisor, signal.SIGCONT)
         cluster.resume("node-0")
-    wait_until(lambda: reader.run("mapping", OFFSETS[1]) in CORRECT_RESULTS)
+    wait_until(lambda: reader.run("mapping", OFFSETS[1]) == "new")
 
 
 def test_killed_daemon_leaves_no_pages_and_no_waiting_call(cluster, start_readers):
