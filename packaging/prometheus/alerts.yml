@@ -115,6 +115,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} reports that metadata may be lost. Run gyrefs status."
+      - alert: GyreFSNeedsRepair
+        expr: gyrefs_needs_repair == 1 or gyrefs_metadata_needs_salvage == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster }} has damaged metadata. Unmount the nodes, and run gyrefs fsck --repair."
       - alert: GyreFSMetadataNearlyFull
         expr: gyrefs_metadata_nearly_full == 1
         for: 5m
