@@ -34,10 +34,11 @@ Task<> record_lost_log(const fs::NodeContext& context, Incarnation member, Epoch
   context.count_event("lost_log_count");
   context.logger.error("a log of {} is damaged; run gyrefs fsck --repair", view.describe_member(member));
   cluster::DamageReport damage{.damaged_logs = {member}};
-  const bool is_node = view.members.at(member).role == cluster::MemberRole::kNode;
-  // A manager writes no file, and is a metanode only briefly after a recovery.
-  const bool is_complete = co_await collect_writable_inodes(context, member, damage.suspect_inodes);
-  damage.are_all_inodes_suspect = !is_complete && is_node;
+  // A manager acknowledges no change that is only in its log. A restored member has no join id, and may be a
+  // node.
+  const cluster::Member& owner = view.members.at(member);
+  if (owner.role == cluster::MemberRole::kNode || owner.join_id == 0)
+    damage.are_all_inodes_suspect = !co_await collect_writable_inodes(context, member, damage.suspect_inodes);
   const bool has_suspects = damage.are_all_inodes_suspect || !damage.suspect_inodes.empty();
   if (has_suspects && GYREFS_GUARD(suspect_inodes)) damage.suspect_epoch = fence_epoch;
   co_await cluster::update_damage_report(context.runtime, context.membership, std::move(damage));

@@ -16,6 +16,7 @@ Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
       replay_step_bytes_(context_.blocks.get_step_size()),
       tasks_(context_.tasks) {
   tasks_.spawn(dispatch_members());
+  tasks_.spawn(evict_inodes_periodically());
   tasks_.spawn(run_reservation_releases(context_));
 }
 
@@ -54,6 +55,14 @@ Task<> Recovery::replay_writes(Members members) {
                     "dirty writes");
   // A manager is a metanode only for as long as a replay needs one.
   co_await node_.get_inodes().evict_all();
+}
+
+// The cleanups that the leader has adopted make it a metanode again.
+Task<> Recovery::evict_inodes_periodically() {
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.config.lease_duration / 10);
+    co_await node_.get_inodes().evict_all();
+  }
 }
 
 Task<> Recovery::retire_logs(Members members) {
@@ -113,6 +122,8 @@ Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarn
       context_.logger.info("replayed the {} of {} in {} ms", description, view.describe_member(member),
                            (context_.runtime.get_time() - start_time) / 1ms);
     }
+    // The log of a manager is never the only copy of a write (record_lost_log).
+    if (state == cluster::MemberState::kRecovered) co_await node_.get_objects().checkpoint_all();
     if (!finished.empty()) co_await manager_.advance_members(self_, finished, state);
     if (failed.empty()) co_return;
     members = std::move(failed);

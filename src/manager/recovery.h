@@ -20,6 +20,7 @@ class Recovery {
   Task<> dispatch_members();
   Task<> replay_metadata(Members members);
   Task<> replay_writes(Members members);
+  Task<> evict_inodes_periodically();
   Task<> retire_logs(Members members);
   Task<Status> replay_member_metadata(Incarnation member, Epoch epoch);
   Task<Status> replay_member_writes(Incarnation member, Epoch epoch);

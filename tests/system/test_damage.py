@@ -112,8 +112,8 @@ def cluster(make_cluster):
 def test_write_to_a_file_with_lost_pages_blocks_nothing(cluster):
     first, second = cluster.get_paths("damaged")
     with open_descriptor(first) as descriptor:
-        for index in range(100):
-            os.pwrite(descriptor, b"x" * 1000, index * 2000)
+        for index in range(1000):
+            os.pwrite(descriptor, b"x" * 50, index * 100)
     damaged_inode = first.stat().st_ino
     stop_without_logs(cluster)
     corrupt_blocks(cluster, lambda inode, index: inode == damaged_inode and index > 0)
@@ -130,8 +130,8 @@ def test_write_to_a_file_with_lost_pages_blocks_nothing(cluster):
     assert get_report(cluster)["health"] == "critical"
 
     result = cluster.fsck()
-    assert result.returncode == 1 and "/damaged: lost bytes [1, 199000)" in result.stdout
-    assert "/damaged: lost bytes [1, 199000)" in run_repair(cluster)
+    assert result.returncode == 1 and "/damaged: lost bytes [1, 99950)" in result.stdout
+    assert "/damaged: lost bytes [1, 99950)" in run_repair(cluster)
     cluster.up()
     wait_until(lambda: get_report(cluster)["health"] == "healthy")
     assert_fails_with_eio(first.read_bytes)

@@ -176,7 +176,12 @@ Task<Result<BufferList>> FileReader::read_mappings(std::vector<Mapping> mappings
   std::vector<Task<Result<BufferList>>> reads;
   for (const space::Extent& extent : join_extents(mappings)) reads.push_back(context_.extents.read(extent));
   std::deque<Buffer> extent_data;
-  for (const Result<BufferList>& result : co_await collect_all(context_.runtime, std::move(reads))) {
+  const std::vector<Result<BufferList>> results = co_await collect_all(context_.runtime, std::move(reads));
+  // Another attempt would not help a lost extent, whatever has happened to the other ones.
+  for (const Result<BufferList>& result : results) {
+    if (has_error(result, EIO)) co_return result.status();
+  }
+  for (const Result<BufferList>& result : results) {
     if (!result.ok()) co_return result.status();
     extent_data.insert(extent_data.end(), result->begin(), result->end());
   }

@@ -107,6 +107,9 @@ class InodeOwner {
   // Gives a damaged placeholder to an entry of `type` in `directory`, if its inode is lost or has lost its
   // type.
   Task<Status> restore_inode(InodeId id, uint32_t type, InodeId directory);
+  // A manager stores each change in its object before it acknowledges it, so the loss of its log makes no
+  // file suspect. It is a metanode only briefly, during and after a recovery.
+  Task<> checkpoint_if_manager();
   // Awaits make_task(), and repeats it if it has failed on an unreadable page. The next lock drops that page.
   template <typename MakeTask>
   std::invoke_result_t<MakeTask> retry_after_salvage(MakeTask make_task) {

@@ -40,6 +40,12 @@ Status InodeOwner::check_contents(const LockedInode& inode) const {
   return make_error(EIO, fmt::format("a lost log may have changed inode {}", inode.get_id()));
 }
 
+Task<> InodeOwner::checkpoint_if_manager() {
+  const cluster::Member* self =
+      context_.membership.get_view().find_active_member(context_.membership.get_incarnation());
+  if (self != nullptr && self->role == cluster::MemberRole::kManager) co_await objects_.checkpoint_all();
+}
+
 Task<Status> InodeOwner::salvage_inode(InodeId id) {
   if (!context_.tokens.try_pin({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite))
     CO_RETURN_IF_ERROR(co_await take_over({id}));

@@ -57,6 +57,8 @@ Task<Result<Reply>> MetanodeService::serve(const Request& request, rpc::CallCont
   ++request_count_;
   Result<Reply> reply =
       co_await owner_.retry_after_salvage([&] { return (this->*handler)(request, call.caller); });
+  if (GYREFS_GUARD(manager_checkpoint) && call.caller != context_.membership.get_incarnation())
+    co_await owner_.checkpoint_if_manager();
   const TimePoint answer_time = context_.runtime.get_time();
   if (GYREFS_GUARD(metanode_lease)) co_await context_.membership.wait_for_lease();
   GYREFS_CHECK_INVARIANT(I7, answer_time < context_.membership.get_lease_end());

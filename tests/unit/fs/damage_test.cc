@@ -84,7 +84,7 @@ class DamageTest : public FileSystemFixture {
 };
 
 TEST_F(DamageTest, WriteToAnUnreadableInodeFailsAndDelaysNothingElse) {
-  const FileHandle file = writer_.get_handle(file_);
+  const FileHandle file = writer_.get_handle(file_, OpenMode::kUnreadable);
   unmount_creator();
   observer_.exchange_root_block(file_, "malformed");
   EXPECT_ERROR(EIO, writer_.run([=](FileSystem& fs) { return fs.write(file, 0, Buffer::copy_from("x")); }));
@@ -206,11 +206,29 @@ TEST_F(DamageTest, LostClusterRecordIsRestoredAndItsMembersAreRecovered) {
   EXPECT_THAT(expect_repair_succeeds(), IsEmpty());
 }
 
-// `file_` has 100 inline runs in many pages.
+TEST_F(DamageTest, LostLogOfAManagerHoldsNoAcknowledgedChange) {
+  const FileHandle file = writer_.get_handle(file_, OpenMode::kUnreadable);
+  const auto append_data = [=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("new")); };
+  creator_.write(file_, 0, std::string(100'000, 'o'));
+  creator_.write(file_, 0, std::string(100'000, 'o'));
+  crash_and_recover(creator_);
+  // The leader becomes the metanode, to free the overwritten extent.
+  simulator_.run_for(100ms);
+  const Incarnation leader = get_view().leader;
+  ASSERT_OK(writer_.run(append_data));
+  ASSERT_EQ(writer_.get_instance().get_inodes().get(file_)->metanode, leader);
+  for (SimulatedProcess* manager : cluster_.managers) manager->crash();
+  observer_.exchange_block({block::KeySpace::kMetadataLog, leader, 0}, "\xff");
+  for (SimulatedProcess* manager : cluster_.managers) manager->restart();
+  EXPECT_EQ(observer_.try_to_read(file_, {100'000, 100'003}).value(), "new");
+  EXPECT_EQ(observer_.read_file(intact_), "intact");
+}
+
+// `file_` has 200 inline runs in many pages.
 class PageDamageTest : public DamageTest {
  protected:
-  static constexpr uint64_t kRunSize = 100;
-  static constexpr uint64_t kFileSize = 199 * kRunSize;
+  static constexpr uint64_t kRunSize = 50;
+  static constexpr uint64_t kFileSize = 399 * kRunSize;
 
   PageDamageTest() {
     for (uint64_t offset = 0; offset < kFileSize; offset += 2 * kRunSize)
@@ -234,7 +252,7 @@ TEST_F(PageDamageTest, LostRangeGivesEioUntilItIsOverwritten) {
   const std::vector<fsck::DamagedFile> files = check_unmounted(false).damaged_files;
   ASSERT_THAT(files, ElementsAre(match_file("/file", Kind::kLostRanges)));
   const Range lost = files[0].ranges.at(0);
-  EXPECT_TRUE(lost.contains(Range{10'000, 10'100}) && lost.get_length() < 1500);
+  EXPECT_TRUE(lost.contains(Range{10'000, 10'050}) && lost.get_length() < 1500);
   EXPECT_EQ(expect_repair_succeeds().at(0).ranges, std::vector{lost});
 
   TestNode& node = mount_node();
