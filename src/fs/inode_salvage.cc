@@ -31,6 +31,8 @@ void SalvagePlanner::add_entry(const std::string& key, const std::string& value)
   switch (static_cast<KeyPrefix>(key.empty() ? '\0' : key.front())) {
     case KeyPrefix::kMapping:
       return add_mapping(key, value);
+    case KeyPrefix::kPreallocation:
+      return add_preallocation(key, value);
     case KeyPrefix::kCookie:
     case KeyPrefix::kName:
       return add_directory_entry(key, value);
@@ -61,6 +63,14 @@ void SalvagePlanner::add_mapping(const std::string& key, const std::string& valu
   check_gap({mapped_end_, mapping->offset()});
   mapped_end_ = mapping->offset() + mapping->length();
   mapped_bytes_ += mapping->length();
+}
+
+void SalvagePlanner::add_preallocation(const std::string& key, const std::string& value) {
+  const Result<proto::FileMapping> mapping = parse_block_map_entry(key, value);
+  if (!mapping.ok() || !mapping->has_region() || mapping->offset() < preallocated_end_)
+    return erase_entry(key, "malformed preallocation");
+  preallocated_end_ = mapping->offset() + mapping->length();
+  preallocated_bytes_ += mapping->length();
 }
 
 void SalvagePlanner::check_gap(Range gap) {
@@ -145,6 +155,11 @@ SalvagePlan SalvagePlanner::finish_plan() && {
         fmt::format("allocated_bytes is {}, but {} are mapped", record.allocated_bytes(), mapped_bytes_));
   }
   record.set_allocated_bytes(mapped_bytes_);
+  if (preallocated_bytes_ != record.preallocated_bytes() && lost_keys_.empty()) {
+    plan_.problems.push_back(fmt::format("preallocated_bytes is {}, but {} are preallocated",
+                                         record.preallocated_bytes(), preallocated_bytes_));
+  }
+  record.set_preallocated_bytes(preallocated_bytes_);
   plan_.has_lost_senders = has_lost_key(KeyPrefix::kSender);
   if (!lost_keys_.empty()) record.set_is_salvaged(true);
   // Names must be creatable in the root directory, which nobody can replace.

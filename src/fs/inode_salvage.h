@@ -37,6 +37,7 @@ class SalvagePlanner {
 
  private:
   void add_mapping(const std::string& key, const std::string& value);
+  void add_preallocation(const std::string& key, const std::string& value);
   // Marks `gap`, which has no mapping, as lost if a lost key could have mapped a part of it.
   void check_gap(Range gap);
   void add_directory_entry(const std::string& key, const std::string& value);
@@ -50,6 +51,8 @@ class SalvagePlanner {
   SalvagePlan plan_;
   uint64_t mapped_end_ = 0;
   uint64_t mapped_bytes_ = 0;
+  uint64_t preallocated_end_ = 0;
+  uint64_t preallocated_bytes_ = 0;
   // The two indexes of a directory. Each record has its name.
   std::map<std::string, proto::DirectoryRecord> entry_by_name_;
   std::map<uint64_t, proto::DirectoryRecord> entry_by_cookie_;

@@ -14,6 +14,9 @@ namespace gyrefs::fs {
 // A contiguous run of at most this size stays in the block map, where its extent would save too little.
 constexpr uint64_t kInlineDataLimit = 64;
 
+// The most ranges in a GetAllocationReply.
+constexpr size_t kMaxUnallocatedRangeCount = 32;
+
 // The contents of a file range.
 struct Mapping {
   enum class Kind : uint8_t { kHole, kExtent, kInline };
@@ -42,6 +45,7 @@ std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Exten
 void serialize_mappings(const std::vector<Mapping>& mappings, MappingMessages& messages);
 // Adds the extents that `messages` refer to.
 void collect_extents(const MappingMessages& messages, std::vector<space::Extent>& extents);
+void collect_extents(const proto::WriteRecord& record, std::vector<space::Extent>& extents);
 // Joins the adjacent inline mappings of the sorted `mappings`, and omits all others.
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings);
 

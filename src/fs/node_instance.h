@@ -5,6 +5,7 @@
 #include "fs/client/file_writer.h"
 #include "fs/client/open_files.h"
 #include "fs/client/owner_notifier.h"
+#include "fs/client/preallocator.h"
 #include "fs/client/size_refresher.h"
 #include "fs/inspector.h"
 #include "fs/metanode/attribute_editor.h"
@@ -90,6 +91,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   SizePublisher publisher_;
   AppendRouter append_router_;
   FileWriter writer_;
+  Preallocator preallocator_{context_, writer_, flusher_};
   FileReader reader_;
   MetadataReader metadata_;
   SizeRefresher refresher_;

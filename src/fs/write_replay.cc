@@ -44,7 +44,7 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
     log.status.Update(parsed.status());
     if (!parsed.ok()) continue;
     proto::WriteRecord& record = *parsed;
-    collect_extents(record.mappings(), logged_extents);
+    collect_extents(record, logged_extents);
     auto& [writes, allocations] = records_by_inode[record.inode()];
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {

@@ -34,6 +34,8 @@ struct DamagedExtents {
   RangeSet unreadable_ranges;
   // Readable, but in rows that cannot be repaired.
   RangeSet unprotected_ranges;
+  // The region table keeps no space free for them.
+  RangeSet lost_preallocations;
 };
 
 // The result of one check: the report, and for each problem what a repair has to change.

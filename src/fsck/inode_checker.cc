@@ -11,11 +11,12 @@ bool has_prefix(const storage::ObjectEntry& entry, fs::KeyPrefix prefix) {
   return entry.key.starts_with(static_cast<char>(prefix));
 }
 
-// Returns the valid block map entries that name a region.
-std::vector<proto::FileMapping> list_extent_mappings(const storage::ObjectInspection& object) {
+// Returns the valid mappings or preallocations that name a region.
+std::vector<proto::FileMapping> list_extent_mappings(const storage::ObjectInspection& object,
+                                                     fs::KeyPrefix prefix) {
   std::vector<proto::FileMapping> mappings;
   for (const storage::ObjectEntry& entry : object.entries) {
-    if (!has_prefix(entry, fs::KeyPrefix::kMapping)) continue;
+    if (!has_prefix(entry, prefix)) continue;
     Result<proto::FileMapping> mapping = fs::parse_block_map_entry(entry.key, entry.value);
     if (mapping.ok() && mapping->has_region()) mappings.push_back(*std::move(mapping));
   }
@@ -72,7 +73,10 @@ void InodeChecker::add_inode(InodeId id, const storage::ObjectInspection& object
   inode.record = std::move(plan.record);
   inode.entries = std::move(plan.directory_entries);
   for (const Range& range : plan.lost_ranges) inode.lost_ranges.insert(range);
-  for (const proto::FileMapping& mapping : list_extent_mappings(object)) add_extent(id, inode, mapping);
+  for (const fs::KeyPrefix prefix : {fs::KeyPrefix::kMapping, fs::KeyPrefix::kPreallocation}) {
+    for (const proto::FileMapping& mapping : list_extent_mappings(object, prefix))
+      add_extent(id, inode, mapping);
+  }
 }
 
 void InodeChecker::add_extent(InodeId id, CheckedInode& inode, const proto::FileMapping& mapping) {
@@ -109,7 +113,9 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
                                         const RegionBytes& unreadable_bytes,
                                         const RegionBytes& unprotected_bytes) {
   DamagedExtents damage;
-  for (const proto::FileMapping& mapping : list_extent_mappings(object)) {
+  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kPreallocation))
+    add_file_ranges(mapping, unreadable_bytes, damage.lost_preallocations);
+  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
     add_file_ranges(mapping, unreadable_bytes, damage.unreadable_ranges);
     add_file_ranges(mapping, unprotected_bytes, damage.unprotected_ranges);
   }
@@ -117,7 +123,8 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
     findings_.inodes.at(id).lost_ranges.insert(range);
     damage.unprotected_ranges.erase(range);
   }
-  if (!damage.unreadable_ranges.is_empty() || !damage.unprotected_ranges.is_empty())
+  if (!damage.unreadable_ranges.is_empty() || !damage.unprotected_ranges.is_empty() ||
+      !damage.lost_preallocations.is_empty())
     findings_.damaged_extents[id] = std::move(damage);
 }
 

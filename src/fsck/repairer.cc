@@ -6,6 +6,7 @@
 #include "fs/inode_salvage.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/directory.h"
+#include "fs/metanode/preallocation_map.h"
 #include "fsck/checker.h"
 #include "proto/cluster.pb.h"
 #include "space/space_client.h"
@@ -183,6 +184,8 @@ class Repairer {
     for (const auto& [id, damage] : findings_.damaged_extents) {
       for (const Range& range : damage.unreadable_ranges.get_ranges())
         CO_RETURN_IF_ERROR(co_await mark_range_lost(id, range));
+      for (const Range& range : damage.lost_preallocations.get_ranges())
+        CO_RETURN_IF_ERROR(co_await end_preallocation(id, range));
     }
     if (has_changes_) co_return Status();
     for (const auto& [id, damage] : findings_.damaged_extents) {
@@ -208,6 +211,15 @@ class Repairer {
       range.begin = step.end;
     }
     co_return Status();
+  }
+
+  Task<Status> end_preallocation(InodeId id, Range range) {
+    log_step("Ending the preallocation of bytes [{}, {}) of {}", range.begin, range.end,
+             findings_.get_path(id));
+    CO_ASSIGN_OR_RETURN(fs::LockedInode inode, co_await owner_.take_over_live(id));
+    fs::InodeChange change;
+    CO_RETURN_IF_ERROR(co_await fs::overwrite_preallocations(inode, change, {{.range = range}}));
+    co_return co_await owner_.apply(std::move(change));
   }
 
   // Overwrites `range` with its own contents, which frees the rows that held them.

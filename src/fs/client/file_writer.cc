@@ -17,13 +17,15 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   const Range range{offset, offset + data.size()};
   const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, data.size()));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
   if (data.size() > context_.config.logged_payload_limit &&
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
     tasks_.spawn(prefetch_token(inode, range));
   }
-  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings, co_await store_payload(offset, std::move(data)));
+  CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings,
+                      co_await store_payload(inode, offset, std::move(data), reservation));
   Result<token::TokenPin> pin = co_await pin_for_logging(inode, range);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
@@ -43,8 +45,10 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(inode->id, data.size()));
-  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
+  CO_ASSIGN_OR_RETURN(auto reservation,
+                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
+  CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
+                      co_await store_payload(inode, std::nullopt, std::move(data), reservation));
   Mutex::Permit lock = co_await inode->request_mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
@@ -117,7 +121,7 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0, 0));
   CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte));
   log_.attach_reservation(std::move(reservation));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
@@ -125,9 +129,9 @@ Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   co_return co_await publisher_.publish_size(inode, size);
 }
 
-Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size) {
+Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size,
+                                                                      uint64_t inline_size) {
   // A payload is split where it reaches the end of a region.
-  const uint64_t inline_size = get_inline_size(size);
   const uint64_t byte_count = inline_size + (inline_size < size ? (2 + size / kMiB) * kMaxMappingSize : 0);
   return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode, byte_count);
 }
@@ -153,18 +157,32 @@ uint64_t FileWriter::get_inline_size(uint64_t size) const {
   return remainder <= limit ? remainder : 0;
 }
 
-Task<Result<std::vector<Mapping>>> FileWriter::store_payload(uint64_t offset, Buffer data) {
-  const uint64_t extent_size = data.size() - get_inline_size(data.size());
-  if (extent_size == 0) {
-    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size()));
-    co_return std::vector{Mapping::make_inline(offset, std::move(data))};
+Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReference& inode,
+                                                             std::optional<uint64_t> offset, Buffer data,
+                                                             block::MetadataReservation& reservation) {
+  const Range range{offset.value_or(0), offset.value_or(0) + data.size()};
+  const auto check = [&] {
+    return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt);
+  };
+  const uint64_t inline_size = get_inline_size(data.size());
+  if (inline_size == data.size()) {
+    CO_RETURN_IF_ERROR(co_await context_.extents.ensure_space(data.size(), std::ref(check)));
+    co_return std::vector{Mapping::make_inline(range.begin, std::move(data))};
   }
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.extents.write(data.get_slice(0, extent_size)));
-  std::vector<Mapping> mappings = map_extents(offset, extents);
+  CO_ASSIGN_OR_RETURN(
+      const auto extents,
+      co_await context_.extents.write(data.get_slice(0, data.size() - inline_size), true, std::ref(check)));
+  std::vector<Mapping> mappings = map_extents(range.begin, extents);
+  const Range tail{mappings.empty() ? range.begin : mappings.back().range.end, range.end};
+  if (tail.get_length() > inline_size) {
+    auto larger_reservation = co_await reserve_metadata(inode->id, data.size(), tail.get_length());
+    if (!larger_reservation.ok()) discard_payload(mappings);
+    CO_ASSIGN_OR_RETURN(reservation, std::move(larger_reservation));
+  }
   // The copy keeps the cached mapping from holding the whole payload.
-  if (extent_size < data.size())
-    mappings.push_back(
-        Mapping::make_inline(offset + extent_size, Buffer::copy_from(data.get_view().substr(extent_size))));
+  if (!tail.is_empty())
+    mappings.push_back(Mapping::make_inline(
+        tail.begin, Buffer::copy_from(data.get_view().substr(tail.begin - range.begin))));
   co_return mappings;
 }
 
@@ -202,16 +220,20 @@ Task<Status> FileWriter::log_modification(InodeReference inode, Range range, std
 Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapping> mappings,
                              uint64_t minimum_size, WallTime time) {
   proto::WriteRecord record;
-  record.set_inode(inode->id);
-  record.set_sequence(log_.get_next_position());
   record.set_time(time);
   record.set_minimum_size(minimum_size);
   serialize_mappings(mappings, *record.mutable_mappings());
+  co_await log_record(inode, range, std::move(record));
+  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
+}
+
+Task<> FileWriter::log_record(InodeReference inode, Range range, proto::WriteRecord record) {
+  record.set_inode(inode->id);
+  record.set_sequence(log_.get_next_position());
   inode->drop_size(range);
   inode->dirty.push_back(record);
   flusher_.schedule_flush(inode);
   co_await log_.append(record);
-  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
 }
 
 Task<> FileWriter::prefetch_token(InodeReference inode, Range range) {

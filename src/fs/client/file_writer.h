@@ -25,14 +25,21 @@ class FileWriter {
   // Raises the size to at least `size`.
   Task<Status> extend(InodeReference inode, uint64_t size);
 
- private:
-  // Reserves the metadata space for a write of `size` bytes.
-  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size);
   // Returns a write pin on `range` at a time at which the log has space, and the call has not timed out.
   Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range);
+  // Makes `record` dirty and durable. The caller has a write pin on `range`, which contains its changes.
+  Task<> log_record(InodeReference inode, Range range, proto::WriteRecord record);
+
+ private:
+  // Reserves the metadata space for a write of `size` bytes, of which `inline_size` are in no extent.
+  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size,
+                                                            uint64_t inline_size);
   // Returns how many of the last bytes of a payload of `size` bytes go into the log or the append request.
   uint64_t get_inline_size(uint64_t size) const;
-  Task<Result<std::vector<Mapping>>> store_payload(uint64_t offset, Buffer data);
+  // Without `offset`, the payload is for an append, and its mappings start at 0. May replace `reservation`.
+  Task<Result<std::vector<Mapping>>> store_payload(const InodeReference& inode,
+                                                   std::optional<uint64_t> offset, Buffer data,
+                                                   block::MetadataReservation& reservation);
   // The caller holds the write pin of `range`.
   Task<Status> check_unwritten(InodeReference inode, Range range);
   void discard_payload(const std::vector<Mapping>& mappings);

@@ -86,7 +86,7 @@ Task<> Flusher::flush_batch(InodeReference inode) {
   records.reserve(count);
   for (size_t index = 0; index < count; ++index) records.push_back(writes[index].record);
 
-  co_await coalesce_payloads(records);
+  co_await coalesce_payloads(inode, records);
   co_await send_write_batch(context_, *inode, context_.membership.get_incarnation(), std::move(records));
   context_.count_event("flush_count");
 
@@ -98,12 +98,13 @@ Task<> Flusher::flush_batch(InodeReference inode) {
 
 // Replaces `records` by one record, in which logged payloads have moved to extents. The rest stays inline for
 // the metanode's Compactor, as does everything if there is no space, so that a flush never fails (I11).
-Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
+Task<> Flusher::coalesce_payloads(InodeReference inode, std::vector<proto::WriteRecord>& records) {
   proto::WriteRecord coalesced;
   MappingSet net_effect;
   for (const proto::WriteRecord& record : records) {
     coalesced.set_time(std::max(coalesced.time(), record.time()));
     coalesced.set_minimum_size(std::max(coalesced.minimum_size(), record.minimum_size()));
+    coalesced.mutable_preallocations()->MergeFrom(record.preallocations());
     for (const proto::FileMapping& mapping : record.mappings()) {
       net_effect.overwrite(Mapping::parse(mapping));
       // Superseded extents stay, for the metanode to free.
@@ -114,7 +115,10 @@ Task<> Flusher::coalesce_payloads(std::vector<proto::WriteRecord>& records) {
   MappingSet payloads;
   for (const Mapping& run : runs) payloads.overwrite(run);
   std::erase_if(runs, [](const Mapping& run) { return run.data.size() <= kInlineDataLimit; });
-  const std::vector<Mapping> packed = co_await packer_.pack_runs(std::move(runs));
+  if (runs.empty()) co_return;
+  const Range span{runs.front().range.begin, runs.back().range.end};
+  const auto check = [&] { return check_preallocation(context_, inode, span); };
+  const std::vector<Mapping> packed = co_await packer_.pack_runs(std::move(runs), std::ref(check));
   if (packed.empty()) co_return;
   for (const Mapping& mapping : packed) payloads.overwrite(mapping);
   serialize_mappings(payloads.get_mappings(), *coalesced.mutable_mappings());

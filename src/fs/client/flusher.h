@@ -33,7 +33,7 @@ class Flusher {
   Task<> run_flush_timer();
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
-  Task<> coalesce_payloads(std::vector<proto::WriteRecord>& records);
+  Task<> coalesce_payloads(InodeReference inode, std::vector<proto::WriteRecord>& records);
   Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, rpc::CallContext& call);
 
   NodeContext context_;

@@ -32,14 +32,20 @@ uint64_t RunPacker::get_packable_size(uint64_t size) const {
   return row_size - last_row_size <= size / kMaxPaddingDivisor ? size : size - last_row_size;
 }
 
-Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, bool allows_padding) {
+Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, space::PreallocationCheck check,
+                                                bool allows_padding) {
   const auto request =
       std::make_shared<Request>(Request{.runs = std::move(runs), .allows_padding = allows_padding});
-  if (!request->runs.empty()) (co_await batcher_.submit({}, request)).IgnoreError();
+  if (request->runs.empty()) co_return std::vector<Mapping>();
+  // Only the runs of preallocated ranges share an extent in preallocated space.
+  Status status = co_await batcher_.submit(space::SpaceClass::kOrdinary, request);
+  if (!status.ok() && co_await check())
+    status = co_await batcher_.submit(space::SpaceClass::kPreallocated, request);
+  if (!status.ok()) context_.count_event("probe_flush_without_space");
   co_return std::move(request->packed);
 }
 
-Task<Status> RunPacker::write_batch(std::monostate, const Batcher<Request>::Batch& batch) {
+Task<Status> RunPacker::write_batch(space::SpaceClass space_class, const Batcher<Request>::Batch& batch) {
   BufferList buffers;
   for (const auto& request : batch) {
     for (const Mapping& run : request->runs) buffers.push_back(run.data);
@@ -47,15 +53,15 @@ Task<Status> RunPacker::write_batch(std::monostate, const Batcher<Request>::Batc
   uint64_t size = get_total_size(buffers);
   if (std::ranges::none_of(batch, &Request::allows_padding)) size = get_packable_size(size);
   if (size == 0) co_return Status();
+  const auto is_preallocated = [&]() -> Task<bool> {
+    co_return space_class == space::SpaceClass::kPreallocated;
+  };
   // A revoke may wait for this write.
-  const auto extents =
-      co_await context_.extents
-          .write(concatenate_buffers(buffers).get_slice(0, size), !GYREFS_GUARD(flush_without_space))
-          .forbid_resource_waits();
-  if (!extents.ok()) {
-    context_.count_event("probe_flush_without_space");
-    co_return extents.status();
-  }
+  const auto extents = co_await context_.extents
+                           .write(concatenate_buffers(buffers).get_slice(0, size),
+                                  !GYREFS_GUARD(flush_without_space), std::ref(is_preallocated))
+                           .forbid_resource_waits();
+  CO_RETURN_IF_ERROR(extents.status());
   context_.metrics.get_counter("packed_bytes") += size;
 
   MappingSet written;

@@ -19,7 +19,8 @@ class RunPacker {
   // Writes `runs` together with those of concurrent calls, and returns the extent mappings of what it has
   // written, which the caller logs. That omits the bytes of a last partial row unless `allows_padding`, and
   // everything if the disks have no space at once (I11).
-  Task<std::vector<Mapping>> pack_runs(std::vector<Mapping> runs, bool allows_padding = false);
+  Task<std::vector<Mapping>> pack_runs(std::vector<Mapping> runs, space::PreallocationCheck check,
+                                       bool allows_padding = false);
 
  private:
   struct Request {
@@ -28,10 +29,10 @@ class RunPacker {
     std::vector<Mapping> packed;
   };
 
-  Task<Status> write_batch(std::monostate, const Batcher<Request>::Batch& batch);
+  Task<Status> write_batch(space::SpaceClass space_class, const Batcher<Request>::Batch& batch);
 
   NodeContext context_;
-  Batcher<Request> batcher_;
+  Batcher<Request, space::SpaceClass> batcher_;
 };
 
 }  // namespace gyrefs::fs

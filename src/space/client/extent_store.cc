@@ -85,12 +85,18 @@ ExtentStore::ExtentStore(const Environment& environment, cluster::Membership& me
 
 ExtentStore::~ExtentStore() = default;
 
-Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space) {
-  return components_->writer.write(std::move(data), wait_for_space);
+Task<Result<std::vector<Extent>>> ExtentStore::write(Buffer data, bool wait_for_space,
+                                                     PreallocationCheck check) {
+  return components_->writer.write(std::move(data), {wait_for_space, std::move(check)});
 }
 
-Task<Status> ExtentStore::ensure_space(uint64_t size) {
-  return components_->reserver.ensure_space(size, size, true);
+Task<Status> ExtentStore::ensure_space(uint64_t size, PreallocationCheck check) {
+  SpaceDemand demand{.check_preallocation = std::move(check)};
+  co_return co_await components_->reserver.ensure_space(size, size, demand);
+}
+
+Task<Result<Extent>> ExtentStore::preallocate(uint64_t size) {
+  return components_->reserver.preallocate(size);
 }
 
 void ExtentStore::commit(std::span<const Extent> extents) {
