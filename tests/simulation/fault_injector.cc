@@ -47,6 +47,7 @@ void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
 std::set<std::string> FaultInjector::inject_lasting_fault() {
   if (simulator_.get_config().fault_tolerance > 0 && simulator_.get_random_bool(0.3)) {
     const DiskId disk = simulator_.get_random_below(cluster_.disks.size());
+    initial_expulsion_count_ = simulator_.get_counter_total("forced_expulsion_count");
     simulator_.get_random_bool(0.7) ? stall_disk(disk, 24h) : start_crash_loop(*cluster_.block_servers[disk]);
     return {};
   }
@@ -69,6 +70,8 @@ std::set<std::string> FaultInjector::inject_lasting_fault() {
 void FaultInjector::heal() {
   log("heal");
   ++heal_count_;
+  if (initial_expulsion_count_.value_or(kInfinity) < simulator_.get_counter_total("forced_expulsion_count"))
+    throw std::runtime_error("the fault of one disk has caused an expulsion");
   for (const auto& [id, action] : std::exchange(pending_ends_, {})) action();
   simulator_.get_network().get_options() = {};
 }

@@ -11,11 +11,12 @@ class FaultInjector {
 
   // Starts one fault, and schedules its end.
   void inject_fault();
-  // Kills, pauses or partitions one process until heal. Returns the hosts that need not make progress: that
-  // process, and the nodes that have lost their link to it if it is the leader and at least half of the nodes
-  // still reach it.
+  // Kills, pauses or partitions one process, stalls its disk or restarts it repeatedly, until heal. Returns
+  // the hosts that need not make progress: that process, and the nodes that have lost their link to it if it
+  // is the leader and at least half of the nodes still reach it.
   std::set<std::string> inject_lasting_fault();
-  // Ends every fault, except for the loss of disks.
+  // Ends every fault, except for the loss of disks. Throws if a lasting fault of a disk has expelled a
+  // member.
   void heal();
   // Starts the block servers of lost disks on empty ones.
   void replace_lost_disks();
@@ -69,6 +70,8 @@ class FaultInjector {
   std::map<uint64_t, std::function<void()>> pending_ends_;
   uint64_t end_count_ = 0;
   uint64_t heal_count_ = 0;
+  // At the start of a lasting fault of a disk.
+  std::optional<uint64_t> initial_expulsion_count_;
 };
 
 }  // namespace gyrefs

@@ -2,13 +2,22 @@
 
 #include "base/timeouts.h"
 #include "block/disk_layout.h"
+#include "block/server/metadata_store.h"
 #include "block_cluster.h"
 #include "proto/block.pb.h"
+#include "simulator/seeds.h"
 
 namespace gyrefs::block {
 namespace {
 
 constexpr uint64_t kFirstLogSector = DiskLayout::kLogOffset / kSectorSize;
+
+uint64_t find_sector_on(const SimulatedDisk& disk, std::string_view bytes) {
+  for (const auto& [sector, contents] : disk.take_snapshot()) {
+    if (contents.get_view().find(bytes) != std::string_view::npos) return sector;
+  }
+  throw std::runtime_error("no sector contains the bytes");
+}
 
 // Three servers, which form one replica set.
 class MediaErrorTest : public testing::Test {
@@ -22,12 +31,7 @@ class MediaErrorTest : public testing::Test {
     return simulator_.run(cluster_.clients.blocks.read(make_object_key(owner)), 30s).value;
   }
   SimulatedDisk& get_disk(DiskId disk) { return cluster_.servers[disk].disk; }
-  uint64_t find_sector(DiskId disk, std::string_view bytes) {
-    for (const auto& [sector, contents] : get_disk(disk).take_snapshot()) {
-      if (contents.get_view().find(bytes) != std::string_view::npos) return sector;
-    }
-    throw std::runtime_error("no sector contains the bytes");
-  }
+  uint64_t find_sector(DiskId disk, std::string_view bytes) { return find_sector_on(get_disk(disk), bytes); }
   void restart_servers() {
     cluster_.restart_all();
     simulator_.run(cluster_.wait_until_caught_up(), 1s);
@@ -197,6 +201,82 @@ TEST_F(MediaErrorTest, ServerStopsWithoutAChangeIfNoSectorBecomesReadable) {
   get_disk(0).get_options() = {};
   restart_servers();
   EXPECT_EQ(cluster_.get_counter("synchronized_entry_count"), 0);
+}
+
+TEST(LostValueTest, ReplicasSurviveConcurrentLossesOfDifferentValues) {
+  constexpr uint64_t kOwnerCount = 12;
+  for (const uint64_t seed : list_seeds(1, 30)) {
+    SCOPED_TRACE(seed);
+    const uint32_t tolerance = 1 + seed % 2;
+    BlockCluster cluster({.seed = seed,
+                          .fault_tolerance = tolerance,
+                          .server_count = 2 * tolerance + 1,
+                          .disk_size = 8 * kMiB});
+    Simulator& simulator = cluster.simulator;
+    VersionedClient& blocks = cluster.clients.blocks;
+    const auto make_value = [](uint64_t owner) { return fmt::format("<value of owner {}>", owner); };
+    for (uint64_t owner = 0; owner < kOwnerCount; ++owner) {
+      simulator.run(blocks.write(make_object_key(owner), {1, 1}, make_value(owner)));
+      // Otherwise a late replica would store two values in one sector.
+      simulator.run_for(10ms);
+    }
+    // Each value keeps one copy or more.
+    std::vector<Task<VersionedValue>> reads;
+    for (uint64_t owner = 0; owner < kOwnerCount; ++owner) {
+      const uint64_t first_disk = simulator.get_random_below(cluster.servers.size());
+      for (uint64_t index = simulator.get_random_below(2 * tolerance + 1); index > 0; --index) {
+        SimulatedDisk& disk = cluster.servers[(first_disk + index) % cluster.servers.size()].disk;
+        disk.make_unreadable(find_sector_on(disk, make_value(owner)));
+      }
+      reads.push_back(blocks.read(make_object_key(owner)));
+    }
+    simulator.enable_random_delays();
+    const std::vector<VersionedValue> values =
+        simulator.run(collect_all(simulator.get_driver(), std::move(reads)), 1min);
+    for (uint64_t owner = 0; owner < kOwnerCount; ++owner) EXPECT_EQ(values[owner].value, make_value(owner));
+    simulator.run(cluster.wait_until_caught_up(), 1min);
+  }
+}
+
+// Destroys each sector of a log with overwrites, deletions and purges in turn.
+TEST(IndexDigestTest, RecoveryReportsALossExactlyIfALiveRecordIsMissing) {
+  Simulator simulator;
+  SimulatedDisk& disk = simulator.add_disk(16 * kMiB);
+  ASSERT_OK(simulator.run(MetadataLog::format(simulator.get_driver(), disk, proto::ReplicaState::COMPLETE)));
+  const auto open_store = [&] {
+    auto store = std::make_unique<MetadataStore>(
+        simulator.get_environment(), disk, DiskLayout(disk.get_size()), [](const StoreKey&, Version) {});
+    EXPECT_OK(simulator.run(store->recover()));
+    return store;
+  };
+  auto store = open_store();
+  for (uint64_t step = 1; step <= 150; ++step) {
+    const StoreKey key =
+        StoreKey::make(0, static_cast<uint8_t>(KeySpace::kObject), 1, simulator.get_random_below(12));
+    const StoreKey tombstone = key.with_space_and_index(key.space | StoreKey::kTombstoneFlag, key.index + 1);
+    if (step % 40 == 0) store->purge_tombstones(0, step);
+    EXPECT_OK(step % 10 == 0
+                  ? store->merge(tombstone, {step, key.index}, {})
+                  : store->merge(key, {1, step}, std::string(simulator.get_random_below(6000), 'v')));
+    if (simulator.get_random_bool(0.7)) simulator.run(store->flush());
+  }
+  simulator.run(store->flush());
+  ASSERT_OK(simulator.run(store->get_log().write_anchors(0)));
+  const uint64_t sector_count = store->get_log().get_end() / kSectorSize;
+  const auto expected_records = store->get_index().get_keys_by_position();
+  const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  uint64_t loss_count = 0;
+  for (uint64_t sector = kFirstLogSector; sector < kFirstLogSector + sector_count; ++sector) {
+    store.reset();
+    disk.restore_snapshot(snapshot);
+    disk.write_now(sector * kSectorSize, std::string(kSectorSize, '?'));
+    store = open_store();
+    EXPECT_EQ(store->has_lost_records(), store->get_index().get_keys_by_position() != expected_records)
+        << sector;
+    loss_count += store->has_lost_records() ? 1 : 0;
+  }
+  EXPECT_GT(loss_count, 0);
+  EXPECT_LT(loss_count, sector_count / 2);
 }
 
 class DataMediaErrorTest : public MediaErrorTest {
