@@ -52,4 +52,8 @@ The fault mix now has transient read errors on one disk or on all, unreadable se
 resumption of a coroutine occupies its event loop for up to 200 µs in 30% of the seeds, and for up to 500 ms in an overloaded process. A lasting fault of one
 disk must expel nobody.
 
-SIMRESULT
+Of 3,500 seeds with the default options and 1,200 each with `--delays` and `--timeouts`, two failed, and neither because of a disk:
+
+- fsck raced with a [confirmation](restart-verification.md#what-went-wrong).
+- A write appeared after its call had failed. A one-way partition had kept its report from the metanode, the node was expelled and returned EIO at once, and a
+  `stat` came in the 19 ms before the replay. An expelled node with dirty writes now fails its calls only after the replay. The supervisor of a dead daemon does not wait for it.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/invariant.h"
+#include "cluster/cluster_admin.h"
 #include "fs/node_instance.h"
 #include "runtime/backoff.h"
 
@@ -96,6 +97,12 @@ Task<> Node::run_incarnations() {
       co_await membership->wait_until_expelled();
       if (is_shut_down_) co_await environment.runtime.sleep_until(TimePoint::max());
       environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
+      const auto is_dirty = [](const InodeReference& inode) { return !inode->dirty.is_empty(); };
+      if (GYREFS_GUARD(expelled_write_replay) &&
+          std::ranges::any_of(instance->get_inodes().get_all(), is_dirty)) {
+        ++pending_replay_count_;
+        tasks_.spawn(watch_write_replay(membership->get_incarnation()));
+      }
     }
     environment_.count_event("expulsion_count");
     if (listener_ != nullptr) listener_->end_incarnation();
@@ -120,6 +127,22 @@ Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
 Task<> Node::wait_for_request_leases(TimePoint deadline) {
   if (GYREFS_GUARD(expelled_request_lease))
     co_await environment_.runtime.sleep_until(std::min(deadline, last_request_lease_end_));
+}
+
+Task<> Node::wait_for_write_replays(TimePoint deadline) {
+  while (pending_replay_count_ > 0 && !is_shut_down_ && co_await instance_changed_.wait_until(deadline)) {
+  }
+}
+
+// Asks the leader, because the admission of the next incarnation may be delayed.
+Task<> Node::watch_write_replay(Incarnation incarnation) {
+  rpc::RpcClient rpc(environment_, kNoIncarnation);
+  for (Backoff backoff(environment_.runtime, kPeerRetry);; co_await backoff.wait_for_retry()) {
+    const Result<cluster::ClusterView> view = co_await cluster::fetch_cluster_view(environment_, rpc);
+    if (view.ok() && view->get_state(incarnation) == cluster::MemberState::kRecovered) break;
+  }
+  --pending_replay_count_;
+  instance_changed_.notify_all();
 }
 
 FileSystem& Node::get_file_system() { return *instance_; }

@@ -45,6 +45,7 @@ class Node {
     if (co_await run_in_instance(execute(std::move(operation), result), deadline))
       co_return std::move(**result);
     co_await wait_for_request_leases(deadline);
+    co_await wait_for_write_replays(deadline);
     co_return make_error(EIO, "the operation timed out, or the node was expelled");
   }
   // The deadline is Config::operation_timeout from now.
@@ -71,6 +72,11 @@ class Node {
   Task<bool> run_in_instance(Task<> task, TimePoint deadline);
   // Waits until no metanode accepts a request of an earlier incarnation, or until `deadline`.
   Task<> wait_for_request_leases(TimePoint deadline);
+  // Waits until the dirty writes of earlier incarnations are replayed, or until `deadline`. One that was
+  // logged, but whose report did not reach the metanode, would otherwise appear after its call has failed
+  // (I14).
+  Task<> wait_for_write_replays(TimePoint deadline);
+  Task<> watch_write_replay(Incarnation incarnation);
   FileSystem& get_file_system();
   Task<> confirm_lease();
 
@@ -85,6 +91,8 @@ class Node {
   Condition instance_changed_;
   // Of the incarnations that have ended.
   TimePoint last_request_lease_end_ = TimePoint::min();
+  // The expelled incarnations that had dirty writes, and are not known to be recovered.
+  size_t pending_replay_count_ = 0;
   bool is_shut_down_ = false;
   TaskGroup tasks_;
 };

@@ -146,6 +146,28 @@ TEST_F(LateEffectTest, AppendOfAnExpelledNodeHasNoEffectAtAMetanodeWithAnOldView
   EXPECT_EQ(observer_.read_file(inode_), contents_);
 }
 
+TEST_F(LateEffectTest, UnreportedWriteOfAnExpelledNodeDoesNotAppearAfterItsFailure) {
+  // Ends the request lease of the first append, for which a failure would wait.
+  simulator_.run_for(5s);
+  get_attributes(metanode_);
+  hold_requests();
+  const auto status = sender_.start(
+      [file = file_](FileSystem& fs) { return fs.write(file, 100, Buffer::copy_from("late")); });
+  simulator_.run_for(100ms);
+  // A block server that does not answer delays the fence, and so the replay.
+  cluster_.block_servers[0]->pause();
+  const NodeContext& context = sender_.get_instance().get_context();
+  context.tasks->spawn(context.membership.leave());
+  wait_until([&] { return status->has_value(); });
+  EXPECT_ERROR(EIO, status->value());
+  const uint64_t size = get_attributes(metanode_).size;
+  cluster_.block_servers[0]->resume();
+  deliver_requests();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_attributes(metanode_).size, size);
+  EXPECT_EQ(size, 104);
+}
+
 TEST_F(LateEffectTest, RevokedRequestIsRefusedBeforeItsDeadline) {
   RequestLeases::Request request(sender_.get_instance().get_context().request_leases, TimePoint::max());
   const proto::RequestLease lease = request.grant_lease(metanode_.get_incarnation());
