@@ -22,8 +22,13 @@ struct BlockServerConfig {
   std::string failure_group;
   std::string disk_path;
   uint64_t disk_size = 0;
-  // It holds no versioned blocks, so it can be added and removed.
+  // It holds no versioned blocks. Like is_added, it means that the cluster was not formatted with it.
   bool is_data_only = false;
+  bool is_added = false;
+  // It has left the cluster. The entry remains because the initial entries identify the cluster.
+  bool is_removed = false;
+
+  bool is_initial() const { return !is_data_only && !is_added; }
 };
 
 struct ManagerConfig {
@@ -48,7 +53,7 @@ struct Config {
   std::string key_path;
   // Every connection proves it. ProcessContext loads it from key_path.
   ClusterKey cluster_key{};
-  // The data-only ones come last. Once the cluster has started, its DiskTable lists the disks, and this list
+  // The initial ones come first. Once the cluster has started, its DiskTable lists the disks, and this list
   // only gives a block server its own settings, and the addresses to use until a cluster manager answers.
   std::vector<BlockServerConfig> block_servers;
   // Raised while the whole cluster is stopped, it makes the DiskTable take the addresses in block_servers.

@@ -10,8 +10,8 @@
 namespace gyrefs::inline base {
 namespace {
 
-size_t count_metadata_servers(const Config& config) {
-  return std::ranges::count(config.block_servers, false, &BlockServerConfig::is_data_only);
+size_t count_initial_servers(const Config& config) {
+  return std::ranges::count_if(config.block_servers, &BlockServerConfig::is_initial);
 }
 
 constexpr std::string_view kFixedAdvice = "this setting cannot change";
@@ -21,9 +21,10 @@ constexpr std::string_view kFixedAdvice = "this setting cannot change";
 constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     // Cluster settings.
     {"cluster_name", kFixedAdvice, [](const Config& config) { return config.cluster_name; }},
-    {"block_server", "these entries cannot change, and an added block server needs data_only = true",
+    {"block_server",
+     "an added block server needs added = true, and a removed one keeps its entry with removed = true",
      [](const Config& config) {
-       return fmt::format("{} entries without data_only = true", count_metadata_servers(config));
+       return fmt::format("{} entries without added or data_only = true", count_initial_servers(config));
      }},
     {"block_server.name", "the names and the order cannot change", nullptr,
      [](const BlockServerConfig& server) { return server.name; }},
@@ -41,6 +42,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     // The disk table holds these, and identify_disk compares a block server's own entry with it.
     {"block_server.address"},
     {"block_server.data_only"},
+    {"block_server.added"},
 
     // SettingsCheck requires that the cluster lists a manager's own entry.
     {"manager"},
@@ -50,6 +52,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     // Each process has its own value, and no other process depends on it.
     {"key_file"},
     {"block_server.disk"},
+    {"block_server.removed"},
     {"previous_lease_duration"},
     {"max_data_shards"},
     {"operation_timeout"},
@@ -75,7 +78,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
 // Calls visit(key, server_index, value) for each cluster setting. server_index is 0 for a top-level key.
 template <typename Visitor>
 void visit_cluster_settings(const Config& config, Visitor visit) {
-  const size_t server_count = count_metadata_servers(config);
+  const size_t server_count = count_initial_servers(config);
   for (const ConfigKey& key : kConfigKeys) {
     if (key.format_value != nullptr) visit(key, 0, key.format_value(config));
     for (size_t index = 0; key.format_server_value != nullptr && index < server_count; ++index) {

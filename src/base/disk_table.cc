@@ -5,7 +5,21 @@
 namespace gyrefs::inline base {
 
 DiskEntry make_disk_entry(const BlockServerConfig& server) {
-  return {server.name, server.address, server.failure_group, server.disk_size, server.is_data_only};
+  return {server.name,         server.address,     server.failure_group, server.disk_size,
+          server.is_data_only, DiskPhase::kActive, server.is_added};
+}
+
+std::optional<uint32_t> PlacementGroup::find_slot(DiskId disk) const {
+  const auto slot = std::ranges::find(slots, disk, &ReplicaSlot::disk);
+  return slot == slots.end() ? std::nullopt : std::optional<uint32_t>(slot - slots.begin());
+}
+
+bool PlacementGroup::has_disk(DiskId disk) const {
+  return find_slot(disk) || (move && (move->source == disk || move->target == disk));
+}
+
+size_t DiskTable::count_replicas(DiskId disk) const {
+  return std::ranges::count_if(groups, [&](const PlacementGroup& group) { return group.has_disk(disk); });
 }
 
 std::optional<DiskId> DiskTable::find_disk(std::string_view name) const {

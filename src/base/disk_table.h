@@ -14,9 +14,9 @@ constexpr size_t kMaxDiskLabelLength = 192;
 
 enum class DiskPhase : uint8_t {
   kActive,
-  // It receives no new shards, and its shards move to other disks.
+  // It receives no new shards, and its shards and replicas move to other disks.
   kDraining,
-  // No region uses it. Final.
+  // No region or placement group uses it. Final.
   kRemoved,
 };
 
@@ -28,12 +28,44 @@ struct DiskEntry {
   uint64_t size = 0;
   bool is_data_only = false;
   DiskPhase phase = DiskPhase::kActive;
+  bool is_added = false;
 
+  bool is_initial() const { return !is_data_only && !is_added; }
   bool has_address() const { return address.port != 0; }
   bool operator==(const DiskEntry&) const = default;
 };
 
 DiskEntry make_disk_entry(const BlockServerConfig& server);
+
+struct ReplicaSlot {
+  DiskId disk = 0;
+  // Counts the moves of the slot.
+  uint32_t term = 0;
+
+  bool operator==(const ReplicaSlot&) const = default;
+};
+
+struct ReplicaMove {
+  uint32_t slot = 0;
+  DiskId source = 0;
+  DiskId target = 0;
+  // Until then the source has the slot, and the target only copies.
+  bool is_switched = false;
+
+  bool operator==(const ReplicaMove&) const = default;
+};
+
+// The disks of one replica set.
+struct PlacementGroup {
+  // 2f + 1, in distinct failure groups.
+  std::vector<ReplicaSlot> slots;
+  std::optional<ReplicaMove> move;
+
+  std::optional<uint32_t> find_slot(DiskId disk) const;
+  // Includes both disks of the move.
+  bool has_disk(DiskId disk) const;
+  bool operator==(const PlacementGroup&) const = default;
+};
 
 // The disks of a cluster, as the cluster record lists them.
 struct DiskTable {
@@ -43,7 +75,10 @@ struct DiskTable {
   uint32_t address_generation = 0;
   // Indexed by DiskId.
   std::vector<DiskEntry> entries;
+  // Indexed by replica set. Empty, until a leader has committed them, for those of the configuration.
+  std::vector<PlacementGroup> groups;
 
+  size_t count_replicas(DiskId disk) const;
   // Ignores removed disks.
   std::optional<DiskId> find_disk(std::string_view name) const;
   size_t count_active_disks() const;

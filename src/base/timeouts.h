@@ -103,6 +103,7 @@ struct LeaseTiming {
         probe_timeout(lease_duration / 5),
         watcher_timeout(2 * lease_duration),
         metadata_grace_period(lease_duration / 4),
+        disk_table_poll_interval(lease_duration / 10),
         retry_interval(lease_duration / 100) {}
 
   // Returns the time without a renewal after which a member has missed one.
@@ -127,6 +128,8 @@ struct LeaseTiming {
   // Calls fail with ENOSPC once a metadata area has been full for this long. Meanwhile other nodes finish
   // their removals, and move inline data to extents.
   Duration metadata_grace_period;
+  // A process that cannot reach a leader asks the block servers for a newer disk table this often.
+  Duration disk_table_poll_interval;
   // The unit of the delays in an election.
   Duration retry_interval;
 };

@@ -12,7 +12,7 @@ constexpr Incarnation kNoIncarnation = 0;
 // Counts the changes of the cluster record.
 using Epoch = uint64_t;
 
-// Index of a disk in the DiskTable. For a disk that holds metadata, also its index in Config::block_servers.
+// Index of a disk in the DiskTable. For an initial disk, also its index in Config::block_servers.
 using DiskId = uint32_t;
 
 // Identifies a region. Never reused.

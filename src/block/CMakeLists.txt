@@ -1,1 +1,1 @@
-add_gyrefs_library(block gyrefs_rpc proto_block)
+add_gyrefs_library(block gyrefs_rpc proto_block proto_cluster)

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/config.h"
+#include "base/disk_table.h"
 #include "block/versioned_store.h"
 
 namespace gyrefs::block {
@@ -16,27 +16,44 @@ constexpr uint64_t mix_bits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
-// Maps versioned blocks to replica sets, and replica sets to disks. Part of the disk format.
-// There are at most as many replica sets as block servers.
+// Returns the replica set of the blocks of (space, owner). Part of the disk format. When `set_count` doubles,
+// set s keeps some of its blocks, and gives the others to s + set_count.
+constexpr ReplicaSetId get_replica_set(KeySpace space, uint64_t owner, uint32_t set_count) {
+  // Consecutive incarnations get consecutive sets, which balances the logs exactly.
+  return (space == KeySpace::kObject ? mix_bits(owner) : owner + static_cast<uint64_t>(space)) % set_count;
+}
+
+// Maps replica sets to disks: by the groups of a DiskTable, or, if it has none, by the initial placement.
+// That follows from the initial block servers of the configuration, and is part of the disk format.
 class Placement {
  public:
   explicit Placement(const Config& config);
 
   // False if there are fewer than 2f + 1 failure groups.
-  bool is_valid() const { return groups_.size() >= replica_count_; }
-  // Returns the number of disks that hold versioned blocks.
+  bool is_valid() const { return !initial_groups_.empty(); }
+  // Returns the number of initial disks.
   uint32_t get_disk_count() const { return disk_count_; }
-  uint32_t get_set_count() const { return set_count_; }
-  ReplicaSetId get_set(KeySpace space, uint64_t owner) const;
-  std::vector<DiskId> get_disks(ReplicaSetId replica_set) const;
-  // Returns a hash of the disks of each failure group.
-  uint64_t get_fingerprint() const;
+  // Returns a hash of the initial disks of each failure group.
+  uint64_t get_fingerprint() const { return fingerprint_; }
+  // True if no group of `table` has been split or has begun to move.
+  bool is_initial(const DiskTable& table) const { return get_groups(table) == initial_groups_; }
+
+  // References are valid until `table` changes.
+  const std::vector<PlacementGroup>& get_groups(const DiskTable& table) const {
+    return table.groups.empty() ? initial_groups_ : table.groups;
+  }
+  const PlacementGroup& get_group(const DiskTable& table, ReplicaSetId replica_set) const {
+    return get_groups(table).at(replica_set);
+  }
+  uint32_t get_set_count(const DiskTable& table) const { return get_groups(table).size(); }
+  ReplicaSetId get_set(const DiskTable& table, KeySpace space, uint64_t owner) const {
+    return get_replica_set(space, owner, get_set_count(table));
+  }
 
  private:
-  std::vector<std::vector<DiskId>> groups_;
-  uint32_t replica_count_;
+  std::vector<PlacementGroup> initial_groups_;
   uint32_t disk_count_;
-  uint32_t set_count_;
+  uint64_t fingerprint_ = 0;
 };
 
 }  // namespace gyrefs::block

@@ -43,6 +43,14 @@ struct StoreKey {
   StoreKey with_space_and_index(uint8_t new_space, uint64_t new_index) const {
     return make(replica_set, new_space, owner, new_index);
   }
+  // Returns the set that has this key among `set_count` sets. Each set has its own reservations, and answers
+  // the probes for the absent blocks of the cluster record.
+  ReplicaSetId select_set(uint32_t set_count) const {
+    const auto key_space = KeySpace(space & ~(kTombstoneFlag | kPromiseFlag));
+    const bool is_probe = key_space == KeySpace::kClusterRecord && index != 0;
+    return key_space == KeySpace::kReservation || is_probe ? replica_set
+                                                           : get_replica_set(key_space, owner, set_count);
+  }
   bool is_tombstone() const { return (space & kTombstoneFlag) != 0; }
   bool has_same_owner(const StoreKey& other) const {
     return replica_set == other.replica_set && space == other.space && owner == other.owner;

@@ -76,6 +76,8 @@ Result<BlockServerConfig> read_block_server(TableReader& reader, UniqueValues& u
                                       kMaxDiskLabelLength));
   }
   reader.read_boolean("data_only", server.is_data_only);
+  reader.read_boolean("added", server.is_added);
+  reader.read_boolean("removed", server.is_removed);
   reader.read_string("disk", server.disk_path);
   reader.read_size("disk_size", server.disk_size, kDiskSizeBounds);
   server.disk_size -= server.disk_size % kSectorSize;
@@ -91,9 +93,10 @@ Result<BlockServerConfig> read_block_server(TableReader& reader, UniqueValues& u
 void resolve_fault_tolerance(TableReader& reader, Config& config) {
   std::set<std::string> groups;
   for (const BlockServerConfig& server : config.block_servers) {
-    if (!server.is_data_only) groups.insert(server.failure_group);
+    if (server.is_initial()) groups.insert(server.failure_group);
   }
-  if (groups.empty()) return reader.reject("block_server", "every block server has data_only = true");
+  if (groups.empty())
+    return reader.reject("block_server", "every block server has added or data_only = true");
   if (!reader.has_key("fault_tolerance")) config.fault_tolerance = groups.size() >= 5 ? 2 : 1;
   const size_t required_count = 2 * config.fault_tolerance + 1;
   if (groups.size() >= required_count) return;
@@ -162,7 +165,7 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
   }
   if (config.block_servers.size() > kMaxDiskCount)
     reader.reject("block_server", fmt::format("there are more than {} block servers", kMaxDiskCount));
-  std::ranges::stable_sort(config.block_servers, {}, &BlockServerConfig::is_data_only);
+  std::ranges::stable_sort(config.block_servers, std::greater(), &BlockServerConfig::is_initial);
   resolve_fault_tolerance(reader, config);
   RETURN_IF_ERROR(reader.finish());
   return config;

@@ -92,17 +92,17 @@ void add_disk_command(CLI::App& parent) {
       });
     });
   };
-  add_server_command("add", "Add a [[block_server]] of CONFIG that has data_only = true, or end its draining",
-                     &manager::DiskOperations::add_disk);
+  add_server_command(
+      "add", "Add a [[block_server]] of CONFIG that has added or data_only = true, or end its draining",
+      &manager::DiskOperations::add_disk);
   add_server_command("replace",
                      "Give a block server the address in CONFIG, and wait until its disk is rebuilt",
                      &manager::DiskOperations::replace_disk);
-  set_action(add_command("remove", "Move the data of a data-only block server to other disks, and remove it"),
-             [options] {
-               return run_admin_command(options->config_path, [&](AdminClient client) {
-                 return run_removal(client, options->name);
-               });
-             });
+  set_action(
+      add_command("remove", "Move the contents of a block server to other disks, and remove it"), [options] {
+        return run_admin_command(options->config_path,
+                                 [&](AdminClient client) { return run_removal(client, options->name); });
+      });
 }
 
 }  // namespace gyrefs::cli

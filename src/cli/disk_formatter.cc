@@ -77,7 +77,7 @@ class DiskFormatter {
                          .run(cluster::SettingsCheck(context_.get_environment()).poll_servers())
                          .status();
     if (has_error(refusal, EINVAL)) return refusal;
-    if (server.is_data_only) return {};
+    if (!server.is_initial()) return {};
     rpc::RpcClient rpc(context_.get_environment(), kNoIncarnation);
     if (!context_.get_runtime().run(cluster::is_cluster_running(context_.get_environment(), rpc))) return {};
     return make_error(EBUSY,

@@ -9,15 +9,18 @@ namespace {
 
 constexpr Duration kMetadataServerTimeout = 5s;
 
-// Calls the block servers that hold metadata. The replies are indexed by DiskId.
+// Calls the block servers that hold metadata. The replies are indexed by DiskId, and empty for the other
+// disks.
 template <typename Reply, typename Request>
 Task<std::vector<Result<Reply>>> call_metadata_servers(const AdminClient& client, const DiskTable& disks,
                                                        const Request& request) {
   std::vector<Task<Result<Reply>>> calls;
   for (const DiskEntry& disk : disks.entries) {
-    if (disk.is_data_only) break;
-    calls.push_back(
-        client.rpc.call<Reply>(rpc::Peer{disk.address}, request, {.timeout = kMetadataServerTimeout}));
+    const bool has_metadata =
+        disks.groups.empty() ? disk.is_initial() : disks.count_replicas(calls.size()) > 0;
+    calls.push_back(has_metadata ? client.rpc.call<Reply>(rpc::Peer{disk.address}, request,
+                                                          {.timeout = kMetadataServerTimeout})
+                                 : []() -> Task<Result<Reply>> { co_return Reply(); }());
   }
   return collect_all(client.runtime, std::move(calls));
 }

@@ -177,6 +177,7 @@ class StatusCollector {
            {"unreadable_sector_count", disks_[disk].ok() ? Json(unreadable_count) : Json()},
            {"capacity_bytes", has_usage ? Json(space_->disks(disk).capacity_bytes()) : Json()},
            {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()},
+           {"metadata_replica_count", membership_.ok() ? Json(disk_table_.count_replicas(disk)) : Json()},
            {"metadata_capacity_bytes", nullptr},
            {"metadata_used_bytes", nullptr}});
       if (!disks_[disk].ok() || server.is_data_only) continue;
@@ -192,6 +193,10 @@ class StatusCollector {
     if (std::ranges::any_of(disks_, [](const auto& disk) { return disk.ok() && disk->needs_salvage(); }))
       add_critical_problem(
           "every replica of some metadata is damaged, so it is unavailable; run gyrefs fsck --repair");
+    report_["placement_groups"] = {
+        {"count", disk_table_.groups.size()},
+        {"moving_count", std::ranges::count_if(disk_table_.groups,
+                                               [](const auto& group) { return group.move.has_value(); })}};
     report_["fault_tolerance"] = config_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
     if (failed_groups.size() > config_.fault_tolerance) {

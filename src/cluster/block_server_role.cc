@@ -2,6 +2,7 @@
 
 #include "base/duration_format.h"
 #include "base/timeouts.h"
+#include "block/client/disk_table_fetch.h"
 #include "block/disk_peer.h"
 #include "block/lease.h"
 #include "block/server/block_server.h"
@@ -21,7 +22,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
                               block::BlockServer& block_server, size_t config_index) {
   const DiskEntry settings = make_disk_entry(environment.config.block_servers[config_index]);
   std::optional<DiskId> served_disk;
-  if (!settings.is_data_only) served_disk = config_index;
+  if (settings.is_initial()) served_disk = config_index;
   Epoch table_epoch = 0;
   const LeasePeriod period = LeaseTiming(environment.config).disk;
   rpc::RpcClient rpc(environment, kNoIncarnation);
@@ -64,6 +65,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
       served_disk = disk;
       block::set_served_disk(server, disk);
       environment.disk_directory.adopt_table(table);
+      block_server.adopt_disk_table();
       table_epoch = table.epoch;
       continue;
     }
@@ -87,6 +89,16 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     } else {
       co_await environment.runtime.sleep_until(send_time + period.renewal_interval / 16);
     }
+  }
+}
+
+// The election of a leader may need a replica that this server does not know it has.
+Task<> run_table_fetches(Environment environment, block::BlockServer& block_server) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  while (true) {
+    if (!block_server.has_lease()) co_await block::fetch_disk_table(environment, rpc);
+    block_server.adopt_disk_table();
+    co_await environment.runtime.sleep_for(LeaseTiming(environment.config).disk_table_poll_interval);
   }
 }
 
@@ -131,6 +143,8 @@ Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, D
   if (on_ready) on_ready();
   block_server->start_disk_probes();
   VoteService votes(environment, server);
+  TaskGroup table_fetches(environment.runtime);
+  table_fetches.spawn(run_table_fetches(environment, *block_server));
   co_return co_await run_until_first(
       environment.runtime,
       run_until_first(environment.runtime, block_server->wait_for_failure(), settings.wait_for_refusal()),

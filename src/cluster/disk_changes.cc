@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "block/disk_layout.h"
+#include "cluster/group_plan.h"
 #include "cluster/view_codec.h"
 
 namespace gyrefs::cluster {
@@ -28,7 +29,7 @@ Status check_setting(const DiskEntry& entry, std::string_view key, const T& stor
 Status check_fixed_settings(const DiskEntry& entry, const DiskEntry& server) {
   RETURN_IF_ERROR(check_setting(entry, "failure_group", entry.failure_group, server.failure_group));
   RETURN_IF_ERROR(check_setting(entry, "disk_size", entry.size, server.size));
-  return check_setting(entry, "data_only", entry.is_data_only, server.is_data_only);
+  return check_setting(entry, "added or data_only", !entry.is_initial(), !server.is_initial());
 }
 
 Status check_unused_address(const DiskTable& table, const DiskEntry& server) {
@@ -43,13 +44,14 @@ Status add_disk(DiskTable& table, DiskEntry server) {
   if (const std::optional<DiskId> disk = table.find_disk(server.name)) {
     RETURN_IF_ERROR(identify_disk(table, server));
     table.entries[*disk].phase = DiskPhase::kActive;
+    table.entries[*disk].is_data_only = server.is_data_only;
+    table.entries[*disk].is_added = server.is_added;
     return {};
   }
-  if (!server.is_data_only) {
-    return make_error(EINVAL,
-                      fmt::format("{} needs data_only = true: only the block servers that the cluster "
-                                  "was formatted with hold metadata",
-                                  server.name));
+  if (server.is_initial()) {
+    return make_error(
+        EINVAL,
+        fmt::format("{} needs added = true, because the cluster was not formatted with it", server.name));
   }
   if (server.size < block::DiskLayout::kMinDiskSize) {
     return make_error(EINVAL,
@@ -90,8 +92,8 @@ Status replace_disk(const Config& config, const ClusterView& view, DiskTable& ta
   return {};
 }
 
-Status drain_disk(DiskTable& table, const std::string& name) {
-  ASSIGN_OR_RETURN(const DiskId disk, find_removable_disk(table, name));
+Status drain_disk(const Config& config, DiskTable& table, const std::string& name) {
+  ASSIGN_OR_RETURN(const DiskId disk, find_removable_disk(config, table, name));
   table.entries[disk].phase = DiskPhase::kDraining;
   return {};
 }
@@ -99,7 +101,9 @@ Status drain_disk(DiskTable& table, const std::string& name) {
 void remove_disk(DiskTable& table, const std::string& name, Epoch empty_epoch) {
   const std::optional<DiskId> disk = table.find_disk(name);
   // After a later change, the disk may have been active again.
-  if (!disk || table.entries[*disk].phase != DiskPhase::kDraining || table.epoch > empty_epoch) return;
+  if (!disk || table.entries[*disk].phase != DiskPhase::kDraining || table.epoch > empty_epoch ||
+      table.count_replicas(*disk) > 0)
+    return;
   table.entries[*disk].phase = DiskPhase::kRemoved;
   table.entries[*disk].address = {};
 }
@@ -118,7 +122,7 @@ Result<DiskTable> plan_disk_change(const Config& config, const ClusterView& view
       RETURN_IF_ERROR(replace_disk(config, view, table, server));
       return table;
     case proto::ChangeDiskRequest::DRAIN:
-      RETURN_IF_ERROR(drain_disk(table, server.name));
+      RETURN_IF_ERROR(drain_disk(config, table, server.name));
       return table;
     case proto::ChangeDiskRequest::REMOVE:
       remove_disk(table, server.name, request.empty_epoch());
@@ -141,13 +145,10 @@ Result<DiskId> identify_disk(const DiskTable& table, const DiskEntry& server) {
                   server.address.to_string()));
 }
 
-Result<DiskId> find_removable_disk(const DiskTable& table, const std::string& name) {
+Result<DiskId> find_removable_disk(const Config& config, const DiskTable& table, const std::string& name) {
   ASSIGN_OR_RETURN(const DiskId disk, find_existing_disk(table, name));
-  if (table.entries[disk].is_data_only) return disk;
-  return make_error(ENOTSUP,
-                    fmt::format("{} holds metadata and cannot be removed; `gyrefs disk replace` moves "
-                                "it to another disk or host",
-                                name));
+  RETURN_IF_ERROR(check_replica_targets(config, table, disk));
+  return disk;
 }
 
 std::set<std::string_view> find_failed_groups(const ClusterView& view) {

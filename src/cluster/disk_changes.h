@@ -18,8 +18,8 @@ Result<DiskTable> plan_disk_change(const Config& config, const ClusterView& view
 // disk has been removed.
 Result<DiskId> identify_disk(const DiskTable& table, const DiskEntry& server);
 
-// Fails unless `name` is a disk that may be removed.
-Result<DiskId> find_removable_disk(const DiskTable& table, const std::string& name);
+// Fails unless `name` is a disk whose metadata the other disks can take.
+Result<DiskId> find_removable_disk(const Config& config, const DiskTable& table, const std::string& name);
 
 // Returns the failure groups with a disk that is down and not removed.
 std::set<std::string_view> find_failed_groups(const ClusterView& view);

@@ -2,6 +2,7 @@
 
 #include "base/duration_format.h"
 #include "base/guard.h"
+#include "block/client/disk_table_fetch.h"
 #include "cluster/record_restoration.h"
 #include "cluster/view_codec.h"
 #include "runtime/combinators.h"
@@ -18,6 +19,15 @@ Election::Election(const Environment& environment, rpc::RpcServer& server, std::
       votes_(environment, rpc_, candidate_.id),
       tasks_(environment.tasks) {
   tasks_.spawn(run_campaigns());
+  tasks_.spawn(run_table_fetches());
+}
+
+Task<> Election::run_table_fetches() {
+  while (true) {
+    if (may_lack_disk_table_ && get_serving_term() == nullptr)
+      co_await block::fetch_disk_table(environment_, rpc_);
+    co_await environment_.runtime.sleep_for(timing_.disk_table_poll_interval / 2);
+  }
 }
 
 std::shared_ptr<LeaderTerm> Election::get_serving_term() const {
@@ -62,6 +72,7 @@ Task<> Election::wait_for_vacancy() {
       continue;
     }
     const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::QUERY);
+    may_lack_disk_table_ = !tally.has_quorum || is_sufficient(tally);
     if (is_sufficient(tally)) {
       if (is_incumbent_) co_return;
       // The incumbent, then the challengers in turn. After an outage the incumbent may need a whole attempt.
@@ -123,6 +134,7 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
       co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
   if (!record) co_return nullptr;
   if (record->ok() && (*record)->may_be_outdated && GYREFS_GUARD(record_restoration)) {
+    co_await block::fetch_disk_table(environment_, rpc_);
     if (const Status status = co_await restore_cluster_record(environment_, rpc_, **record); !status.ok())
       record = status;
   }
@@ -130,6 +142,14 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
     environment_.logger.warn("cannot reserve the cluster record: {}",
                              std::string(record->status().message()));
     co_return nullptr;
+  }
+  // A record that was restored after a loss may be older than the table that the block servers obey.
+  if (const DiskTable& known_disks = environment_.disk_directory.get_table();
+      known_disks.epoch > (*record)->view.disk_table.epoch) {
+    ClusterView& view = (*record)->view;
+    view.disk_table = known_disks;
+    view.disks.resize(known_disks.entries.size());
+    view.epoch = std::max(view.epoch, known_disks.epoch);
   }
   const CandidateId owner = (*record)->owner;
   is_incumbent_ = owner == candidate_.id;

@@ -28,6 +28,8 @@ class Election {
 
  private:
   Task<> run_campaigns();
+  // Follows the moves of the cluster record while this process may have missed them.
+  Task<> run_table_fetches();
   Task<> wait_for_vacancy();
   // Logs, once, the addresses in the configuration that differ from those in `disks`.
   void report_changed_addresses(const DiskTable& disks);
@@ -60,6 +62,7 @@ class Election {
   TimePoint polling_end_ = TimePoint::min();
   Condition polling_started_;
   bool has_compared_addresses_ = false;
+  bool may_lack_disk_table_ = true;
   TaskGroup tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "cluster/leader_term.h"
 
+#include "block/placement.h"
 #include "cluster/token_shards.h"
 #include "cluster/view_codec.h"
 
@@ -29,6 +30,7 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
       arbiter_tasks_(environment.tasks),
       arbiter_(environment.with_tasks(arbiter_tasks_), candidate.rpc, view_, leases_,
                [this](Incarnation member, std::string reason) { expel_member(member, std::move(reason)); }),
+      group_mover_(environment, candidate.rpc, view_, std::bind_front(&LeaderTerm::commit_disk_table, this)),
       tasks_(environment.tasks) {
   lease_.extend(lease_end - timing_.leader.duration, lease_end);
   if (record.owner != candidate.id) {
@@ -80,6 +82,15 @@ Task<bool> LeaderTerm::commit_change(Change change) {
   co_return finished_commit_count_ >= commit_number;
 }
 
+Task<bool> LeaderTerm::commit_disk_table(DiskTable table) {
+  return commit_change([new_table = std::move(table)](ClusterView& view) {
+    if (view.disk_table.epoch != new_table.epoch) return;
+    view.disk_table = new_table;
+    view.disk_table.epoch = view.epoch;
+    view.disks.resize(new_table.entries.size());
+  });
+}
+
 bool LeaderTerm::needs_leader_member(const ClusterView& view) const {
   return view.find_active_member(view.leader) == nullptr &&
          view.find_active_member(candidate_.server.get_incarnation()) != nullptr;
@@ -94,6 +105,10 @@ ClusterView LeaderTerm::build_next_view() {
   ClusterView view = view_;
   ++view.epoch;
   if (view.disk_table.apply_config(environment_.config)) view.disk_table.epoch = view.epoch;
+  if (view.disk_table.groups.empty()) {
+    view.disk_table.groups = block::Placement(environment_.config).get_groups(view.disk_table);
+    view.disk_table.epoch = view.epoch;
+  }
   leases_.update_view(view);
   if (needs_leader_member(view) && !is_resigning_) view.leader = candidate_.server.get_incarnation();
   if (view.find_active_member(view.leader) == nullptr) view.leader = kNoIncarnation;
@@ -125,6 +140,7 @@ void LeaderTerm::publish_view(ClusterView view) {
     environment_.logger.info("became the cluster manager in epoch {}", view_.epoch);
     environment_.count_event("leader_term_count");
     tasks_.spawn(run_timer());
+    tasks_.spawn(group_mover_.run_moves());
   }
   changed_.notify_all();
 }

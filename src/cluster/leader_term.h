@@ -6,6 +6,7 @@
 #include "block/lease.h"
 #include "cluster/admission_control.h"
 #include "cluster/cluster_record.h"
+#include "cluster/group_mover.h"
 #include "cluster/join_queue.h"
 #include "cluster/lease_table.h"
 #include "cluster/report_arbiter.h"
@@ -71,6 +72,8 @@ class LeaderTerm {
   ClusterView build_next_view();
   void publish_view(ClusterView view);
   Task<> run_timer();
+  // Like commit_change. Has no effect unless `table` was copied from the current one.
+  Task<bool> commit_disk_table(DiskTable table);
 
   // Returns the granted duration.
   Duration accept_renewal(const proto::RenewMemberLeaseRequest& request);
@@ -102,6 +105,7 @@ class LeaderTerm {
 
   TaskGroup arbiter_tasks_;
   ReportArbiter arbiter_;
+  GroupMover group_mover_;
   TaskGroup tasks_;
 };
 

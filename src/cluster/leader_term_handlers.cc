@@ -109,6 +109,7 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   while (request.fence_epoch() >= leases_.get_fence_epoch()) {
     if (outcome_) co_return make_not_leader_error();
     if (!co_await changed_.wait_until(deadline)) co_return reply;
+    if (request.disk_table_epoch() < view_.disk_table.epoch) co_return reply;
   }
   proto::RenewDiskLeaseReply::Fence& fence = *reply.mutable_fence();
   fence.set_epoch(view_.epoch);
@@ -177,12 +178,7 @@ Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskR
         disk && !view_.disk_table.entries[*disk].has_address() && table->entries[*disk].has_address();
     if (assigns_address && !co_await wait_for_old_disk_leases()) break;
     environment_.logger.info("an administrator changes the disk table entry of {}", request.disk().name());
-    co_await commit_change([table = *table](ClusterView& view) {
-      if (view.disk_table.epoch != table.epoch) return;
-      view.disk_table = table;
-      view.disk_table.epoch = view.epoch;
-      view.disks.resize(table.entries.size());
-    });
+    co_await commit_disk_table(*table);
   }
   co_return make_not_leader_error();
 }

@@ -27,7 +27,7 @@ Task<Result<proto::SurveyMetadataReply>> survey_block_servers(const Environment&
   std::set<std::string> silent_groups;
   for (size_t index = 0; index < replies.size(); ++index) {
     if (!replies[index].ok()) {
-      if (!config.block_servers[index].is_data_only)
+      if (!config.block_servers[index].is_data_only && !config.block_servers[index].is_removed)
         silent_groups.insert(config.block_servers[index].failure_group);
       continue;
     }

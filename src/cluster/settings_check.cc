@@ -114,8 +114,10 @@ Task<Result<bool>> SettingsCheck::poll_servers() {
   Round round{.rpc = rpc};
   std::vector<Task<>> calls;
   std::set<std::string> groups;
+  // An added server may not be running yet, so it counts only once an initial one has left.
+  const bool counts_added_servers = std::ranges::any_of(config.block_servers, &BlockServerConfig::is_removed);
   for (const BlockServerConfig& server : config.block_servers) {
-    if (server.is_data_only) continue;
+    if (server.is_data_only || server.is_removed || (server.is_added && !counts_added_servers)) continue;
     // Without redundancy, all block servers may be in one failure group.
     const std::string& group = config.fault_tolerance == 0 ? server.name : server.failure_group;
     groups.insert(group);

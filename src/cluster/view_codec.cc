@@ -60,50 +60,6 @@ Result<Member> decode_member(const proto::ClusterMember& message) {
                 static_cast<MemberState>(message.state()), message.join_id()};
 }
 
-proto::ClusterDiskEntry encode_disk_entry(const DiskEntry& entry) {
-  proto::ClusterDiskEntry message;
-  message.set_name(entry.name);
-  message.set_host(entry.address.host);
-  message.set_port(entry.address.port);
-  message.set_failure_group(entry.failure_group);
-  message.set_size(entry.size);
-  message.set_is_data_only(entry.is_data_only);
-  message.set_phase(static_cast<uint32_t>(entry.phase));
-  return message;
-}
-
-proto::ClusterDiskTable encode_disk_table(const DiskTable& table) {
-  proto::ClusterDiskTable message;
-  message.set_epoch(table.epoch);
-  message.set_address_generation(table.address_generation);
-  for (const DiskEntry& entry : table.entries) *message.add_entries() = encode_disk_entry(entry);
-  return message;
-}
-
-Result<DiskEntry> decode_disk_entry(const proto::ClusterDiskEntry& message) {
-  if (message.name().size() + message.host().size() + message.failure_group().size() > kMaxDiskLabelLength) {
-    return make_error(EINVAL,
-                      fmt::format("the name, host and failure_group of a disk exceed {} bytes in total",
-                                  kMaxDiskLabelLength));
-  }
-  if (message.phase() > static_cast<uint32_t>(DiskPhase::kRemoved) ||
-      message.port() > std::numeric_limits<uint16_t>::max()) {
-    return make_error(
-        EINVAL, fmt::format("disk phase {} or port {} is out of range", message.phase(), message.port()));
-  }
-  return DiskEntry{message.name(),          Address{message.host(), static_cast<uint16_t>(message.port())},
-                   message.failure_group(), message.size(),
-                   message.is_data_only(),  static_cast<DiskPhase>(message.phase())};
-}
-
-Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message) {
-  DiskTable table{message.epoch(), message.address_generation(), {}};
-  for (const proto::ClusterDiskEntry& entry : message.entries()) {
-    ASSIGN_OR_RETURN(table.entries.emplace_back(), decode_disk_entry(entry));
-  }
-  return table;
-}
-
 proto::ClusterDamage encode_damage_report(const DamageReport& damage) {
   proto::ClusterDamage message;
   message.mutable_damaged_objects()->Add(damage.damaged_objects.begin(), damage.damaged_objects.end());

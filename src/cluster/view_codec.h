@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "block/disk_table_codec.h"
 #include "cluster/cluster_view.h"
 #include "proto/cluster.pb.h"
 
@@ -16,11 +17,10 @@ Result<Member> decode_member(const proto::ClusterMember& message);
 proto::ClusterDamage encode_damage_report(const DamageReport& damage);
 DamageReport decode_damage_report(const proto::ClusterDamage& message);
 
-proto::ClusterDiskEntry encode_disk_entry(const DiskEntry& entry);
-proto::ClusterDiskTable encode_disk_table(const DiskTable& table);
-// Each fails with EINVAL if a field is out of range.
-Result<DiskEntry> decode_disk_entry(const proto::ClusterDiskEntry& message);
-Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message);
+using block::decode_disk_entry;
+using block::decode_disk_table;
+using block::encode_disk_entry;
+using block::encode_disk_table;
 
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view);
 // Fails with EINVAL and leaves `view` unchanged if `delta` is malformed or has another base.

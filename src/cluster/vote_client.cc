@@ -5,10 +5,19 @@
 namespace gyrefs::cluster {
 
 struct VoteClient::Round {
-  size_t finished_count = 0;
-  size_t reply_count = 0;
-  size_t available_count = 0;
-  size_t certain_count = 0;
+  struct Count {
+    void add(Voters voters) {
+      for (size_t index = 0; index < counts.size(); ++index) counts[index] += voters[index] ? 1 : 0;
+    }
+    size_t get_minimum() const { return std::min(counts[0], counts[1]); }
+
+    std::array<size_t, 2> counts{};
+  };
+
+  size_t pending_count = 0;
+  Count replies;
+  Count available_votes;
+  Count certain_votes;
   Duration retry_delay = Duration::max();
   Condition changed;
 };
@@ -18,8 +27,7 @@ VoteClient::VoteClient(const Environment& environment, rpc::RpcClient& rpc, Cand
       rpc_(rpc),
       candidate_(candidate),
       timing_(environment.config),
-      replicas_(
-          block::get_replica_set(environment.config, kClusterRecordKey.space, kClusterRecordKey.owner)) {}
+      placement_(environment.config) {}
 
 Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action action, const DiskTable* disks) {
   Runtime& runtime = environment_.runtime;
@@ -31,37 +39,51 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
   Round round;
   TaskGroup group(runtime);
   const DiskTable& table = disks != nullptr ? *disks : environment_.disk_directory.get_table();
-  for (const DiskId disk : replicas_)
-    group.spawn(ask_replica(block::get_disk_peer(environment_.config, table, disk), request, round));
+  const PlacementGroup& replicas = placement_.get_group(
+      table, placement_.get_set(table, kClusterRecordKey.space, kClusterRecordKey.owner));
+  const auto ask_disk = [&](DiskId disk, Voters voters) {
+    ++round.pending_count;
+    group.spawn(ask_replica(block::get_disk_peer(environment_.config, table, disk), voters, request, round));
+  };
+  for (uint32_t slot = 0; slot < replicas.slots.size(); ++slot) {
+    if (replicas.move && replicas.move->slot == slot && GYREFS_GUARD(joint_votes)) {
+      ask_disk(replicas.move->source, {true, false});
+      ask_disk(replicas.move->target, {false, true});
+    } else {
+      ask_disk(replicas.slots[slot].disk, {true, true});
+    }
+  }
 
-  const size_t majority = replicas_.size() / 2 + 1;
-  const size_t& usable_count =
-      action == proto::LeaderVoteRequest::ACQUIRE ? round.available_count : round.reply_count;
+  const size_t majority = replicas.slots.size() / 2 + 1;
+  const Round::Count& usable_votes =
+      action == proto::LeaderVoteRequest::ACQUIRE ? round.available_votes : round.replies;
   TimePoint deadline = start_time + timing_.leader.duration / 2;
-  while (round.certain_count < majority && round.finished_count < replicas_.size()) {
+  while (round.certain_votes.get_minimum() < majority && round.pending_count > 0) {
     // With a usable tally, a silent replica is not worth the whole timeout.
-    if (usable_count >= majority) deadline = std::min(deadline, runtime.get_time() + timing_.retry_interval);
+    if (usable_votes.get_minimum() >= majority)
+      deadline = std::min(deadline, runtime.get_time() + timing_.retry_interval);
     if (!co_await round.changed.wait_until(deadline)) break;
   }
-  const bool has_quorum = round.reply_count >= majority;
+  const bool has_quorum = round.replies.get_minimum() >= majority;
   const bool has_retry_delay = has_quorum && round.retry_delay != Duration::max();
   co_return VoteTally{
       .has_quorum = has_quorum,
-      .has_majority = round.available_count >= majority,
-      .is_certain = round.certain_count >= majority,
+      .has_majority = round.available_votes.get_minimum() >= majority,
+      .is_certain = round.certain_votes.get_minimum() >= majority,
       .lease_end = start_time + timing_.leader.duration,
       .retry_time = runtime.get_time() + (has_retry_delay ? round.retry_delay : timing_.retry_interval)};
 }
 
-Task<> VoteClient::ask_replica(rpc::Peer replica, const proto::LeaderVoteRequest& request, Round& round) {
+Task<> VoteClient::ask_replica(rpc::Peer replica, Voters voters, const proto::LeaderVoteRequest& request,
+                               Round& round) {
   const Result<proto::LeaderVoteReply> reply = co_await rpc_.call<proto::LeaderVoteReply>(replica, request);
-  ++round.finished_count;
+  --round.pending_count;
   round.changed.notify_all();
   if (!reply.ok()) co_return;
-  ++round.reply_count;
-  if (reply->is_available()) ++round.available_count;
+  round.replies.add(voters);
+  if (reply->is_available()) round.available_votes.add(voters);
   if (reply->is_available() && reply->is_certain()) {
-    ++round.certain_count;
+    round.certain_votes.add(voters);
   } else {
     const Duration delay =
         std::clamp(Duration(reply->remaining_time()), Duration::zero(), timing_.leader.duration);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/timeouts.h"
+#include "block/placement.h"
 #include "cluster/cluster_record.h"
 #include "proto/cluster.pb.h"
 
@@ -33,14 +34,18 @@ class VoteClient {
 
  private:
   struct Round;
+  // Whether a disk is a replica before the move of the cluster record's group, and whether it is one after
+  // it. Each majority is needed in both sets, so it overlaps those of a candidate that is one step behind or
+  // ahead.
+  using Voters = std::array<bool, 2>;
 
-  Task<> ask_replica(rpc::Peer replica, const proto::LeaderVoteRequest& request, Round& round);
+  Task<> ask_replica(rpc::Peer replica, Voters voters, const proto::LeaderVoteRequest& request, Round& round);
 
   Environment environment_;
   rpc::RpcClient& rpc_;
   const CandidateId candidate_;
   const LeaseTiming timing_;
-  const std::vector<DiskId> replicas_;
+  const block::Placement placement_;
   uint64_t sequence_ = 0;
 };
 

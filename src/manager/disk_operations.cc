@@ -63,7 +63,7 @@ Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
 
 Task<Status> DiskOperations::remove_disk(std::string name) {
   CO_RETURN_IF_ERROR(co_await refresh_view());
-  const Result<DiskId> disk = cluster::find_removable_disk(view_.disk_table, name);
+  const Result<DiskId> disk = cluster::find_removable_disk(environment_.config, view_.disk_table, name);
   if (!disk.ok()) co_return has_error(disk, ClusterError::kDiskRemoved) ? Status() : disk.status();
   if (view_.disk_table.entries[*disk].phase == DiskPhase::kActive) {
     CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk, /*closes_regions=*/true));
@@ -134,6 +134,7 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
 Task<Status> DiskOperations::wait_until_removed(DiskId disk) {
   Runtime& runtime = environment_.runtime;
   TimePoint deadline = runtime.get_time() + get_timeout();
+  TimePoint replica_deadline = deadline;
   for (uint64_t total_bytes = 0;;) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
     const DiskEntry entry = view_.disk_table.entries[disk];
@@ -145,7 +146,17 @@ Task<Status> DiskOperations::wait_until_removed(DiskId disk) {
     CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(disk));
     total_bytes = std::max(total_bytes, contents.used_bytes());
     report_progress_({Step::kDraining, contents.used_bytes(), total_bytes});
-    if (contents.is_drained()) {
+    const auto is_moving = [](const PlacementGroup& group) { return group.move.has_value(); };
+    if (!contents.is_drained() || std::ranges::any_of(view_.disk_table.groups, is_moving))
+      replica_deadline = runtime.get_time() + get_timeout();
+    if (contents.is_drained() && view_.disk_table.count_replicas(disk) > 0) {
+      if (runtime.get_time() >= replica_deadline) {
+        co_return make_error(
+            ENOSPC, fmt::format("no disk that is up has space for the metadata of {}. The disk stays "
+                                "draining until you repeat this command or run `gyrefs disk add`",
+                                entry.name));
+      }
+    } else if (contents.is_drained()) {
       CO_RETURN_IF_ERROR(
           co_await request_change(proto::ChangeDiskRequest::REMOVE, entry, contents.view_epoch()));
       continue;

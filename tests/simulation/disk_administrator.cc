@@ -10,7 +10,8 @@ DiskAdministrator::DiskAdministrator(Simulator& simulator, SimulatedCluster& clu
     BlockServerConfig settings =
         config.block_servers[simulator.get_random_below(config.block_servers.size())];
     settings.name = settings.address.host = name;
-    settings.is_data_only = true;
+    settings.is_added = true;
+    settings.is_data_only = simulator.get_random_bool(0.3);
     if (simulator.get_random_bool(0.5)) settings.failure_group = name;
     Server& server =
         servers_.emplace_back(simulator.add_process(name), config, config.block_servers.size(), false);
@@ -45,7 +46,11 @@ Task<> DiskAdministrator::run(Environment environment) {
   const Duration lease = environment.config.lease_duration;
   while (!is_stopping_) {
     Server& server = servers_[simulator_.get_random_below(servers_.size())];
-    if (!server.get_settings().is_data_only || (server.is_enabled && simulator_.get_random_bool(0.15))) {
+    const bool is_initial = server.get_settings().is_initial();
+    if (is_initial && !server.is_enabled) continue;
+    // The absence of any other server with metadata could exceed the fault tolerance.
+    const bool may_stop = server.is_enabled && (is_initial || server.get_settings().is_data_only);
+    if (may_stop && simulator_.get_random_bool(is_initial ? 0.5 : 0.3)) {
       co_await change_address(operations, server);
     } else if (!server.is_enabled || simulator_.get_random_bool(0.2)) {
       co_await add_disk(operations, server);
@@ -65,6 +70,8 @@ Task<> DiskAdministrator::run(Environment environment) {
 
 Task<> DiskAdministrator::add_disk(manager::DiskOperations& operations, Server& server) {
   while (!(co_await operations.add_disk(make_disk_entry(server.get_settings()), false)).ok()) {
+    // An initial disk cannot return once it is removed.
+    if (server.get_settings().is_initial()) co_return;
     co_await process_.sleep_for(1s);
   }
   process_.get_environment().count_event("probe_disk_added");

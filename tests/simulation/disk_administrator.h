@@ -7,7 +7,7 @@
 
 namespace gyrefs {
 
-// Adds, drains, removes and restarts data-only disks, and changes the address of one other disk, at random
+// Adds, drains, removes and restarts disks, and removes or changes the address of one initial disk, at random
 // times. Only the affected block server gets the new settings: every other process keeps the outdated Config.
 class DiskAdministrator {
  public:
@@ -38,7 +38,7 @@ class DiskAdministrator {
 
   Simulator& simulator_;
   SimulatedProcess& process_;
-  // The data-only servers, then the movable one.
+  // The added servers, then the movable one.
   std::deque<Server> servers_;
   bool is_stopping_ = false;
   bool is_finished_ = false;

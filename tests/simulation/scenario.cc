@@ -86,10 +86,10 @@ class Scenario {
     if (options_.has_delays) simulator_.enable_random_delays();
     FaultInjector faults(simulator_, cluster_, nodes_);
     if (!options_.has_faults) faults.heal();
-    if (options_.has_faults && simulator_.get_random_bool(0.15)) {
+    if (options_.has_faults && !options_.changes_disks && simulator_.get_random_bool(0.15)) {
       run_lasting_fault(faults);
     } else {
-      if (simulator_.get_random_bool(0.25))
+      if (options_.changes_disks || simulator_.get_random_bool(0.25))
         administrator_.emplace(simulator_, cluster_, faults.pick_dispensable_disk());
       for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
         start_burst();

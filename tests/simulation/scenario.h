@@ -15,6 +15,8 @@ struct ScenarioOptions {
   bool has_short_timeouts = false;
   // Selects the smallest metadata areas, and a workload that fills them. One seed in 16 does so anyway.
   bool fills_metadata = false;
+  // Every seed adds and removes disks, and not one in five.
+  bool changes_disks = false;
   size_t forecast_node_count = 0;
   size_t fill_node_count = 0;
 };

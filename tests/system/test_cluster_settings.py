@@ -63,7 +63,9 @@ REFUSED_CHANGES = [
     ("block_server.disk_size", set_entry_key("block_server", 3, "disk_size", "65MiB"),
      f"disk_size of entry 4 is {64 * MIB} in the cluster, but {65 * MIB} "),
     ("block_server.data_only", set_entry_key("block_server", 3, "data_only", True),
-     "4 entries without data_only = true in the cluster, but 3 entries"),
+     "4 entries without added or data_only = true in the cluster, but 3 entries"),
+    ("block_server.added", set_entry_key("block_server", 3, "added", True),
+     "4 entries without added or data_only = true in the cluster, but 3 entries"),
 ]
 
 # Each value differs from the default.
@@ -77,7 +79,7 @@ HARMLESS_VALUES = {
 }
 # The test of each of these keys changes it by itself.
 SEPARATELY_TESTED_KEYS = {"key_file", "block_server.disk", "block_server.address", "manager", "manager.name",
-                          "manager.address"}
+                          "manager.address", "block_server.removed"}
 
 
 def write_changed_config(cluster, *changes):

@@ -39,13 +39,13 @@ def edit_config(cluster, old_text, new_text):
     cluster.config_path.write_text(text.replace(old_text, new_text))
 
 
-def append_server(cluster, name=ADDED, group="added", disk=None):
+def append_server(cluster, name=ADDED, group="added", disk=None, key="data_only"):
     address = select_address(cluster)
     disk = disk or f"disk/{name}.img"
     with cluster.config_path.open("a") as config:
         config.write(f'\n[[block_server]]\nname = "{name}"\naddress = "{address}"\n'
                      f'failure_group = "{group}"\ndisk = "{disk}"\n'
-                     f'disk_size = {DISK_SIZE}\ndata_only = true\n')
+                     f'disk_size = {DISK_SIZE}\n{key} = true\n')
 
 
 def run_disk_command(cluster, subcommand, name, *options):
@@ -198,7 +198,7 @@ def test_invalid_changes_are_refused(make_cluster):
     run_gyrefs("format", cluster.config_path, ADDED)
     assert "gyrefs disk add" in get_error_message("block-server", cluster.config_path, ADDED)
     edit_config(cluster, "data_only = true", "")
-    assert "needs data_only" in get_refusal(cluster, "add", ADDED)
+    assert "needs added = true" in get_refusal(cluster, "add", ADDED)
     cluster.config_path.write_text(original_text)
 
     edit_config(cluster, get_address(cluster, "block-server-1"), select_address(cluster))

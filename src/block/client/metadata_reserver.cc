@@ -23,7 +23,7 @@ MetadataReserver::Charges MetadataReserver::list_charges(MetadataUse use,
       use == MetadataUse::kTransaction ? ReservationKind::kTransactions : ReservationKind::kCalls;
   Charges charges;
   for (const SpaceDemand& demand : demands) {
-    const ReplicaSetId replica_set = quorum_.get_placement().get_set(demand.space, demand.owner);
+    const ReplicaSetId replica_set = quorum_.get_set(demand.space, demand.owner);
     Account& account = accounts_[{replica_set, kind}];
     account.replica_set = replica_set;
     account.kind = kind;
@@ -80,6 +80,7 @@ Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const S
   for (const Charge& charge : charges) {
     const Mutex::Permit lock = co_await charge.account->mutex.acquire();
     charge.account->credit = charge.account->surplus = 0;
+    charge.account->was_refused = true;
     co_await lower_stored_bytes(*charge.account);
   }
   co_return status;
@@ -106,8 +107,8 @@ uint64_t MetadataReserver::choose_surplus(const Account& account, uint64_t byte_
   uint64_t surplus = std::max(2 * account.surplus, kInitialSurplusFactor * byte_count);
   bool is_usage_known = false;
   const auto& usages = quorum_.get_usage_monitor().get_usages();
-  for (const DiskId disk : quorum_.get_placement().get_disks(account.replica_set)) {
-    const auto entry = usages.find(disk);
+  for (const ReplicaSlot& slot : quorum_.get_groups().at(account.replica_set).slots) {
+    const auto entry = usages.find(slot.disk);
     if (entry == usages.end()) continue;
     is_usage_known = true;
     const uint64_t free_bytes =

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "block/disk_peer.h"
+#include "block/store_key.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::block {
@@ -14,10 +15,25 @@ QuorumClient::QuorumClient(const Environment& environment, rpc::RpcClient& rpc)
       usage_monitor_(environment, std::bind_front(&QuorumClient::poll_server, this)),
       tasks_(environment.tasks) {}
 
+ReplicaSetId QuorumClient::select_set(const Request& request) const {
+  if (request.operation() == Request::LIST) return request.replica_set();
+  return StoreKey::decode(request.replica_set(), request.entry()).select_set(get_groups().size());
+}
+
 Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_ptr<const Request> request) {
+  while (true) {
+    std::vector<Reply> replies = co_await call_set(request);
+    if (!replies.empty()) co_return replies;
+    auto redirected = std::make_shared<Request>(*request);
+    redirected->set_replica_set(select_set(*request));
+    redirected->set_generation(std::min(request->generation(), generations_[redirected->replica_set()]));
+    request = std::move(redirected);
+  }
+}
+
+Task<std::vector<QuorumClient::Reply>> QuorumClient::call_set(std::shared_ptr<const Request> request) {
   const auto operation = std::make_shared<Operation>();
-  for (const DiskId disk : placement_.get_disks(request->replica_set()))
-    operation->slots.push_back({.disk = disk});
+  operation->slots.resize(2 * environment_.config.fault_tolerance + 1);
   operation->request = std::move(request);
   operation->start_time = environment_.runtime.get_time();
   waiting_operations_.push_back(*operation);
@@ -30,6 +46,7 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
   size_t reply_count = 0;
   while (reply_count < get_majority()) {
     co_await operation->changed.wait();
+    if (operation->is_misdirected) co_return replies;
     reply_count = 0;
     for (const Operation::Slot& slot : operation->slots) {
       if (!slot.reply) continue;
@@ -45,6 +62,7 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
 
 Task<QuorumClient::Reply> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {
   while (true) {
+    request->set_replica_set(select_set(*request));
     request->set_generation(generations_[request->replica_set()]);
     Reply reply = std::move((co_await call_majority(request)).front());
     if (reply.outcome() != Reply::STALE_GENERATION) co_return reply;
@@ -75,10 +93,20 @@ std::vector<DiskId> QuorumClient::get_blocking_disks(Duration duration) const {
 
 Task<> QuorumClient::retry_replica(std::shared_ptr<Operation> operation, size_t slot_index) {
   Operation::Slot& slot = operation->slots[slot_index];
-  Semaphore& budget = budgets_.try_emplace(slot.disk, kMaxBytesInFlight).first->second;
   const uint64_t cost = kSectorSize + operation->request->ByteSizeLong();
   Backoff backoff(environment_.runtime, kPeerRetry);
-  while (true) {
+  for (uint64_t attempt = 0;; ++attempt) {
+    const ReplicaSetId replica_set = operation->request->replica_set();
+    if (attempt > 0 && select_set(*operation->request) != replica_set) {
+      operation->is_misdirected = true;
+      co_return operation->changed.notify_all();
+    }
+    const PlacementGroup& group = get_groups().at(replica_set);
+    slot.disk = group.slots.at(slot_index).disk;
+    // The disks of a move may learn of its switch before or after this process.
+    if (group.move && group.move->slot == slot_index && attempt % 2 == 1)
+      slot.disk = group.move->is_switched ? group.move->source : group.move->target;
+    Semaphore& budget = budgets_.try_emplace(slot.disk, kMaxBytesInFlight).first->second;
     Semaphore::Permit permit = co_await budget.acquire(cost);
     slot.is_in_flight = true;
     tasks_.spawn(send_request(operation, slot_index, std::move(permit)));
@@ -94,7 +122,8 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
   permit.reset();
   slot.is_in_flight = false;
   slot.is_unreachable = has_error(reply, ClusterError::kUnreachable);
-  if (reply.ok() && std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
+  if (reply.ok() && reply->slot() == slot_index &&
+      std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
     slot.reply = *std::move(reply);
     if (GYREFS_GUARD(boot_number)) discard_superseded_replies(*operation);
   }

@@ -27,7 +27,13 @@ class QuorumClient {
   // Returns a request that reads nothing, and so only fetches the usage.
   static std::shared_ptr<Request> make_probe(ReplicaSetId replica_set);
 
-  const Placement& get_placement() const { return placement_; }
+  // By the newest table of this process. References are valid until the caller suspends.
+  const std::vector<PlacementGroup>& get_groups() const {
+    return placement_.get_groups(environment_.disk_directory.get_table());
+  }
+  ReplicaSetId get_set(KeySpace space, uint64_t owner) const {
+    return get_replica_set(space, owner, get_groups().size());
+  }
   size_t get_majority() const { return environment_.config.fault_tolerance + 1; }
   // Returns the unreachable replicas of the oldest operation, if it has waited for at least `duration`.
   std::vector<DiskId> get_blocking_disks(Duration duration) const;
@@ -50,8 +56,13 @@ class QuorumClient {
     std::vector<Slot> slots;
     Condition changed;
     TimePoint start_time;
+    // A split has given the key to another set.
+    bool is_misdirected = false;
   };
 
+  ReplicaSetId select_set(const Request& request) const;
+  // Like call_majority, but returns no reply once the operation is misdirected.
+  Task<std::vector<Reply>> call_set(std::shared_ptr<const Request> request);
   Task<> retry_replica(std::shared_ptr<Operation> operation, size_t slot_index);
   Task<> send_request(std::shared_ptr<Operation> operation, size_t slot_index, Semaphore::Permit permit);
   Task<Result<Reply>> call_server(DiskId disk, const Request& request, rpc::CallOptions options = {});

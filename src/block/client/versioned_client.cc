@@ -19,7 +19,7 @@ std::shared_ptr<Request> make_request(const QuorumClient& quorum, Request::Opera
   GYREFS_CHECK(value.size() <= VersionedStore::kMaxValueSize);
   auto request = std::make_shared<Request>();
   request->set_operation(operation);
-  request->set_replica_set(quorum.get_placement().get_set(key.space, key.owner));
+  request->set_replica_set(quorum.get_set(key.space, key.owner));
   proto::StoreEntry& entry = *request->mutable_entry();
   entry.set_space(static_cast<uint32_t>(key.space));
   entry.set_owner(key.owner);
@@ -66,20 +66,23 @@ Task<> erase_in_set(QuorumClient& quorum, ReplicaSetId replica_set, KeySpace spa
 
 }  // namespace
 
-std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64_t owner) {
-  const Placement placement(config);
-  return placement.get_disks(placement.get_set(space, owner));
-}
-
 VersionedClient::VersionedClient(const Environment& environment, rpc::RpcClient& rpc)
-    : runtime_(environment.runtime),
+    : environment_(environment),
       quorum_(std::make_unique<QuorumClient>(environment, rpc)),
-      reserver_(std::make_unique<MetadataReserver>(environment, *quorum_, rpc.get_incarnation())) {
-  for (const BlockServerConfig& server : environment.config.block_servers) {
-    if (server.is_data_only) continue;
-    step_size_ =
-        std::min(step_size_, DiskLayout(server.disk_size).get_metadata_capacity() / kMetadataUnitCount);
+      reserver_(std::make_unique<MetadataReserver>(environment, *quorum_, rpc.get_incarnation())) {}
+
+uint64_t VersionedClient::get_step_size() const {
+  const DiskTable& table = environment_.disk_directory.get_table();
+  if (std::exchange(step_size_epoch_, table.epoch) == table.epoch) return step_size_;
+  uint64_t disk_size = kInfinity;
+  for (const PlacementGroup& group : quorum_->get_groups()) {
+    for (const ReplicaSlot& slot : group.slots) {
+      disk_size =
+          std::min(disk_size, table.groups.empty() ? environment_.config.block_servers[slot.disk].disk_size
+                                                   : table.entries[slot.disk].size);
+    }
   }
+  return step_size_ = DiskLayout(disk_size).get_metadata_capacity() / kMetadataUnitCount;
 }
 
 VersionedClient::~VersionedClient() = default;
@@ -108,13 +111,12 @@ Task<> VersionedClient::write(BlockKey key, Version version, std::string value) 
 }
 
 Task<> VersionedClient::erase(KeySpace space, uint64_t owner, std::vector<Range> indexes) {
-  return erase_in_set(*quorum_, quorum_->get_placement().get_set(space, owner), space, owner,
-                      std::move(indexes));
+  return erase_in_set(*quorum_, quorum_->get_set(space, owner), space, owner, std::move(indexes));
 }
 
 Task<std::vector<BlockKey>> VersionedClient::list_keys(KeySpace space) {
   std::set<BlockKey> keys;
-  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_placement().get_set_count(); ++replica_set) {
+  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
     std::optional<StoreKey> cursor = StoreKey{replica_set, StoreKey::kFirstLogBucket};
     while (cursor) {
       const auto request = make_request(*quorum_, Request::LIST, {space, 0, 0});
@@ -148,11 +150,11 @@ Task<Status> VersionedClient::request_credit(MetadataUse use, std::span<const Sp
 
 Task<> VersionedClient::erase_reservations(ReservationKind kind, std::vector<Range> incarnations) {
   std::vector<Task<>> deletions;
-  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_placement().get_set_count(); ++replica_set) {
+  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
     deletions.push_back(erase_in_set(*quorum_, replica_set, KeySpace::kReservation,
                                      static_cast<uint64_t>(kind), incarnations));
   }
-  return run_all(runtime_, std::move(deletions));
+  return run_all(environment_.runtime, std::move(deletions));
 }
 
 bool VersionedClient::is_congested() const { return quorum_->get_usage_monitor().is_congested(); }
@@ -165,20 +167,19 @@ Task<InodeUsage> VersionedClient::fetch_inode_usage() {
   constexpr Duration kProbeTimeout = 1s;
   // The object of an empty file, and its two directory entries with a short name.
   constexpr uint64_t kBytesPerFile = 200;
-  const Placement& placement = quorum_->get_placement();
   std::vector<Task<std::optional<std::vector<Reply>>>> probes;
-  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
-    probes.push_back(run_with_timeout(runtime_, kProbeTimeout,
+  for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
+    probes.push_back(run_with_timeout(environment_.runtime, kProbeTimeout,
                                       quorum_->call_majority(QuorumClient::make_probe(replica_set))));
   }
   InodeUsage result;
-  for (const auto& replies : co_await collect_all(runtime_, std::move(probes))) {
+  for (const auto& replies : co_await collect_all(environment_.runtime, std::move(probes))) {
     if (replies) result.used_count += std::ranges::max(*replies, {}, &Reply::object_count).object_count();
   }
   // Objects are spread evenly over the sets, so the fullest area decides.
   std::map<DiskId, uint64_t> set_counts;
-  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
-    for (const DiskId disk : placement.get_disks(replica_set)) ++set_counts[disk];
+  for (const PlacementGroup& group : quorum_->get_groups()) {
+    for (const ReplicaSlot& slot : group.slots) ++set_counts[slot.disk];
   }
   std::optional<uint64_t> bytes_per_set;
   for (const auto& [disk, usage] : quorum_->get_usage_monitor().get_usages()) {
@@ -186,7 +187,7 @@ Task<InodeUsage> VersionedClient::fetch_inode_usage() {
     if (set_counts.contains(disk))
       bytes_per_set = std::min(bytes_per_set.value_or(kInfinity), unused.get_length() / set_counts[disk]);
   }
-  result.free_count = bytes_per_set.value_or(0) * placement.get_set_count() / kBytesPerFile;
+  result.free_count = bytes_per_set.value_or(0) * quorum_->get_groups().size() / kBytesPerFile;
   co_return result;
 }
 

@@ -15,9 +15,6 @@ struct InodeUsage {
   uint64_t free_count = 0;
 };
 
-// Returns the 2f + 1 block servers, in distinct failure groups, that hold the blocks of (space, owner).
-std::vector<DiskId> get_replica_set(const Config& config, KeySpace space, uint64_t owner);
-
 // The VersionedStore on the block servers.
 class VersionedClient final : public VersionedStore {
  public:
@@ -33,7 +30,7 @@ class VersionedClient final : public VersionedStore {
   Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands) override;
   Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) override;
   bool is_congested() const override;
-  uint64_t get_step_size() const override { return step_size_; }
+  uint64_t get_step_size() const override;
 
   // True while calls that add metadata fail with ENOSPC.
   bool is_nearly_full() const;
@@ -53,8 +50,10 @@ class VersionedClient final : public VersionedStore {
   Task<Status> write_reserved(BlockKey key, Version version, std::string value);
 
  private:
-  Runtime& runtime_;
-  uint64_t step_size_ = kInfinity;
+  Environment environment_;
+  // Cached for the DiskTable of that epoch.
+  mutable uint64_t step_size_ = 0;
+  mutable Epoch step_size_epoch_ = kInfinity;
   std::unique_ptr<QuorumClient> quorum_;
   std::unique_ptr<MetadataReserver> reserver_;
 };

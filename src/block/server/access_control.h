@@ -33,6 +33,7 @@ class AccessControl {
   const FenceTable& get_fence_table() const { return table_; }
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
+  bool has_lease() const { return lease_.is_valid(); }
 
   bool has_accepted_writes() const { return !accepted_writes_.empty(); }
   // Waits briefly if the server has no lease and `caller` is not fenced.
@@ -41,8 +42,6 @@ class AccessControl {
   Status check_access(Incarnation caller) const;
 
  private:
-  bool has_lease() const { return lease_.is_valid(); }
-
   Environment environment_;
   MetadataStore& store_;
   FenceTable table_;

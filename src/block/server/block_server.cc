@@ -1,22 +1,19 @@
 #include "block/server/block_server.h"
 
-#include <list>
-
 #include "base/timeouts.h"
-#include "block/disk_peer.h"
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
 #include "block/server/peer_service.h"
+#include "block/server/replica_host.h"
 #include "block/server/salvage_service.h"
 #include "block/server/superblock.h"
-#include "block/server/synchronizer.h"
 #include "block/server/versioned_service.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
 
 struct BlockServer::Components {
-  Components(const Environment& parent, Disk& raw_disk, const DiskIdentity& identity)
+  Components(const Environment& parent, Disk& raw_disk, const DiskIdentity& identity, size_t config_index)
       : tasks(parent.tasks),
         environment(parent.with_tasks(tasks)),
         disk(environment, raw_disk),
@@ -24,18 +21,16 @@ struct BlockServer::Components {
         scrubber(environment, disk, store, identity),
         access(environment, store),
         rpc(environment, kNoIncarnation),
-        boot_id(environment.runtime.get_random_number()) {}
+        boot_id(environment.runtime.get_random_number()),
+        host(environment, rpc, disk, store, config_index) {}
   ~Components() { tasks.cancel(); }
 
-  Task<Status> recover(DiskId disk_id, uint64_t cluster_id);
+  Task<Status> recover(uint64_t cluster_id);
   // Never returns if the disk fails.
   Task<Status> store_boot_records();
   void start_services(rpc::RpcServer& server, const DiskLayout& layout);
   void handle_lost_entry(const StoreKey& key, Version version);
   Task<> run_disk_probes();
-  bool is_caught_up() const {
-    return std::ranges::all_of(replicas, [](const auto& replica) { return replica.second.is_caught_up(); });
-  }
 
   TaskGroup tasks;
   Environment environment;
@@ -47,8 +42,8 @@ struct BlockServer::Components {
   uint64_t boot_id;
   bool is_first_boot = false;
   bool is_state_loaded = false;
-  ReplicaTable replicas;
-  std::list<Synchronizer> synchronizers;
+  ReplicaHost host;
+  ReplicaTable& replicas = host.get_replicas();
   std::optional<DataService> data_service;
   std::optional<PeerService> peer_service;
   std::optional<VersionedService> versioned_service;
@@ -56,19 +51,12 @@ struct BlockServer::Components {
   std::optional<SalvageService> salvage_service;
 };
 
-Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_id) {
+Task<Status> BlockServer::Components::recover(uint64_t cluster_id) {
   CO_RETURN_IF_ERROR(co_await store.recover());
   const MetadataLog& log = store.get_log();
   is_first_boot = log.get_end() == 0 && log.get_initial_integrity() == proto::ReplicaState::COMPLETE;
   co_await access.load_fence_table();
-  const Placement placement(environment.config);
-  for (ReplicaSetId replica_set = 0; replica_set < placement.get_set_count(); ++replica_set) {
-    const std::vector<DiskId> disks = placement.get_disks(replica_set);
-    if (std::ranges::find(disks, disk_id) == disks.end()) continue;
-    Replica& replica =
-        replicas.try_emplace(replica_set, environment, store, replica_set, disks, disk_id).first->second;
-    co_await replica.load_state(cluster_id);
-  }
+  co_await host.load_replicas(cluster_id);
   is_state_loaded = true;
 
   if (store.has_lost_records()) {
@@ -88,20 +76,19 @@ Task<Status> BlockServer::Components::recover(DiskId disk_id, uint64_t cluster_i
 Task<Status> BlockServer::Components::store_boot_records() {
   co_await store.wait_for_space();
   if (is_first_boot) access.store_fence_table();
-  for (auto& [replica_set, replica] : replicas) replica.start_boot();
+  host.start_boots();
   co_await store.flush();
   co_return Status();
 }
 
 void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
-  for (auto& [replica_set, replica] : replicas)
-    synchronizers.emplace_back(environment, rpc, disk, store, replica);
+  host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access);
   peer_service.emplace(environment, server, store, replicas);
   salvage_service.emplace(environment, server, store, access, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
   admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id,
-                        [this] { return is_caught_up(); });
+                        [this] { return host.is_caught_up(); });
 }
 
 // A disk that is out of service gets no requests, which could show that it has recovered.
@@ -120,9 +107,11 @@ void BlockServer::Components::handle_lost_entry(const StoreKey& key, Version ver
   if (!is_state_loaded) return;
   if (key == AccessControl::kFenceTableKey) {
     access.store_fence_table();
+  } else if (key == ReplicaHost::kDiskTableKey) {
+    host.store_table();
   } else if (key.replica_set == MetadataStore::kLocalSet) {
     replicas.at(key.index).store_state();
-  } else {
+  } else if (replicas.contains(key.replica_set)) {
     replicas.at(key.replica_set).record_lost_entry(key, version);
   }
 }
@@ -130,11 +119,10 @@ void BlockServer::Components::handle_lost_entry(const StoreKey& key, Version ver
 Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environment, rpc::RpcServer& server,
                                                              Disk& disk, DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await load_superblock(environment, disk, disk_id));
-  auto components = std::make_unique<Components>(environment, disk, identity);
-  CO_RETURN_IF_ERROR(co_await components->recover(disk_id, identity.cluster_id));
+  auto components = std::make_unique<Components>(environment, disk, identity, disk_id);
+  CO_RETURN_IF_ERROR(co_await components->recover(identity.cluster_id));
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
                                               components->disk.wait_for_failure()));
-  if (!environment.config.block_servers[disk_id].is_data_only) set_served_disk(server, disk_id);
   components->start_services(server, identity.layout);
   co_return std::unique_ptr<BlockServer>(new BlockServer(std::move(components)));
 }
@@ -163,7 +151,11 @@ uint64_t BlockServer::get_boot_id() const { return components_->boot_id; }
 
 bool BlockServer::is_first_boot() const { return components_->is_first_boot; }
 
-bool BlockServer::is_caught_up() const { return components_->is_caught_up(); }
+bool BlockServer::is_caught_up() const { return components_->host.is_caught_up(); }
+
+void BlockServer::adopt_disk_table() { components_->host.notify_table_change(); }
+
+bool BlockServer::has_lease() const { return components_->access.has_lease(); }
 
 Task<Status> BlockServer::wait_for_failure() { return components_->disk.wait_for_failure(); }
 

@@ -19,7 +19,7 @@ class BlockServer {
   // Refuses a foreign disk, a newer format, and the disk of another cluster or block server, and writes
   // nothing to them. A zeroed disk is a replacement: it is formatted and catches up from its peers.
   // The disk takes the configured lease_duration, which the caller has confirmed with the cluster.
-  // `disk_id` is the index in Config::block_servers. For a data-only server, the caller calls
+  // `disk_id` is the index in Config::block_servers. For an added server, the caller calls
   // set_served_disk.
   static Task<Result<std::unique_ptr<BlockServer>>> open(Environment environment, rpc::RpcServer& server,
                                                          Disk& disk, DiskId disk_id);
@@ -45,6 +45,10 @@ class BlockServer {
   // True on the first start after format_disk.
   bool is_first_boot() const;
   bool is_caught_up() const;
+  // Creates, splits and drops replicas as the table in the DiskDirectory of its process says, in the
+  // background.
+  void adopt_disk_table();
+  bool has_lease() const;
   // Returns the cause once the disk has failed a write or sync, or its peers have shown that it belongs to
   // another cluster of the same name. The process must then exit.
   Task<Status> wait_for_failure();

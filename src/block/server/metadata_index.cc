@@ -24,6 +24,8 @@ void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) 
       return purge_tombstones(key.replica_set, record.version.epoch);
     case MetadataRecord::Type::kDiscard:
       return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
+    case MetadataRecord::Type::kSplit:
+      return split_set(key.replica_set, record.version.epoch);
     case MetadataRecord::Type::kSectors:
     case MetadataRecord::Type::kIndexDigest:
       return;
@@ -78,12 +80,14 @@ uint64_t MetadataIndex::get_transaction_bytes(Incarnation owner) const {
 
 void MetadataIndex::update_sums(const StoreKey& key, const Entry& entry, int64_t sign) {
   digests_[key.replica_set][key.bucket] += sign * hash_entry(key, entry.version);
-  content_digest_ += sign * mix_bits(entry.location.get_position());
+  content_digest_ += sign * mix_bits(mix_bits(key.replica_set) + entry.location.get_position());
   const uint64_t size = sign * (MetadataRecord::kHeaderSize + entry.location.size);
   live_bytes_ += size;
+  SetSums& sums = set_sums_[key.replica_set];
+  sums.live_bytes += size;
   const auto space = KeySpace(key.space);
   if (space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog) log_bytes_ += size;
-  if (space == KeySpace::kObject && key.index == 0) object_counts_[key.replica_set] += sign;
+  if (space == KeySpace::kObject && key.index == 0) sums.object_count += sign;
   if (space != KeySpace::kReservation || key.owner >= reserved_bytes_.size() || entry.version.counter == 0)
     return;
   const uint64_t reserved_bytes = sign * entry.version.counter;
@@ -109,6 +113,21 @@ MetadataIndex::Entries::iterator MetadataIndex::remove_entry(Entries::iterator e
 void MetadataIndex::remove_entries(const StoreKey& first, const StoreKey& end) {
   auto entry = entries_.lower_bound(first);
   while (entry != entries_.end() && entry->first < end) entry = remove_entry(entry);
+}
+
+void MetadataIndex::split_set(ReplicaSetId replica_set, uint64_t set_count) {
+  if (set_count == 0 || set_count > std::numeric_limits<uint32_t>::max()) return;
+  std::vector<std::pair<StoreKey, Entry>> moved_entries;
+  auto entry = entries_.lower_bound(StoreKey{replica_set});
+  while (entry != entries_.end() && entry->first.replica_set == replica_set) {
+    StoreKey key = entry->first;
+    key.replica_set = key.select_set(set_count);
+    if (key.replica_set != replica_set) moved_entries.emplace_back(key, entry->second);
+    entry = key.replica_set == replica_set ? std::next(entry) : remove_entry(entry);
+  }
+  for (const auto& [key, moved_entry] : moved_entries) {
+    if (!entries_.contains(key)) insert_entry(key, moved_entry);
+  }
 }
 
 void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {

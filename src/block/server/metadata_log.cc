@@ -47,7 +47,7 @@ Status visit_records(std::string_view contents, uint64_t position, const Metadat
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
     const auto type = static_cast<MetadataRecord::Type>(header.type);
     const uint32_t value_offset = offset + sizeof header;
-    const bool is_known = type >= MetadataRecord::Type::kPut && type <= MetadataRecord::Type::kSectors;
+    const bool is_known = type >= MetadataRecord::Type::kPut && type <= MetadataRecord::Type::kSplit;
     if (!is_known && type != MetadataRecord::Type::kIndexDigest) break;
     if (header.value_size > contents.size() - value_offset) break;
     visit({type,

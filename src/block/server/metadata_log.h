@@ -21,6 +21,8 @@ struct MetadataRecord {
     kDiscard = 3,
     // Sectors of the data area, for the disk offset key.index.
     kSectors = 4,
+    // Moves the entries of key.replica_set to their sets among version.epoch sets.
+    kSplit = 6,
     // The first record of a batch. key.index identifies the live records at the end of the batch.
     kIndexDigest = 15,
   };

@@ -126,8 +126,13 @@ void MetadataStore::discard_set(ReplicaSetId replica_set) {
   append({MetadataRecord::Type::kDiscard, {replica_set}, {}, {}});
 }
 
+void MetadataStore::split_set(ReplicaSetId replica_set, uint32_t set_count) {
+  append({MetadataRecord::Type::kSplit, {replica_set}, {set_count, 0}, {}});
+}
+
 bool MetadataStore::is_current(const LiveRecord& record) const {
-  return index_.get_keys_by_position().contains(record.entry.location.get_position());
+  const MetadataIndex::Entry* entry = index_.find(record.key);
+  return entry != nullptr && entry->location.get_position() == record.entry.location.get_position();
 }
 
 std::optional<std::string_view> MetadataStore::verify_value(const LiveRecord& record,

@@ -40,6 +40,8 @@ class MetadataStore {
   void write_local(const StoreKey& key, std::string_view value);
   void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
   void discard_set(ReplicaSetId replica_set);
+  // Gives the entries of `replica_set` to the sets that they have among `set_count` sets. Copies no value.
+  void split_set(ReplicaSetId replica_set, uint32_t set_count);
   // Waits until the changes made before the call are durable.
   Task<> flush() { return log_.wait_until_durable(log_.get_end()); }
 

@@ -14,10 +14,14 @@ PeerService::PeerService(const Environment& environment, rpc::RpcServer& server,
 
 Task<Result<proto::CompareReplicaReply>> PeerService::compare_replica(
     const proto::CompareReplicaRequest& request, rpc::CallContext& /*context*/) {
-  CO_ASSIGN_OR_RETURN(Replica* const replica, find_replica(replicas_, request.replica_set()));
   co_await store_.wait_for_space();
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_replica(replicas_, request.replica_set()));
   // Each write is either in the digests below, or acknowledged with the caller's new boot number.
   CO_RETURN_IF_ERROR(replica->merge_peer_state(request.state()));
+  const bool is_from_successor = request.state().slot() == replica->get_own_slot() &&
+                                 request.state().term() > replica->get_state().term();
+  if (replica->is_retired() && !is_from_successor)
+    co_return make_error(ClusterError::kUnavailable, "the replica has moved to another disk");
   proto::CompareReplicaReply reply;
   *reply.mutable_state() = replica->get_state();
   reply.set_is_caught_up(replica->is_caught_up());

@@ -3,40 +3,114 @@
 #include <numeric>
 
 namespace gyrefs::block {
+namespace {
 
-Replica::Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set,
-                 std::vector<DiskId> disks, DiskId own_disk)
-    : environment_(environment),
-      store_(store),
-      replica_set_(replica_set),
-      disks_(std::move(disks)),
-      own_slot_(std::ranges::find(disks_, own_disk) - disks_.begin()) {}
+// A boot number consists of the term of the slot, a count, and a random part.
+constexpr int kTermShift = 48;
+constexpr int kBootCountShift = 24;
 
-Task<> Replica::load_state(uint64_t cluster_id) {
-  const bool is_stored = store_.get_index().find(get_state_key()) != nullptr;
-  const std::optional<proto::StoreEntry> entry = co_await store_.read(get_state_key());
+}  // namespace
+
+Replica::Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set)
+    : environment_(environment), store_(store), replica_set_(replica_set) {
+  group_.slots.resize(2 * environment.config.fault_tolerance + 1, {kMaxDiskCount});
+  reset_state();
+}
+
+void Replica::reset_state() {
+  state_.Clear();
+  state_.set_role(proto::ReplicaState::DROPPED);
+  state_.mutable_boot_numbers()->Resize(group_.slots.size(), 0);
+}
+
+Task<> Replica::load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t initial_set_count) {
+  const bool is_stored = store_.get_index().find(get_state_key(replica_set_)) != nullptr;
+  const std::optional<proto::StoreEntry> entry = co_await store_.read(get_state_key(replica_set_));
   const bool is_loaded = entry && state_.ParseFromString(entry->value());
   if (!is_loaded) {
+    state_.Clear();
     state_.set_cluster_id(cluster_id);
     state_.set_integrity(store_.get_log().get_initial_integrity());
   }
   if (is_stored != is_loaded || store_.has_lost_records()) {
     // Lost tombstones may have uncovered deleted values, so the generation no longer holds.
-    set_integrity(proto::ReplicaState::DAMAGED);
+    if (state_.integrity() != proto::ReplicaState::INCOMING) set_integrity(proto::ReplicaState::DAMAGED);
     state_.set_generation(0);
   }
-  state_.mutable_boot_numbers()->Resize(disks_.size(), 0);
+  if (state_.set_count() == 0 || state_.slot() >= group_.slots.size()) {
+    state_.set_slot(initial_slot);
+    state_.set_set_count(initial_set_count);
+  }
+  state_.mutable_boot_numbers()->Resize(group_.slots.size(), 0);
 }
 
-void Replica::store_state() { store_.write_local(get_state_key(), state_.SerializeAsString()); }
+void Replica::assign_role(const PlacementGroup& group, std::optional<DiskId> disk, uint32_t set_count) {
+  const bool has_entries = state_.role() != proto::ReplicaState::DROPPED;
+  // The table is older than the replica if the disk has lost the newer one.
+  if (group.slots.size() != group_.slots.size() ||
+      (has_entries && (set_count < state_.set_count() ||
+                       group.slots[state_.slot()].term + (is_learner() ? 1 : 0) < state_.term())))
+    return;
+  group_ = group;
+  std::optional<uint32_t> slot = disk ? group.find_slot(*disk) : std::nullopt;
+  const bool becomes_learner = !slot && group.move && group.move->target == disk;
+  if (becomes_learner) slot = group.move->slot;
+  const bool is_source = !slot && group.move && group.move->source == disk;
+  if (is_source && GYREFS_GUARD(move_source_retention)) return;
+  const uint32_t term = slot ? group.slots[*slot].term + (becomes_learner ? 1 : 0) : 0;
+  if (has_entries && slot == state_.slot() && term == state_.term()) {
+    if (!is_learner() || becomes_learner) return;
+    state_.set_role(proto::ReplicaState::MEMBER);
+    return start_boot();
+  }
+  if (!has_entries && !slot) return;
 
-void Replica::start_boot() {
-  // The random lower half distinguishes this boot from one that a rolled-back disk has forgotten.
-  const uint64_t boot_count = (get_boot_number() >> 32) + 1;
-  state_.set_boot_numbers(own_slot_, (boot_count << 32) | (environment_.runtime.get_random_number() >> 32));
-  is_caught_up_ = false;
+  store_.discard_set(replica_set_);
+  reset_state();
+  salvage_ = Salvage::kUnneeded;
+  if (slot) {
+    state_.set_role(becomes_learner ? proto::ReplicaState::LEARNER : proto::ReplicaState::MEMBER);
+    state_.set_integrity(becomes_learner ? proto::ReplicaState::INCOMING : proto::ReplicaState::EMPTY);
+    state_.set_slot(*slot);
+    state_.set_term(term);
+  }
+  state_.set_set_count(set_count);
+  start_boot();
+}
+
+void Replica::split(std::span<Replica* const> parts, uint32_t set_count) {
+  // This replica's state comes last, so a restart repeats an incomplete split.
+  state_.set_set_count(set_count);
+  for (Replica* part : parts) {
+    part->state_ = state_;
+    part->store_state();
+  }
+  store_.split_set(replica_set_, set_count);
+  // That ends the transfers to and from peers, which were of all the keys.
+  start_boot();
+  for (Replica* part : parts) part->start_boot();
+}
+
+void Replica::store_state() { store_.write_local(get_state_key(replica_set_), state_.SerializeAsString()); }
+
+bool Replica::is_retired() const { return get_boot_number() >> kTermShift > state_.term(); }
+
+void Replica::end_run() {
+  ++run_number_;
+  is_caught_up_ = is_copied_ = false;
   store_state();
   changed_.notify_all();
+}
+
+void Replica::start_boot() {
+  if (state_.role() == proto::ReplicaState::MEMBER) {
+    const uint64_t previous = std::max(get_boot_number(), uint64_t{state_.term()} << kTermShift);
+    // The random part distinguishes this boot from one that a rolled-back disk has forgotten.
+    state_.set_boot_numbers(get_own_slot(),
+                            ((previous >> kBootCountShift) + 1) << kBootCountShift |
+                                environment_.runtime.get_random_number() >> (64 - kBootCountShift));
+  }
+  end_run();
 }
 
 void Replica::set_integrity(Integrity integrity) {
@@ -45,6 +119,7 @@ void Replica::set_integrity(Integrity integrity) {
 }
 
 void Replica::record_lost_entry(const StoreKey& key, Version version) {
+  if (state_.integrity() == proto::ReplicaState::INCOMING) return start_boot();
   // The state is stored without a reservation of space.
   constexpr int kMaxLostEntryCount = 32;
   const bool is_loss_known =
@@ -101,6 +176,8 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
     return make_error(EINVAL, fmt::format("the peer has {} replicas instead of {}", peer.boot_numbers_size(),
                                           state_.boot_numbers_size()));
   }
+  if (peer.set_count() != state_.set_count())
+    return make_error(ClusterError::kUnavailable, "one of the replicas has not been split yet");
   bool is_changed = false;
   if (peer.cluster_id() != 0 && peer.cluster_id() != state_.cluster_id()) {
     if (state_.cluster_id() != 0) {
@@ -123,7 +200,9 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
     state_.set_boot_numbers(slot, peer.boot_numbers(slot));
     is_changed = true;
   }
-  if (get_boot_number() != boot_number) {
+  if (get_boot_number() != boot_number && is_retired()) {
+    end_run();
+  } else if (get_boot_number() != boot_number && is_member()) {
     environment_.count_event("probe_boot_number_forgotten");
     start_boot();
   } else if (is_changed) {
@@ -167,8 +246,10 @@ uint64_t Replica::get_digest() const {
 
 Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set) {
   const auto replica = replicas.find(replica_set);
-  if (replica != replicas.end()) return &replica->second;
-  return make_error(EINVAL, fmt::format("this block server is not in replica set {}", replica_set));
+  if (replica != replicas.end() && replica->second.get_state().role() == proto::ReplicaState::MEMBER)
+    return &replica->second;
+  return make_error(ClusterError::kUnavailable,
+                    fmt::format("this block server is not in replica set {}", replica_set));
 }
 
 }  // namespace gyrefs::block

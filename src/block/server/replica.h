@@ -15,11 +15,19 @@ class Replica {
   // Live replicas differ by one generation, or by two directly after a catch-up.
   static constexpr uint64_t kObsoleteGenerationLag = 3;
 
-  Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set,
-          std::vector<DiskId> disks, DiskId own_disk);
+  // It starts as DROPPED.
+  Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set);
 
-  // `cluster_id` is from the superblock. Changes nothing on the disk.
-  Task<> load_state(uint64_t cluster_id);
+  static StoreKey get_state_key(ReplicaSetId replica_set) {
+    return StoreKey::make(MetadataStore::kLocalSet, 0, 1, replica_set);
+  }
+  // `cluster_id` is from the superblock, and the other two are of the initial placement. Changes nothing on
+  // the disk.
+  Task<> load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t initial_set_count);
+  // Takes the role that `group` gives to `disk`. The entries are discarded unless its slot and term stay.
+  void assign_role(const PlacementGroup& group, std::optional<DiskId> disk, uint32_t set_count);
+  // Gives a copy of the state and their entries to `parts`, the other sets that this one becomes.
+  void split(std::span<Replica* const> parts, uint32_t set_count);
   void store_state();
   // Stops counting toward majorities, and takes a boot number above all known ones, which starts a catch-up.
   void start_boot();
@@ -64,10 +72,19 @@ class Replica {
   bool take_synchronization_request() { return std::exchange(needs_synchronization_, false); }
 
   ReplicaSetId get_set() const { return replica_set_; }
-  const std::vector<DiskId>& get_disks() const { return disks_; }
-  size_t get_own_slot() const { return own_slot_; }
+  const PlacementGroup& get_group() const { return group_; }
+  size_t get_own_slot() const { return state_.slot(); }
+  // True once it knows that its slot has a later term. It then only lets that replica copy from it.
+  bool is_retired() const;
+  bool is_member() const { return state_.role() == proto::ReplicaState::MEMBER && !is_retired(); }
+  bool is_learner() const { return state_.role() == proto::ReplicaState::LEARNER; }
+  // True if a learner lacks only recent changes.
+  bool is_copied() const { return is_copied_; }
+  void finish_copy() { is_copied_ = true; }
+  // Changes with each boot and each change of the role.
+  uint64_t get_run_number() const { return run_number_; }
   const proto::ReplicaState& get_state() const { return state_; }
-  uint64_t get_boot_number() const { return state_.boot_numbers(own_slot_); }
+  uint64_t get_boot_number() const { return state_.boot_numbers(get_own_slot()); }
   uint64_t get_digest() const;
   bool is_caught_up() const { return is_caught_up_; }
   // Notified when a boot number changes, catch-up ends, or synchronization is requested.
@@ -75,13 +92,16 @@ class Replica {
 
  private:
   void set_integrity(Integrity integrity);
-  StoreKey get_state_key() const { return StoreKey::make(MetadataStore::kLocalSet, 0, 1, replica_set_); }
+  void reset_state();
+  // Ends the catch-up or the service of the current boot.
+  void end_run();
 
   Environment environment_;
   MetadataStore& store_;
   ReplicaSetId replica_set_;
-  std::vector<DiskId> disks_;
-  size_t own_slot_;
+  PlacementGroup group_;
+  uint64_t run_number_ = 0;
+  bool is_copied_ = false;
   proto::ReplicaState state_;
   bool is_caught_up_ = false;
   Salvage salvage_ = Salvage::kUnneeded;
@@ -92,6 +112,7 @@ class Replica {
 // The replicas of one block server.
 using ReplicaTable = std::map<ReplicaSetId, Replica>;
 
+// Fails with kUnavailable unless the replica is or has been a member, and is not dropped.
 Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set);
 
 }  // namespace gyrefs::block

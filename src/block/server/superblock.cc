@@ -15,9 +15,9 @@ namespace {
 constexpr std::array<char, 8> kMagic{'G', 'Y', 'R', 'E', 'D', 'I', 'S', 'K'};
 constexpr uint32_t kOldestFormatVersion = 1;
 constexpr uint32_t kFormatVersion = 2;
-// A data-only block server has no fixed index in the configuration. This bit and a hash of its name take the
+// An added block server has no fixed index in the configuration. This bit and a hash of its name take the
 // place of one.
-constexpr uint32_t kDataOnlyBit = uint32_t{1} << 31;
+constexpr uint32_t kAddedBit = uint32_t{1} << 31;
 
 struct Superblock {
   std::array<char, 8> magic;
@@ -57,7 +57,7 @@ Result<Superblock> make_superblock(const Config& config, const Disk& disk, DiskI
   Superblock superblock{
       kMagic,
       kFormatVersion,
-      server.is_data_only ? kDataOnlyBit | compute_crc32c(server.name.data(), server.name.size()) : disk_id,
+      !server.is_initial() ? kAddedBit | compute_crc32c(server.name.data(), server.name.size()) : disk_id,
       0,
       disk_size,
       placement.get_disk_count(),
@@ -84,9 +84,9 @@ Status check_setting(std::string_view name, T stored, T configured, std::string_
 Status check_superblock(const Superblock& stored, const Superblock& expected) {
   RETURN_IF_ERROR(
       check_setting("cluster name", stored.get_cluster_name(), expected.get_cluster_name(), "cluster_name"));
-  if (stored.disk_id != expected.disk_id && ((stored.disk_id | expected.disk_id) & kDataOnlyBit) != 0) {
-    return make_error(EINVAL,
-                      "the disk was formatted for a block server with another name or data_only setting");
+  if (stored.disk_id != expected.disk_id && ((stored.disk_id | expected.disk_id) & kAddedBit) != 0) {
+    return make_error(
+        EINVAL, "the disk was formatted for a block server with another name, added or data_only setting");
   }
   RETURN_IF_ERROR(check_setting<uint64_t>("block server index", stored.disk_id, expected.disk_id,
                                           "this name at block_server index"));
@@ -94,7 +94,7 @@ Status check_superblock(const Superblock& stored, const Superblock& expected) {
   if (stored.block_server_count != expected.block_server_count) {
     return make_error(EINVAL,
                       fmt::format("the disk was formatted with block server count {}, but the configuration "
-                                  "has {} block_server entries; an added block server needs data_only = true",
+                                  "has {} block_server entries; an added block server needs added = true",
                                   stored.block_server_count.value(), expected.block_server_count.value()));
   }
   RETURN_IF_ERROR(

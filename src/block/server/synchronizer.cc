@@ -1,7 +1,5 @@
 #include "block/server/synchronizer.h"
 
-#include <ranges>
-
 #include "base/invariant.h"
 #include "block/disk_peer.h"
 #include "runtime/backoff.h"
@@ -15,16 +13,19 @@ Synchronizer::Synchronizer(const Environment& environment, rpc::RpcClient& rpc, 
       disk_(disk),
       store_(store),
       replica_(replica),
-      is_peer_foreign_(replica.get_disks().size()),
+      is_peer_foreign_(replica.get_group().slots.size()),
       tasks_(environment.tasks) {
   tasks_.spawn(run_boots());
 }
 
 Task<> Synchronizer::run_boots() {
   while (true) {
-    boot_number_ = replica_.get_boot_number();
+    run_number_ = replica_.get_run_number();
+    reports_.assign(replica_.get_group().slots.size(), std::nullopt);
+    is_peer_absent_.assign(reports_.size(), false);
     TaskGroup boot(environment_.runtime);
-    boot.spawn(run_boot());
+    if (replica_.is_member()) boot.spawn(run_boot());
+    if (replica_.is_learner()) boot.spawn(run_learner());
     while (is_boot_current()) co_await replica_.get_condition().wait();
   }
 }
@@ -38,7 +39,7 @@ Task<> Synchronizer::run_boot() {
   // Together with this replica, the peers that have reported in this boot form a majority.
   GYREFS_CHECK_INVARIANT(
       I2, std::cmp_greater_equal(std::ranges::count_if(reports_, &std::optional<PeerReport>::has_value),
-                                 replica_.get_disks().size() / 2));
+                                 replica_.get_group().slots.size() / 2));
   replica_.finish_catch_up();
 
   Duration round_duration{};
@@ -53,14 +54,27 @@ Task<> Synchronizer::run_boot() {
   }
 }
 
+Task<> Synchronizer::run_learner() {
+  Backoff backoff(environment_.runtime, kSlowRetry);
+  while (true) {
+    for (size_t slot = 0; slot < replica_.get_group().slots.size(); ++slot) {
+      const Result<PeerReport> report = co_await compare_with_peer(slot);
+      if (!report.ok() || !report->is_caught_up()) continue;
+      if (!(co_await merge_for_catch_up(slot, *report)).ok() || !is_boot_current()) continue;
+      replica_.finish_copy();
+      break;
+    }
+    co_await backoff.wait_for_retry();
+  }
+}
+
 Task<> Synchronizer::catch_up() {
-  const size_t replica_count = replica_.get_disks().size();
-  reports_.assign(replica_count, std::nullopt);
-  is_peer_absent_.assign(replica_count, false);
+  const size_t replica_count = replica_.get_group().slots.size();
   TaskGroup peers(environment_.runtime);
   for (size_t slot = 0; slot < replica_count; ++slot) {
     if (slot != replica_.get_own_slot()) peers.spawn(catch_up_from_peer(slot));
   }
+  if (needs_source_report()) peers.spawn(catch_up_from_source());
   const TimePoint deadline = environment_.runtime.get_time() + kCatchUpTimeout;
   while (environment_.runtime.get_time() < deadline) {
     if (is_catch_up_complete(false)) co_return;
@@ -71,9 +85,7 @@ Task<> Synchronizer::catch_up() {
                              replica_.get_set());
   }
   while (!is_catch_up_complete(true)) {
-    const bool has_merged_all_peers = std::ranges::all_of(
-        std::views::iota(size_t{0}, replica_count),
-        [&](size_t slot) { return slot == replica_.get_own_slot() || has_current_report(slot); });
+    const bool has_merged_all_peers = count_peer_reports() + 1 == replica_count && !needs_source_report();
     if (has_merged_all_peers && replica_.get_salvage() == Replica::Salvage::kAllowed) co_return;
     replica_.set_salvage(has_merged_all_peers ? Replica::Salvage::kNeeded : Replica::Salvage::kUnneeded);
     co_await replica_.get_condition().wait();
@@ -91,6 +103,8 @@ Task<> Synchronizer::catch_up_from_peer(size_t slot) {
     replica_.get_condition().notify_all();
     if (is_merged) {
       reports_[slot] = *report;
+      reports_[replica_.get_own_slot()].reset();
+      ++peer_report_count_;
       continue;
     }
     // A peer that starts registers its boot number, which ends the delay.
@@ -103,16 +117,56 @@ Task<> Synchronizer::catch_up_from_peer(size_t slot) {
   }
 }
 
+// The comparison retires the source. It follows the registration with f peers, so a source that loses its
+// disk afterwards cannot catch up and serve again.
+Task<> Synchronizer::catch_up_from_source() {
+  const size_t slot = replica_.get_own_slot();
+  Backoff backoff(environment_.runtime, kPeerRetry);
+  while (true) {
+    while (reports_[slot] || count_peer_reports() < environment_.config.fault_tolerance)
+      co_await replica_.get_condition().wait();
+    const uint64_t report_count = peer_report_count_;
+    const Result<PeerReport> report = co_await compare_with_peer(slot);
+    is_peer_absent_[slot] = !report.ok();
+    const bool is_merged = report.ok() && (co_await merge_for_catch_up(slot, *report)).ok();
+    if (is_merged && report_count == peer_report_count_) reports_[slot] = *report;
+    replica_.get_condition().notify_all();
+    if (!is_merged) co_await backoff.wait_for_retry();
+  }
+}
+
+bool Synchronizer::needs_source_report() const {
+  const std::optional<ReplicaMove>& move = replica_.get_group().move;
+  const size_t slot = replica_.get_own_slot();
+  if (replica_.get_state().integrity() != proto::ReplicaState::INCOMING || !move || !move->is_switched ||
+      move->slot != slot || reports_[slot] || !GYREFS_GUARD(move_source_report))
+    return false;
+  return !is_peer_absent_[slot] || environment_.config.fault_tolerance == 0;
+}
+
+const proto::ReplicaState& Synchronizer::get_own_slot_state() const {
+  const std::optional<PeerReport>& source = reports_[replica_.get_own_slot()];
+  return source ? source->state() : replica_.get_state();
+}
+
+size_t Synchronizer::count_peer_reports() const {
+  size_t count = 0;
+  for (size_t slot = 0; slot < reports_.size(); ++slot)
+    count += slot != replica_.get_own_slot() && has_current_report(slot) ? 1 : 0;
+  return count;
+}
+
 Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& report) {
   const Mutex::Permit permit = co_await merge_mutex_.acquire();
   co_await store_.wait_for_space();
-  if (replica_.is_obsolete(report.state().generation())) co_return Status();
+  if (!is_boot_current() || replica_.is_obsolete(report.state().generation())) co_return Status();
   if (is_rolled_back(report) && GYREFS_GUARD(rollback_discard)) {
     replica_.discard_entries();
     std::ranges::fill(reports_, std::nullopt);
     replica_.get_condition().notify_all();
   }
   CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
+  if (!is_boot_current()) co_return Status();
   replica_.raise_generation(report.state().generation());
   replica_.check_lost_entries();
   co_return Status();
@@ -136,7 +190,7 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
       is_timed_out &= is_peer_absent_[slot];
       continue;
     }
-    const proto::ReplicaState& state = is_own ? replica_.get_state() : reports_[slot]->state();
+    const proto::ReplicaState& state = is_own ? get_own_slot_state() : reports_[slot]->state();
     ++heard_count;
     is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
     if (!replica_.is_complete(state)) continue;
@@ -146,7 +200,8 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   const size_t majority = reports_.size() / 2 + 1;
   // Without any complete replica, a damaged one would present older values as current.
   return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
-         (heard_count == reports_.size() && (complete_count > 0 || !is_any_damaged));
+         (heard_count == reports_.size() && !needs_source_report() &&
+          (complete_count > 0 || !is_any_damaged));
 }
 
 bool Synchronizer::has_complete_peer() const {
@@ -158,16 +213,19 @@ bool Synchronizer::has_complete_peer() const {
 bool Synchronizer::is_beyond_fault_tolerance() const {
   const size_t incomplete_peer_count = std::ranges::count_if(
       reports_, [&](const auto& report) { return report && !replica_.is_complete(report->state()); });
-  return !replica_.is_complete(replica_.get_state()) &&
-         incomplete_peer_count >= environment_.config.fault_tolerance;
+  // The report of an incomplete source is in that count.
+  return !replica_.is_complete(get_own_slot_state()) &&
+         incomplete_peer_count - (reports_[replica_.get_own_slot()] ? 1 : 0) >=
+             environment_.config.fault_tolerance;
 }
 
 Task<bool> Synchronizer::run_anti_entropy_round() {
   const uint64_t generation = replica_.get_state().generation();
-  bool can_advance = true;
+  // A learner that fell behind the generation would have to start its copy again.
+  bool can_advance = !replica_.get_group().move;
   bool is_behind = false;
   bool is_equal = true;
-  for (size_t slot = 0; slot < replica_.get_disks().size(); ++slot) {
+  for (size_t slot = 0; slot < replica_.get_group().slots.size(); ++slot) {
     if (slot == replica_.get_own_slot()) continue;
     const Result<PeerReport> report = co_await compare_with_peer(slot);
     if (!report.ok() || !report->is_caught_up() || replica_.is_obsolete(report->state().generation())) {
@@ -191,7 +249,9 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
 
 template <typename Reply, typename Request>
 Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request, Lane lane) {
-  const rpc::Peer peer = get_disk_peer(environment_, replica_.get_disks()[slot]);
+  const PlacementGroup& group = replica_.get_group();
+  const bool is_source = slot == replica_.get_own_slot() && group.move;
+  const rpc::Peer peer = get_disk_peer(environment_, is_source ? group.move->source : group.slots[slot].disk);
   return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = kMaxDiskLatency});
 }
 
@@ -211,7 +271,10 @@ Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t sl
     co_return make_error(EPROTO, "wrong number of bucket digests");
   }
   co_await store_.wait_for_space();
-  CO_RETURN_IF_ERROR(replica_.merge_peer_state(report->state()));
+  if (is_boot_current()) CO_RETURN_IF_ERROR(replica_.merge_peer_state(report->state()));
+  // The source of an incoming replica may have entries that no other replica has.
+  if (report->state().slot() != slot || report->state().integrity() == proto::ReplicaState::INCOMING)
+    co_return make_error(ClusterError::kUnavailable, "the disk does not serve that slot yet or any more");
   if (!is_boot_current()) co_return make_error(ClusterError::kSuperseded, "the boot number is superseded");
   co_return report;
 }
@@ -266,6 +329,7 @@ Task<Status> Synchronizer::merge_bucket(size_t slot, uint64_t peer_boot_number, 
 
 Task<Status> Synchronizer::merge_entry(const proto::StoreEntry& entry) {
   co_await store_.wait_for_space();
+  if (!is_boot_current()) co_return make_error(ClusterError::kSuperseded, "the boot has ended");
   environment_.count_event("synchronized_entry_count");
   co_return store_.merge(StoreKey::decode(replica_.get_set(), entry), decode_version(entry), entry.value(),
                          /*is_catch_up=*/true);

@@ -23,10 +23,18 @@ class Synchronizer {
 
   Task<> run_boots();
   Task<> run_boot();
-  bool is_boot_current() const { return replica_.get_boot_number() == boot_number_; }
+  bool is_boot_current() const { return replica_.get_run_number() == run_number_; }
+  // Merges the members again and again, until the switch.
+  Task<> run_learner();
 
   Task<> catch_up();
   Task<> catch_up_from_peer(size_t slot);
+  Task<> catch_up_from_source();
+  // True for the target of a switched move that has neither merged its source, nor may go on without it.
+  bool needs_source_report() const;
+  // Returns the state that counts for this replica's slot: that of the source, once it is merged.
+  const proto::ReplicaState& get_own_slot_state() const;
+  size_t count_peer_reports() const;
   Task<Status> merge_for_catch_up(size_t slot, const PeerReport& report);
   bool has_current_report(size_t slot) const;
   bool is_catch_up_complete(bool is_timed_out) const;
@@ -48,12 +56,15 @@ class Synchronizer {
   MonitoredDisk& disk_;
   MetadataStore& store_;
   Replica& replica_;
-  uint64_t boot_number_ = 0;
+  uint64_t run_number_ = 0;
   // By slot: the peers whose entries the current catch-up has merged, those whose last comparison failed, and
   // those of another cluster.
   std::vector<std::optional<PeerReport>> reports_;
   std::vector<bool> is_peer_absent_;
   std::vector<bool> is_peer_foreign_;
+  // The source of the move has this replica's slot in those. Its report must follow all others, which this
+  // counts.
+  uint64_t peer_report_count_ = 0;
   Mutex merge_mutex_;
   TaskGroup tasks_;
 };

@@ -35,7 +35,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
             .replica = *replica,
             .key = StoreKey::decode(request.replica_set(), request.entry())};
   if (!call.is_exempt()) co_await access_.wait_for_lease(call.caller);
-  if (!replica->is_caught_up()) {
+  if (!replica->is_caught_up() && replica->is_member()) {
     const TimePoint deadline = environment_.runtime.get_time() + kAdmissionTimeout;
     while (!replica->is_caught_up() && co_await replica->get_condition().wait_until(deadline)) {
     }
@@ -49,6 +49,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   *call.reply.mutable_usage() = store_.get_usage();
+  call.reply.set_slot(replica->get_own_slot());
   call.reply.set_object_count(store_.get_index().get_object_count(request.replica_set()));
 
   call.reply.set_loss_count(replica->get_state().loss_count());
@@ -58,6 +59,10 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
 
 Status VersionedService::check_call(const Call& call) const {
   if (!call.is_exempt()) RETURN_IF_ERROR(access_.check_access(call.caller));
+  if (call.request.operation() != Request::LIST &&
+      call.key.select_set(call.replica.get_state().set_count()) != call.key.replica_set &&
+      GYREFS_GUARD(split_key_check))
+    return make_error(ClusterError::kUnavailable, "the key has moved to another replica set");
   if (call.replica.is_caught_up() && call.replica.get_boot_number() == call.boot_number) return {};
   return make_error(ClusterError::kUnavailable, "the block server is catching up");
 }

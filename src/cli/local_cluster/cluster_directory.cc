@@ -6,6 +6,8 @@
 
 #include <cstring>
 #include <fstream>
+#include <functional>
+#include <ranges>
 
 namespace gyrefs::cli {
 namespace {
@@ -107,7 +109,8 @@ std::vector<ClusterProcess> ClusterDirectory::list_configured_processes(const Co
   const size_t node_count = load_node_count().value_or(0);
   std::vector<ClusterProcess> processes;
   processes.reserve(config.block_servers.size() + config.managers.size() + node_count);
-  for (const auto& server : config.block_servers)
+  for (const auto& server :
+       config.block_servers | std::views::filter(std::not_fn(&BlockServerConfig::is_removed)))
     processes.push_back(describe_process(Role::kBlockServer, server.name));
   for (const auto& manager : config.managers)
     processes.push_back(describe_process(Role::kManager, manager.name));

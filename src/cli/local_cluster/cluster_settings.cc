@@ -75,8 +75,7 @@ Status apply_assignments(const ClusterSettings& settings, toml::table& table) {
 
 Status check_fixed_settings(const ClusterSettings& settings, const Config& old_config,
                             const Config& new_config) {
-  const size_t server_count =
-      std::ranges::count(old_config.block_servers, false, &BlockServerConfig::is_data_only);
+  const size_t server_count = std::ranges::count_if(old_config.block_servers, &BlockServerConfig::is_initial);
   const size_t manager_count = old_config.managers.size();
   const uint64_t disk_size = old_config.block_servers.front().disk_size;
   const uint64_t new_disk_size = settings.disk_size.value_or(disk_size) / kSectorSize * kSectorSize;

@@ -128,7 +128,9 @@ TEST(PlacementTest, ReplicasAreInDistinctGroupsAndUseEveryDisk) {
   std::set<DiskId> used_disks;
   for (uint64_t owner = 0; owner < 700; ++owner) {
     std::set<std::string> groups;
-    for (const DiskId disk : get_replica_set(config, KeySpace::kWriteLog, owner)) {
+    const Placement placement(config);
+    for (const auto [disk, term] :
+         placement.get_group({}, placement.get_set({}, KeySpace::kWriteLog, owner)).slots) {
       groups.insert(config.block_servers[disk].failure_group);
       used_disks.insert(disk);
     }

@@ -118,6 +118,14 @@ TEST_P(DiskTableTest, RemovalIgnoresAnObservationFromAnEarlierDrain) {
   EXPECT_EQ(fetch_view().disk_table.entries.back().phase, DiskPhase::kDraining);
 }
 
+TEST_P(DiskTableTest, DrainIsRefusedIfTooFewFailureGroupsWouldRemain) {
+  const std::vector<DiskEntry> entries = fetch_view().disk_table.entries;
+  const size_t replica_count = fetch_view().disk_table.groups.front().slots.size();
+  for (size_t disk = replica_count; disk < entries.size(); ++disk)
+    ASSERT_EQ(request_change(Change::DRAIN, entries[disk]), "");
+  EXPECT_THAT(request_change(Change::DRAIN, entries[0]), HasSubstr("holds metadata"));
+}
+
 TEST_P(DiskTableTest, InvalidChangesAreRefused) {
   const DiskTable table = fetch_view().disk_table;
   DiskEntry entry = make_added_entry();
@@ -125,8 +133,7 @@ TEST_P(DiskTableTest, InvalidChangesAreRefused) {
   entry.address = table.entries[1].address;
   EXPECT_THAT(request_change(Change::ADD, entry), HasSubstr("is the address of block-server-1"));
   entry.is_data_only = false;
-  EXPECT_THAT(request_change(Change::ADD, entry), HasSubstr("needs data_only"));
-  EXPECT_THAT(request_change(Change::DRAIN, table.entries[0]), HasSubstr("holds metadata"));
+  EXPECT_THAT(request_change(Change::ADD, entry), HasSubstr("needs added = true"));
   entry = make_moved_entry(0);
   EXPECT_THAT(request_change(Change::REPLACE, entry), HasSubstr("is still up"));
   entry.size *= 2;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "block/placement.h"
 #include "cluster/cluster_record.h"
 #include "cluster/settings_check.h"
 #include "cluster_scenario.h"
@@ -50,10 +51,11 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
                 testing::HasSubstr("lease_duration is 10s in the cluster, but 2s"));
   };
   // Only two of four groups remain, which have two of the three replicas of the cluster record.
-  const std::vector<DiskId> replicas =
-      block::get_replica_set(config_, kClusterRecordKey.space, kClusterRecordKey.owner);
+  const block::Placement placement(config_);
+  const std::vector<ReplicaSlot> replicas =
+      placement.get_group({}, placement.get_set({}, kClusterRecordKey.space, kClusterRecordKey.owner)).slots;
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
-    if (disk != replicas[0] && disk != replicas[1]) cluster_.get_block_server(disk).crash();
+    if (disk != replicas[0].disk && disk != replicas[1].disk) cluster_.get_block_server(disk).crash();
   }
   expect_verdicts();
 
@@ -61,7 +63,7 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
   EXPECT_FALSE(poll_servers(simulator_.get_environment()).value());
   EXPECT_FALSE(poll_servers(misconfigured).value());
 
-  cluster_.get_block_server(replicas[2]).restart();
+  cluster_.get_block_server(replicas[2].disk).restart();
   checker_.run_for(1s);
   expect_verdicts();
 }

@@ -1,0 +1,51 @@
+#include "block/client/disk_table_fetch.h"
+
+#include <set>
+
+#include "base/timeouts.h"
+#include "block/disk_peer.h"
+#include "block/disk_table_codec.h"
+#include "block/placement.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::block {
+namespace {
+
+// From each of the table and the configuration.
+constexpr size_t kRandomServerCount = 6;
+
+Task<> ask_for_disk_table(const Environment& environment, rpc::RpcClient& rpc, Address address) {
+  proto::FetchDiskTableRequest request;
+  request.set_known_epoch(environment.disk_directory.get_table().epoch);
+  const auto reply = co_await rpc.call<proto::FetchDiskTableReply>(
+      rpc::Peer{address}, request, {.timeout = LeaseTiming(environment.config).disk_table_poll_interval});
+  if (!reply.ok() || !reply->has_table()) co_return;
+  if (const Result<DiskTable> table = decode_disk_table(reply->table()); table.ok())
+    environment.disk_directory.adopt_table(*table);
+}
+
+}  // namespace
+
+Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc) {
+  const DiskTable& table = environment.disk_directory.get_table();
+  std::set<Address> addresses;
+  const Placement placement(environment.config);
+  for (const ReplicaSlot& slot :
+       placement.get_group(table, placement.get_set(table, KeySpace::kClusterRecord, 0)).slots) {
+    addresses.insert(get_disk_peer(environment, slot.disk).address);
+  }
+  const auto add_random_servers = [&](const auto& servers) {
+    const uint64_t first_index = environment.runtime.get_random_number() % kMaxDiskCount;
+    for (size_t count = 0; count < std::min(kRandomServerCount, servers.size()); ++count)
+      addresses.insert(servers[(first_index + count) % servers.size()].address);
+  };
+  add_random_servers(table.entries);
+  add_random_servers(environment.config.block_servers);
+  addresses.erase(Address());
+  std::vector<Task<>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) calls.push_back(ask_for_disk_table(environment, rpc, address));
+  co_await run_all(environment.runtime, std::move(calls));
+}
+
+}  // namespace gyrefs::block

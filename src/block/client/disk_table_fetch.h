@@ -1,0 +1,11 @@
+#pragma once
+
+#include "rpc/rpc_client.h"
+
+namespace gyrefs::block {
+
+// For a process that cannot ask a leader: asks some block servers for a newer DiskTable, and adopts the
+// newest. They include the replicas of the cluster record, as far as the process knows them.
+Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc);
+
+}  // namespace gyrefs::block
