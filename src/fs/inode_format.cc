@@ -8,6 +8,9 @@ namespace gyrefs::fs {
 
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {
   ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));
+  // Format 1 also stores the offset, which follows from the key.
+  if (mapping.offset() == 0 && key.size() == 1 + sizeof(uint64_t))
+    mapping.set_offset(decode_key_number(key, 1) - mapping.length());
   const Range range{mapping.offset(), mapping.offset() + mapping.length()};
   if (range.is_empty() || key != make_key(KeyPrefix::kMapping, range.end) ||
       (!mapping.has_region() && mapping.data().size() != mapping.length())) {

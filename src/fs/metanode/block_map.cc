@@ -17,6 +17,7 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
   const auto store = [&](const Mapping& mapping) {
     message.Clear();
     mapping.serialize(message);
+    message.clear_offset();
     message.SerializeToString(&value);
     change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), value);
     allocated_bytes += mapping.range.get_length();
