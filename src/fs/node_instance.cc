@@ -76,11 +76,11 @@ Task<> NodeInstance::prepare_revoke(token::TokenKey key, Range range, token::Tok
     if (key.kind == token::TokenKind::kOpen) inode->publication.is_registered = false;
   }
   if (retained_mode != token::TokenMode::kNone) co_return;
-  if (key.kind == token::TokenKind::kAttributes && inode != nullptr) inode->drop_attributes();
+  if (key.kind == token::TokenKind::kAttributes && inode != nullptr) inode->attributes = {};
   if (key.kind != token::TokenKind::kData) co_return;
   if (inode != nullptr) {
     inode->drop_size(range);
-    inode->mappings.erase(range);
+    inode->contents.mappings.erase(range);
   }
   co_await inodes_.invalidate_pages(key.inode, range);
 }

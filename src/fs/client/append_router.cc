@@ -52,14 +52,15 @@ Task<Result<proto::AppendReply>> AppendRouter::send_append(CachedInode& inode, p
     if (!result.ok() && has_attempt_in_doubt) co_await leased_request.revoke();
     CO_ASSIGN_OR_RETURN(reply, std::move(result));
   }
-  if (reply->is_congested()) inode.congested_until = context_.runtime.get_time() + kCongestionDuration;
+  if (reply->is_congested())
+    inode.requests.congested_until = context_.runtime.get_time() + kCongestionDuration;
   co_return *std::move(reply);
 }
 
 bool AppendRouter::should_use_relay(const CachedInode& inode, const proto::AppendRequest& request) const {
   const TimePoint now = context_.runtime.get_time();
-  return now < inode.congested_until && now >= relay_disabled_until_ && inode.metanode != kNoIncarnation &&
-         request.ByteSizeLong() <= kMaxRelayedRequestSize;
+  return now < inode.requests.congested_until && now >= relay_disabled_until_ &&
+         inode.metanode != kNoIncarnation && request.ByteSizeLong() <= kMaxRelayedRequestSize;
 }
 
 Incarnation AppendRouter::find_relay() {

@@ -103,24 +103,26 @@ Task<Result<std::vector<Mapping>>> FileReader::get_mappings(InodeReference inode
                                                             ReadAheadState& state) {
   const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
                                                                token::TokenMode::kRead, range);
-  inode->trim_mappings(kMaxMappingBytes, log_.get_durable_position());
+  inode->contents.trim_mappings(kMaxMappingBytes, inode->dirty, log_.get_durable_position());
   // The pin keeps the size from falling within `range`, and from rising to a value within it.
   uint64_t minimum_size = 0;
   while (true) {
-    if (inode->size) range.end = std::min(range.end, *inode->size);
-    const std::vector<Range> gaps = inode->mappings.get_gaps(range);
-    if (gaps.empty()) co_return inode->mappings.get_mappings(range);
+    if (inode->contents.size) range.end = std::min(range.end, *inode->contents.size);
+    const std::vector<Range> gaps = inode->contents.mappings.get_gaps(range);
+    if (gaps.empty()) co_return inode->contents.mappings.get_mappings(range);
 
-    const uint64_t trim_count = inode->trim_count;
+    const uint64_t trim_count = inode->contents.trim_count;
     const Range gap{gaps.front().begin, range.end};
     CO_ASSIGN_OR_RETURN(const uint64_t unmapped_begin, co_await load_mappings(inode, gap, state));
-    if (unmapped_begin >= range.end || inode->size || inode->trim_count != trim_count) continue;
+    if (unmapped_begin >= range.end || inode->contents.size || inode->contents.trim_count != trim_count)
+      continue;
     // Nothing is mapped from there on. It is a hole if a dirty write, on any node, lies beyond it.
     if (minimum_size < range.end) {
       CO_ASSIGN_OR_RETURN(minimum_size, co_await fetch_exact_size(inode));
       range.end = std::min(range.end, minimum_size);
     }
-    if (inode->trim_count == trim_count) inode->mappings.fill({.range = {unmapped_begin, range.end}});
+    if (inode->contents.trim_count == trim_count)
+      inode->contents.mappings.fill({.range = {unmapped_begin, range.end}});
   }
 }
 
@@ -137,16 +139,16 @@ Task<Result<uint64_t>> FileReader::load_mappings(InodeReference inode, Range gap
 
   // Taken first, because a flush may complete while the reply travels.
   const uint64_t dirty_end = flusher_.get_dirty_state(*inode).end();
-  const uint64_t trim_count = inode->trim_count;
+  const uint64_t trim_count = inode->contents.trim_count;
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await fetch_committed_map(context_, *inode, {gap.begin, pinned.end}));
   context_.metrics.get_counter("fetched_mapping_count") += reply.mappings_size();
   if (reply.end() < pinned.end) state.map_reply_span = reply.end() - gap.begin;
-  if (GYREFS_GUARD(trimmed_mappings) && inode->trim_count != trim_count) co_return kInfinity;
+  if (GYREFS_GUARD(trimmed_mappings) && inode->contents.trim_count != trim_count) co_return kInfinity;
 
   const uint64_t size = std::max(reply.size(), dirty_end);
-  fill_from_reply(inode->mappings, reply, {gap.begin, size});
-  if (pinned.end == kInfinity && pinned.begin <= size) inode->size = size;
+  fill_from_reply(inode->contents.mappings, reply, {gap.begin, size});
+  if (pinned.end == kInfinity && pinned.begin <= size) inode->contents.size = size;
   co_return reply.end() == pinned.end ? std::max(size, gap.begin) : kInfinity;
 }
 
@@ -208,7 +210,7 @@ void FileReader::start_read_ahead(const CachedInode& inode, Range range, ReadAhe
   const Range window{std::max(state.prefetched_end, range.end), range.end + state.window_size};
   // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
   if (window.get_length() < state.window_size / 4) return;
-  const std::vector<Mapping> mappings = inode.mappings.get_mappings(window);
+  const std::vector<Mapping> mappings = inode.contents.mappings.get_mappings(window);
   if (!mappings.empty()) state.prefetched_end = mappings.back().range.end;
   for (const space::Extent& extent : join_extents(mappings)) context_.extents.prefetch(extent);
 }

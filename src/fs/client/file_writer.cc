@@ -45,7 +45,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(inode->id, data.size()));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings, co_await store_payload(0, std::move(data)));
-  Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  Mutex::Permit lock = co_await inode->requests.mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
     co_return status;
@@ -211,7 +211,7 @@ Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapp
   inode->dirty.push_back(record);
   flusher_.schedule_flush(inode);
   co_await log_.append(record);
-  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
+  for (Mapping& mapping : mappings) inode->contents.mappings.overwrite(std::move(mapping));
 }
 
 Task<> FileWriter::prefetch_token(InodeReference inode, Range range) {

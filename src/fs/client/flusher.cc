@@ -30,7 +30,7 @@ Task<> Flusher::flush(InodeReference inode) {
   const auto& writes = inode->dirty.get_writes();
   const storage::LogPosition last_position = writes.back().record.sequence();
   co_await log_.wait_until_durable(last_position);
-  const Mutex::Permit lock = co_await inode->flush_mutex.acquire();
+  const Mutex::Permit lock = co_await inode->flush.mutex.acquire();
   while (!writes.empty() && writes.front().record.sequence() <= last_position) {
     // A revoke may wait for this batch.
     co_await flush_batch(inode).forbid_resource_waits();
@@ -46,7 +46,7 @@ Task<> Flusher::flush_all() {
 }
 
 void Flusher::schedule_flush(const InodeReference& inode) {
-  if (!std::exchange(inode->is_flush_scheduled, true)) tasks_.spawn(run_scheduled_flush(inode));
+  if (!std::exchange(inode->flush.is_scheduled, true)) tasks_.spawn(run_scheduled_flush(inode));
   if (log_.is_under_pressure()) flush_due_.notify_all();
 }
 
@@ -73,7 +73,7 @@ Task<> Flusher::run_scheduled_flush(InodeReference inode) {
       start_token_release(inode, {0, flushed_end});
     }
   }
-  inode->is_flush_scheduled = false;
+  inode->flush.is_scheduled = false;
 }
 
 Task<> Flusher::flush_batch(InodeReference inode) {
@@ -92,8 +92,9 @@ Task<> Flusher::flush_batch(InodeReference inode) {
 
   for (size_t index = 0; index < count; ++index) log_.retire(writes[index].record.sequence());
   inode->dirty.pop_front(count);
-  inode->record.reset();
-  inode->trim_mappings(inode->open_count > 0 ? kMaxMappingBytesAfterFlush : 0, log_.get_durable_position());
+  inode->attributes.record.reset();
+  inode->contents.trim_mappings(inode->open.count > 0 ? kMaxMappingBytesAfterFlush : 0, inode->dirty,
+                                log_.get_durable_position());
 }
 
 // Replaces `records` by one record, in which logged payloads have moved to extents. The rest stays inline for

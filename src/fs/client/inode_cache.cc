@@ -2,37 +2,6 @@
 
 namespace gyrefs::fs {
 
-void CachedInode::record_entry(InodeId directory, const std::string& name, uint32_t file_type) {
-  last_directory = directory;
-  last_name = name;
-  type = file_type;
-}
-
-void CachedInode::drop_attributes() {
-  record.reset();
-  mode.reset();
-  entries.clear();
-  entry_bytes = 0;
-  is_stable = false;
-}
-
-void CachedInode::drop_size(Range range) {
-  record.reset();
-  is_stable = false;
-  if (size && range.end > *size) size.reset();
-}
-
-void CachedInode::trim_mappings(uint64_t max_bytes, storage::LogPosition durable_position) {
-  if (mappings.get_memory_bytes() <= max_bytes) return;
-  mappings = {};
-  ++trim_count;
-  for (const DirtyWrites::Write& write : dirty.get_writes()) {
-    if (write.record.sequence() > durable_position) break;
-    for (const proto::FileMapping& mapping : write.record.mappings())
-      mappings.overwrite(Mapping::parse(mapping));
-  }
-}
-
 InodeReference InodeCache::get(InodeId id) {
   InodeReference& inode = inodes_[id];
   const bool is_new = inode == nullptr;

@@ -16,7 +16,7 @@ constexpr size_t kMaxExtendedAttributeCount = 4096;
 Task<std::optional<token::TokenPin>> MetadataReader::pin_for_caching(InodeReference inode,
                                                                      token::TokenKind kind) {
   const token::TokenKey key = inode->get_key(kind);
-  if (!inode->is_stable) co_return context_.tokens.try_pin(key, token::TokenMode::kRead);
+  if (!inode->attributes.is_stable) co_return context_.tokens.try_pin(key, token::TokenMode::kRead);
   if (kind == token::TokenKind::kData)
     co_return co_await context_.tokens.acquire_if_uncontended(key, token::TokenMode::kRead);
   co_return co_await context_.tokens.acquire(key, token::TokenMode::kRead);
@@ -24,7 +24,7 @@ Task<std::optional<token::TokenPin>> MetadataReader::pin_for_caching(InodeRefere
 
 Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exact_size) {
   const InodeReference inode = inodes_.get(id);
-  if (inode->record) co_return *inode->record;
+  if (inode->attributes.record) co_return *inode->attributes.record;
 
   const bool may_have_data = inode->type == 0 || inode->type == S_IFREG;
   std::optional<token::TokenPin> data_pin;
@@ -48,8 +48,8 @@ Task<Result<proto::Inode>> MetadataReader::get_record(InodeId id, bool needs_exa
   inode->publication.observe_time(record.change_time());
   if (is_exact) inode->publication.observe_announcement({record.generation(), record.size()});
   inode->type = record.mode() & S_IFMT;
-  inode->is_stable = reply.is_stable();
-  if (attribute_pin) inode->record = record;
+  inode->attributes.is_stable = reply.is_stable();
+  if (attribute_pin) inode->attributes.record = record;
   co_return std::move(record);
 }
 
@@ -62,12 +62,12 @@ Task<Result<Attributes>> MetadataReader::get_attributes(InodeId id) {
 }
 
 Task<Result<uint32_t>> MetadataReader::get_mode(InodeReference inode) {
-  if (inode->mode) co_return *inode->mode;
+  if (inode->attributes.mode) co_return *inode->attributes.mode;
   const token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kAttributes),
                                                                token::TokenMode::kRead);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_metanode<proto::GetInodeReply>(
                                             context_, *inode, proto::GetInodeRequest()));
-  co_return inode->mode.emplace(reply.inode().mode());
+  co_return inode->attributes.mode.emplace(reply.inode().mode());
 }
 
 Task<Result<std::string>> MetadataReader::read_symlink(InodeId id) {
@@ -144,15 +144,16 @@ Task<Result<std::vector<std::string>>> MetadataReader::list_extended_attributes(
 
 Task<Result<std::optional<std::string>>> MetadataReader::get_entry(InodeId id, std::string key) {
   const InodeReference inode = inodes_.get(id);
-  if (const auto entry = inode->entries.find(key); entry != inode->entries.end()) co_return entry->second;
+  if (const auto entry = inode->attributes.entries.find(key); entry != inode->attributes.entries.end())
+    co_return entry->second;
   const std::optional<token::TokenPin> pin = co_await pin_for_caching(inode, token::TokenKind::kAttributes);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_entries(inode, key, key + '\0', 1));
   std::optional<std::string> value;
   if (!reply.values().empty()) value = reply.values(0);
   if (pin) {
-    if (inode->entry_bytes > kMaxEntryBytes) inode->drop_attributes();
-    inode->entry_bytes += kEntryOverheadBytes + key.size() + (value ? value->size() : 0);
-    inode->entries[key] = value;
+    if (inode->attributes.entry_bytes > kMaxEntryBytes) inode->attributes = {};
+    inode->attributes.entry_bytes += kEntryOverheadBytes + key.size() + (value ? value->size() : 0);
+    inode->attributes.entries[key] = value;
   }
   co_return value;
 }
@@ -166,7 +167,7 @@ Task<Result<proto::ReadEntriesReply>> MetadataReader::fetch_entries(InodeReferen
   request.set_max_count(max_count);
   request.set_omit_values(omit_values);
   auto reply = co_await call_metanode<proto::ReadEntriesReply>(context_, *inode, std::move(request));
-  if (reply.ok()) inode->is_stable = reply->is_stable();
+  if (reply.ok()) inode->attributes.is_stable = reply->is_stable();
   co_return reply;
 }
 

@@ -9,10 +9,10 @@ constexpr uint64_t kMaxClosedMappingBytes = 4 * kKiB;
 
 Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
   const InodeReference inode = inodes_.get(id);
-  const Mutex::Permit lock = co_await inode->open_mutex.acquire();
-  const bool is_first = inode->open_count++ == 0;
+  const Mutex::Permit lock = co_await inode->open.mutex.acquire();
+  const bool is_first = inode->open.count++ == 0;
   if (is_first)
-    inode->open_pin =
+    inode->open.pin =
         co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kOpen), token::TokenMode::kRead);
   if (mode == OpenMode::kReadable) ++inode->publication.reader_count;
   // Either request fails if the inode is deleted.
@@ -62,9 +62,9 @@ Result<OpenFile> OpenFiles::find(FileHandle handle) const {
 
 void OpenFiles::drop_reference(const InodeReference& inode, OpenMode mode) {
   if (mode == OpenMode::kReadable) --inode->publication.reader_count;
-  if (--inode->open_count > 0) return;
-  inode->open_pin.reset();
-  if (inode->dirty.is_empty()) inode->trim_mappings(kMaxClosedMappingBytes, 0);
+  if (--inode->open.count > 0) return;
+  inode->open.pin.reset();
+  if (inode->dirty.is_empty()) inode->contents.trim_mappings(kMaxClosedMappingBytes, inode->dirty, 0);
   // The scattered ranges of a shared file would only cost its next reader revokes.
   if (context_.tokens.get_range_count(inode->get_key(token::TokenKind::kData)) > 1) {
     flusher_.start_token_release(inode, kWholeRange);

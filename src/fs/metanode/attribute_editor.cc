@@ -93,7 +93,7 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   change.update(inode);
   if (changes.size) {
     cached->drop_size(kWholeRange);
-    cached->mappings.erase({*changes.size, kInfinity});
+    cached->contents.mappings.erase({*changes.size, kInfinity});
     CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
   }
   co_return co_await owner_.commit(std::move(change), inode);

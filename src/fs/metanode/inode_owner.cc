@@ -58,7 +58,7 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
     inode.cached = inodes_.get(id);
     inode.attribute_pin =
         co_await context_.tokens.acquire({id, token::TokenKind::kAttributes}, token::TokenMode::kWrite);
-    inode.cached->drop_attributes();
+    inode.cached->attributes = {};
   }
   for (auto& [id, inode] : locked) {
     inode.role_pin =

@@ -1,0 +1,28 @@
+#include "fs/client/cached_inode.h"
+
+namespace gyrefs::fs {
+
+void CachedContents::trim_mappings(uint64_t max_bytes, const DirtyWrites& dirty,
+                                   storage::LogPosition durable_position) {
+  if (mappings.get_memory_bytes() <= max_bytes) return;
+  mappings = {};
+  ++trim_count;
+  for (const DirtyWrites::Write& write : dirty.get_writes()) {
+    if (write.record.sequence() > durable_position) break;
+    for (const proto::FileMapping& mapping : write.record.mappings())
+      mappings.overwrite(Mapping::parse(mapping));
+  }
+}
+
+void CachedInode::record_entry(InodeId directory, const std::string& name, uint32_t file_type) {
+  last_directory = directory;
+  last_name = name;
+  type = file_type;
+}
+
+void CachedInode::drop_size(Range range) {
+  attributes.drop_record();
+  if (contents.size && range.end > *contents.size) contents.size.reset();
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "fs/client/dirty_writes.h"
+#include "fs/client/size_publication.h"
+#include "fs/mapping.h"
+#include "token/token_client.h"
+
+// What a node knows about one inode, with one structure for each component that keeps state about it. A
+// cached value is dropped before the token that protects it is given up, and before this node changes what it
+// describes.
+namespace gyrefs::fs {
+
+// What MetadataReader caches under the attribute token.
+struct CachedAttributes {
+  void drop_record() {
+    record.reset();
+    is_stable = false;
+  }
+
+  // For a regular file, it also needs a data token on the whole file.
+  std::optional<proto::Inode> record;
+  std::optional<uint32_t> mode;
+  // Directory entries and extended attributes by key, absent ones included.
+  std::map<std::string, std::optional<std::string>> entries;
+  uint64_t entry_bytes = 0;
+  // From the last reply of the metanode.
+  bool is_stable = false;
+};
+
+// What FileReader and FileWriter cache under data tokens.
+struct CachedContents {
+  // Drops the mappings that the metanode can supply again, if the set uses more than `max_bytes`.
+  void trim_mappings(uint64_t max_bytes, const DirtyWrites& dirty, storage::LogPosition durable_position);
+
+  // Each under a data token on its range, and below the size of the file. Includes every dirty write that has
+  // returned.
+  MappingSet mappings;
+  // Counts the calls of trim_mappings that dropped something.
+  uint64_t trim_count = 0;
+  // Under a data token on [size, infinity).
+  std::optional<uint64_t> size;
+};
+
+// For appends and directory changes, which the metanode executes.
+struct RequestState {
+  // A node has one of them in flight for an inode, so that one SenderState suffices.
+  Mutex mutex;
+  // Appends pass through a relay until this time.
+  TimePoint congested_until = TimePoint::min();
+  // The metanode has advised this node to execute the next directory change itself.
+  bool should_take_over = false;
+};
+
+// Of Flusher.
+struct FlushState {
+  Mutex mutex;
+  bool is_scheduled = false;
+};
+
+// Of OpenFiles.
+struct OpenState {
+  // Held while `count` is positive.
+  token::TokenPin pin;
+  uint64_t count = 0;
+  Mutex mutex;
+};
+
+struct CachedInode : ListHook {
+  explicit CachedInode(InodeId inode) : id(inode) {}
+
+  token::TokenKey get_key(token::TokenKind kind) const { return {id, kind}; }
+  // Records the directory entry through which the inode was reached.
+  void record_entry(InodeId directory, const std::string& name, uint32_t file_type);
+  // Drops what depends on `range` having no writer. Keeps the mappings.
+  void drop_size(Range range);
+
+  const InodeId id;
+  // The last known metanode, or kNoIncarnation.
+  Incarnation metanode = kNoIncarnation;
+  // The file type bits of the mode, or 0 before they are known.
+  uint32_t type = 0;
+  // The directory and the name under which this node last looked up or created the inode, for diagnostics.
+  InodeId last_directory = 0;
+  std::string last_name;
+
+  CachedAttributes attributes;
+  CachedContents contents;
+  DirtyWrites dirty;
+  SizePublication publication;
+  RequestState requests;
+  FlushState flush;
+  OpenState open;
+};
+
+// Keeps an inode from being evicted.
+using InodeReference = std::shared_ptr<CachedInode>;
+
+}  // namespace gyrefs::fs
