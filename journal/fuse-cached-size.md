@@ -1,6 +1,6 @@
 # The kernel's cached file size
 
-[Node ids](node-ids.md), [exact sizes](exact-sizes.md) and [io_uring requests](io-uring-requests.md) record what came after this.
+[Node ids](node-ids.md), [exact sizes](exact-sizes.md), [page reads](page-reads.md) and [io_uring requests](io-uring-requests.md) record what came after this.
 
 ## Problem
 

@@ -50,9 +50,27 @@ Default settings, one run each, on a busy machine.
 
 The exit first took 61.0 s, because its timeout began after the 2 s of the interrupted wait. It now begins at the interrupt.
 
+## Calls with several steps
+
+Stalls still counted separately if over 1 s of prompt requests lay between them, or a request that normally ends a call.
+
+| Option | Verdict |
+|---|---|
+| Stop the thread at its exit from the call, with `ptrace` | Exact, but the pending stop interrupts the call, and a debugger cannot attach. |
+| Extend the 1 s | A loop of `stat` calls would inherit the stall of an earlier recovery. |
+| Count the requests that can begin a call | Chosen for paths. Within one path, each request concerns the result of the previous one. After a stall, eight exceptions are allowed, for `..`, second paths and retries. A loop uses them up at once. |
+| The flag `__FMODE_EXEC` of an OPEN | Chosen for `execve` |
+| A permission check of a file directly after a failed lookup | Chosen for `link` |
+| The registers and the count of finished calls in `/proc` | Chosen for `sendfile`, whose WRITEs equal those of a loop. Only a thread that has stalled is inspected. |
+
+With eight exceptions throughout, a loop of 0.9 s lookups failed after a stall of 54 s. After the timeout only two are therefore allowed.
+
+`test_stalled_call_does_not_queue_behind_a_later_stall` failed in 2 of 2 runs of the old code at a load average of 60. The kernel repeats a LOOKUP
+that has timed out, the answer was cached by then, and the call went on to wait for the kernel lock. That LOOKUP is now held back too.
+
 ## What remains
 
 - A lock holder whose stall begins between such a reply and the kernel's attempt to take the lock is not seen.
-- Stalls of one call count separately if more than 1 s of prompt requests lies between them, or a request that normally ends a
-  call: the WRITE of a `sendfile`, the OPEN of an `execve`, or the permission check of `link` on another user's file.
-- A thread whose `stat` calls on directories, or whose page faults, each take over 1 s without a pause gets one EIO per minute.
+- Stalls of one call count separately if they are over 1 s apart, and more than eight `..` components or 1 s outside this file system lie between them.
+  So do those of a `sendfile` whose thread cannot be traced.
+- A thread whose `stat` calls on directories, or whose page faults, take over 1 s at least every eighth time, without a pause, can get one EIO per minute.
