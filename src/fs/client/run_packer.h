@@ -28,6 +28,7 @@ class RunPacker {
     std::vector<Mapping> packed;
   };
 
+  uint64_t choose_size(const BufferList& runs) const;
   Task<Status> write_batch(std::monostate, const Batcher<Request>::Batch& batch);
 
   NodeContext context_;
