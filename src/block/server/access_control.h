@@ -35,6 +35,7 @@ class AccessControl {
   const FenceTable& get_fence_table() const { return table_; }
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   void extend_lease(TimePoint deadline);
+  bool has_lease() const { return lease_.is_valid(); }
 
   // No node waits for the background writes of the data mover.
   bool has_foreground_writes() const {
@@ -47,8 +48,6 @@ class AccessControl {
   Status check_access(Incarnation caller) const;
 
  private:
-  bool has_lease() const { return lease_.is_valid(); }
-
   Environment environment_;
   MetadataStore& store_;
   FenceTable table_;

@@ -1,5 +1,7 @@
 #include "block/server/background_throttle.h"
 
+#include "base/range.h"
+
 namespace gyrefs::block {
 namespace {
 

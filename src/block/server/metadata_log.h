@@ -23,6 +23,8 @@ struct MetadataRecord {
     kSectors = 4,
     // Removes the local entry `key`.
     kErase = 5,
+    // Moves the entries of key.replica_set to their sets among version.epoch sets.
+    kSplit = 6,
     // The first record of a batch. key.index identifies the live records at the end of the batch.
     kIndexDigest = 15,
   };

@@ -49,7 +49,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
                       co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
                       co_await store_payload(inode, std::nullopt, std::move(data), reservation));
-  Mutex::Permit lock = co_await inode->request_mutex.acquire();
+  Mutex::Permit lock = co_await inode->requests.mutex.acquire();
   if (const Status status = co_await context_.check_deadline(); !status.ok()) {
     discard_payload(mappings);
     co_return status;
@@ -224,7 +224,7 @@ Task<> FileWriter::log_write(InodeReference inode, Range range, std::vector<Mapp
   record.set_minimum_size(minimum_size);
   serialize_mappings(mappings, *record.mutable_mappings());
   co_await log_record(inode, range, std::move(record));
-  for (Mapping& mapping : mappings) inode->mappings.overwrite(std::move(mapping));
+  for (Mapping& mapping : mappings) inode->contents.mappings.overwrite(std::move(mapping));
 }
 
 Task<> FileWriter::log_record(InodeReference inode, Range range, proto::WriteRecord record) {
