@@ -75,6 +75,12 @@ damaged table erases the indexes and runs the same code. Three clusters of 6 to 
 widened regions, and killed with open files. The new version was killed three times during its start. Every byte was then verified, also
 without two disks, the freed space was filled again, and fsck was clean.
 
+## Salvage
+
+The first salvage only erased what it could not use. In 8 of 600 seeds of the damage test, `fsck --repair` then asked for it 16 times in
+vain: the leader had survived the loss of the disks, and read the lost pages from its cache. Closing the object changed nothing, because
+cached pages outlive that. The salvage now writes every entry again, which also saves the regions that only the cache still had.
+
 ## Not done
 
 - 10 PB was not filled. Its table would have 37 million regions.

@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kSalvageStepCount = 1024;
 
-// Visits the entries of a table in ascending order, and erases all but those of valid regions.
+// Visits the entries of a table in ascending order, writes those of valid regions again, and erases the
+// others.
 class EntryFilter {
  public:
   EntryFilter(size_t disk_count, storage::Object& object) : disk_count_(disk_count), object_(object) {}
@@ -16,8 +17,12 @@ class EntryFilter {
     const bool is_region_entry =
         entry.key.size() > sizeof(RegionId) && TablePrefix{entry.key[0]} == TablePrefix::kRegion;
     if (!is_region_entry || get_key_number(entry.key, 0) != region_.layout.id) finish_region(transaction);
-    if (!is_region_entry || !parse_region_entry(entry, disk_count_, region_).ok())
+    if (is_region_entry && parse_region_entry(entry, disk_count_, region_).ok()) {
+      // The disks may have lost the page, which this process has read from its tree cache.
+      transaction.put(object_, entry.key, entry.value);
+    } else {
       transaction.erase(object_, entry.key);
+    }
   }
 
   void finish_region(storage::Transaction& transaction) {
