@@ -59,3 +59,11 @@ Only the last one was built; the others were rejected by reasoning.
 - A node now always checkpoints 5 s after a change, where it left up to 16 KiB in its log.
 - The forecast cycle of 2,000 simulated nodes on 40 disks of 256 MiB makes 27,000 requests for credit, of which 3% are refused, for 16,000
   writes and appends. Most are first requests, which do not yet know how much space is free, and so ask for no surplus.
+- 4,000 writes of 8 KiB and 2,000 creations on one node make 19 requests for credit on disks of 4 GiB, and 22 flushes as before. On disks of 256 MiB
+  they congest the area: 193 requests, and 173 flushes. The machine was too busy to compare times.
+
+## A livelock that the first version had
+
+A call that needs three sets of one small disk asked each for a surplus of half the free space. Each request fitted alone, one of the three was always
+refused, and all were returned. The fill workloads never showed it, and a test of damage with six sets did. After a refusal, no set of that call now
+gets a surplus.
