@@ -74,7 +74,7 @@ class MetadataWorkload final : public Workload {
         return fs.write(handle, index * kStride, encode_cells({value}, kRecordSize));
       });
       if (has_error(status, ENOSPC)) file.records[index] = previous;
-      CO_RETURN_IF_ERROR(status);
+      if (!status.ok()) co_return status;
       file.records[index] = value;
     }
     co_return Status();

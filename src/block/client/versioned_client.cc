@@ -150,6 +150,7 @@ Task<Status> VersionedClient::request_credit(MetadataUse use, std::span<const Sp
 
 Task<> VersionedClient::erase_reservations(ReservationKind kind, std::vector<Range> incarnations) {
   std::vector<Task<>> deletions;
+  deletions.reserve(quorum_->get_groups().size());
   for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
     deletions.push_back(erase_in_set(*quorum_, replica_set, KeySpace::kReservation,
                                      static_cast<uint64_t>(kind), incarnations));
@@ -168,6 +169,7 @@ Task<InodeUsage> VersionedClient::fetch_inode_usage() {
   // The object of an empty file, and its two directory entries with a short name.
   constexpr uint64_t kBytesPerFile = 200;
   std::vector<Task<std::optional<std::vector<Reply>>>> probes;
+  probes.reserve(quorum_->get_groups().size());
   for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
     probes.push_back(run_with_timeout(environment_.runtime, kProbeTimeout,
                                       quorum_->call_majority(QuorumClient::make_probe(replica_set))));

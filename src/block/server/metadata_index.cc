@@ -94,8 +94,9 @@ void MetadataIndex::update_sums(const StoreKey& key, const Entry& entry, int64_t
   reserved_bytes_[key.owner] += reserved_bytes;
   reservation_count_ += sign;
   if (ReservationKind(key.owner) != ReservationKind::kTransactions) return;
-  if ((transaction_bytes_by_owner_[key.index] += reserved_bytes) == 0)
-    transaction_bytes_by_owner_.erase(key.index);
+  uint64_t& owner_bytes = transaction_bytes_by_owner_[key.index];
+  owner_bytes += reserved_bytes;
+  if (owner_bytes == 0) transaction_bytes_by_owner_.erase(key.index);
 }
 
 void MetadataIndex::insert_entry(const StoreKey& key, const Entry& entry) {
