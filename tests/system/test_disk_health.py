@@ -28,7 +28,7 @@ def faulty_disk_program(tmp_path_factory):
 
 @pytest.fixture
 def attach_faults(make_cluster, faulty_disk_program):
-    """Returns a function that gives the Faults of a block server's disk. They end before the cluster's fsck."""
+    """Returns a function that gives the Faults of a server's disk. They end before the cluster's fsck."""
     with contextlib.ExitStack() as stack:
         def attach_to_server(cluster, name):
             faults = stack.enter_context(attach_faulty_disk(cluster, name, faulty_disk_program))
@@ -186,7 +186,6 @@ def test_two_disks_with_a_high_latency_expel_no_node(make_cluster, attach_faults
     for faults in disk_faults.values():
         faults.latency_ms = latency_ms
     exchange_writes(cluster, 10)
-    # The mock may serialize the writes, which turns a slow disk into a hung one until they have completed.
     wait_until(lambda: all(get_disk(cluster, name)["state"] == state for name in disk_faults))
     wait_until(lambda: get_metric(cluster, "manager-0", "disk_state", f'state="{state}"') == 2)
     exchange_writes(cluster, 10)
