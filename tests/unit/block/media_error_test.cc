@@ -53,6 +53,7 @@ class MediaErrorTest : public testing::Test {
   // Scrubs all servers concurrently, and returns the number of rewritten structures.
   uint64_t scrub_servers() {
     std::vector<Task<Result<proto::ScrubMetadataReply>>> calls;
+    calls.reserve(kDiskCount);
     for (DiskId disk = 0; disk < kDiskCount; ++disk) {
       calls.push_back(cluster_.clients.rpc.call<proto::ScrubMetadataReply>(get_peer(disk),
                                                                            proto::ScrubMetadataRequest()));
