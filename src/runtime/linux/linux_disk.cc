@@ -21,8 +21,6 @@ namespace {
 // The lock of a killed process lasts until the kernel has completed its I/O.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 20ms;
-// Up to this size, the two wake-ups of a thread are a large part of a transfer (journal/disk-io.md).
-constexpr size_t kMaxAioSize = 64 * kKiB;
 // A write of at most this size calls start_zero_ahead.
 constexpr size_t kMaxSmallWriteSize = 64 * kKiB;
 constexpr size_t kZeroAheadSize = 512 * kKiB;
@@ -157,7 +155,7 @@ class LinuxDisk final : public Disk {
 
   // Returns a byte count or a negated errno value.
   Task<int> transfer_once(bool is_write, uint64_t offset, Buffer data, int flags) {
-    if (aio_queue_ != nullptr && data.size() <= kMaxAioSize) {
+    if (aio_queue_ != nullptr) {
       const uint16_t opcode = is_write ? IOCB_CMD_PWRITE : IOCB_CMD_PREAD;
       const int result = co_await aio_queue_->transfer(file_, opcode, offset, data, flags);
       if (result != -EAGAIN && result != -EOPNOTSUPP) co_return result;
