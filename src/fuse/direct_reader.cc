@@ -43,7 +43,7 @@ Task<Reply> DirectReader::begin_call(const Request& request, fs::FileHandle file
     context_.session.count_event("continued_short_read_count");
     co_return make_error(EINTR);
   }
-  CO_RETURN_IF_ERROR(context_.check_position(request, call));
+  CO_RETURN_IF_ERROR(context_.check_ring_call(request, call));
 
   const uint64_t size =
       call.may_be_split(transfer) ? shorten_read(transfer.size) : call.size.value_or(transfer.size);

@@ -97,7 +97,7 @@ auto DirectWriter::continue_call(const Request& request, Transfer transfer)
 }
 
 Status DirectWriter::check_call(const Request& request, const Transfer& transfer, const TransferCall& call) {
-  RETURN_IF_ERROR(context_.check_position(request, call));
+  RETURN_IF_ERROR(context_.check_ring_call(request, call));
   if (call.is_shortened_ring_write) {
     return context_.refuse_call(request, EINVAL,
                                 "an io_uring write has a bad address or exceeds RLIMIT_FSIZE");

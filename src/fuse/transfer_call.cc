@@ -238,7 +238,6 @@ TransferCall make_kernel_call(const Transfer& transfer) {
       .interface = Interface::kKernel, .size = transfer.size, .is_append = transfer.has_append_descriptor};
 }
 
-// Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their queues.
 bool is_ring_kernel_thread(const CallerThread& thread) {
   const std::string name = thread.read_file("comm").value_or("");
   return name.starts_with("io_wq") || name.starts_with("io_uring") || absl::StrContains(name, "io_ring");
@@ -248,7 +247,7 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
                                          const Transfer& transfer, bool uses_cache) {
   ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction, uses_cache));
   if (rings.is_kernel_thread && !uses_cache) {
-    return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
+    return is_ring_kernel_thread(thread) ? TransferCall{.has_hidden_ring = true} : make_kernel_call(transfer);
   }
   const auto may_be_waiting = [&](const Submission& entry) {
     return (rings.is_submitting || entry.is_deferred) && is_plausible(entry, transfer) &&
@@ -325,13 +324,6 @@ Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, 
   });
   const std::vector<Candidate> candidates = select_candidates(thread, std::move(submissions), transfer);
   return candidates.empty() || candidates[0].fit == Fit::kUnconfirmed;
-}
-
-Result<Buffer> copy_call_data(const CallerThread& thread, const TransferCall& call) {
-  Buffer data = Buffer::allocate(call.size.value());
-  ASSIGN_OR_RETURN(const size_t size, thread.read_memory(call.buffers, {data.data(), data.size()}));
-  if (size < data.size()) return make_error(EFAULT);
-  return data;
 }
 
 }  // namespace gyrefs::fuse

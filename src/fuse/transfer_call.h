@@ -59,6 +59,9 @@ struct TransferCall {
   bool has_replaced_entry = false;
   // An io_uring entry with the offset -1, or a replaced entry that may have had it.
   bool uses_ring_position = false;
+  // Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their
+  // queues.
+  bool has_hidden_ring = false;
   // An io_uring write that the kernel has shortened. It would write the remainder at the same offset.
   bool is_shortened_ring_write = false;
   // For a READ: the thread is a worker of io_uring, which ends each entry before it starts the next.
@@ -76,9 +79,6 @@ Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& t
 // `transfer` has the file and the offset of the next request of the split `call`. Returns false if that call
 // has ended early, and `transfer` belongs to a later one.
 Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer);
-
-// Returns the data of the write `call`, which has buffers. Fails with EFAULT unless all of it is readable.
-Result<Buffer> copy_call_data(const CallerThread& thread, const TransferCall& call);
 
 // Returns how many system calls of `thread` have transferred data in `direction`.
 Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction);

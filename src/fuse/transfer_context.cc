@@ -46,7 +46,9 @@ Status TransferContext::refuse_call(const Request& request, int error_number, st
   return make_error(error_number, reason);
 }
 
-Status TransferContext::check_position(const Request& request, const TransferCall& call) {
+Status TransferContext::check_ring_call(const Request& request, const TransferCall& call) {
+  if (call.has_hidden_ring)
+    return refuse_call(request, EOPNOTSUPP, "io_uring requests are atomic only from Linux 5.12 on");
   if (!call.uses_ring_position) return {};
   return refuse_call(
       request, EINVAL,

@@ -20,8 +20,8 @@ class TransferContext {
   void forget_file(uint64_t number);
   // Returns `error_number`, and logs `reason` the first time.
   Status refuse_call(const Request& request, int error_number, std::string_view reason);
-  // Fails if the kernel would not advance the file position after `call`.
-  Status check_position(const Request& request, const TransferCall& call);
+  // Fails if `call` is an io_uring request that cannot be exact on this kernel.
+  Status check_ring_call(const Request& request, const TransferCall& call);
 
   const SessionContext session;
   const RequestLimit limit;
