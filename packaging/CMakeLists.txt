@@ -15,6 +15,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE
                                                 WORLD_READ WORLD_EXECUTE)
+set(CPACK_PACKAGE_VENDOR GyreFS)
 set(CPACK_PACKAGE_CONTACT "GyreFS maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "cluster file system for shared checkpoint files")
 set(CPACK_PACKAGE_DESCRIPTION "Block server, manager, FUSE node and administration commands of GyreFS.")
