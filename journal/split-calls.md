@@ -50,3 +50,21 @@ paused block servers, the daemon peaked at 2.8 GB of the 4.7 GB offered, and eve
 
 The bytes beyond the first request are copied twice and compared once, and the first request's three times. The default of
 32 MiB keeps a write of 16 MiB from 1,024 unaligned buffers in one request, so it needs no permission to trace.
+
+## The checkpoint at 1 MiB
+
+On an idle machine, the first version kept 90% of the checkpoint's throughput on disk, and only 80% with disks in memory. In a profile,
+`process_vm_readv` had 8.5% of the CPU time and the comparison 1%. The rest was latency: the further requests of a call are serial, follow the
+commit, and each passed between threads six times.
+
+| Version, disks in memory, MB/s | 32 MiB | 1 MiB | Ratio |
+|---|---|---|---|
+| First version, in an earlier series | 2,790 (2,376) | 2,221 (2,039) | 0.80 |
+| The event loop reads and compares the further requests | 3,280 (2,884) | 2,773 (2,352) | 0.85 |
+| In addition, four threads copy the call | 3,280 (2,884) | 2,795 (2,491) | 0.85 |
+
+Figures are medians of six runs, with the worst in parentheses. The later series also has a faster block server (disk-io.md). The parallel copy was
+expected to save 2 ms of an 8 MiB call. Its median gain is within the noise; it gained 6 and 8% in the two runs in which the host was busy.
+The event loop now spends a copy and a comparison on each MiB, which will limit one mount once several commits are in flight.
+
+Comparing only a sample of each request was rejected: a call that ended early, and was repeated with other data, would be lost.
