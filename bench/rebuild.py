@@ -1,14 +1,14 @@
 #!/usr/bin/python3
 """Measures the rebuild of a dead disk: its rate on an idle cluster, and its cost to checkpoints.
 
-It writes and reads a file, kills one block server, and times the rebuild. Then it kills a second one, and writes
-checkpoints from shortly before that rebuild starts. The cluster needs at least eight failure groups.
+It writes and reads a file, kills one block server, and times the rebuild. Then it kills a second one, and
+writes checkpoints from shortly before that rebuild starts. The cluster needs at least eight failure groups.
 
   rebuild.py [OPTIONS] local DIRECTORY      starts and removes a cluster on this machine
   rebuild.py [OPTIONS] machines ...         on each machine, after `scale_out.py up` with the same arguments
 
-The first machine prints one line of JSON for each measurement. Rates are in MB/s. A rebuild at 4 + 2 reads four
-bytes for each that it writes, so compare four times its rate with the read rate.
+The first machine prints one line of JSON for each measurement. Rates are in MB/s. A rebuild at 4 + 2 reads
+four bytes for each that it writes, so compare four times its rate with the read rate.
 """
 
 import argparse
@@ -104,7 +104,8 @@ class Measurement:
         while (status := self.get_repair_status())["repaired_bytes"] == first_bytes:
             start_time = time.monotonic()
             time.sleep(POLL_SECONDS)
-        while status["degraded_region_count"] > 0 and time.monotonic() < start_time + self.arguments.time_limit:
+        deadline = start_time + self.arguments.time_limit
+        while status["degraded_region_count"] > 0 and time.monotonic() < deadline:
             time.sleep(POLL_SECONDS)
             status = self.get_repair_status()
         size, seconds = status["repaired_bytes"] - first_bytes, time.monotonic() - start_time
@@ -117,15 +118,17 @@ class Measurement:
         result = self.run_forecast(self.arguments.checkpoint_size, "checkpoint,cleanup")
         if self.deployment.is_first_machine:
             status = self.get_repair_status()
+            size, seconds = status["repaired_bytes"] - first_bytes, time.monotonic() - start_time
             self.print_result("checkpoint", rate=result["checkpoint_mb_per_second"],
-                              rebuild_rate=(status["repaired_bytes"] - first_bytes) / (time.monotonic() - start_time) / 1e6,
+                              rebuild_rate=size / seconds / 1e6,
                               remaining_regions=status["degraded_region_count"])
 
     def run_forecast(self, size: str, phases: str) -> dict[str, Any]:
         self.seed += 1
         self.deployment.wait_at_barrier(f"forecast_{self.seed}")
-        output = run_command(self.arguments.binary, "bench", "forecast", *self.deployment.get_benchmark_arguments(),
-                             f"--size={size}", f"--seed={self.seed}", f"--phases={phases}", "--json")
+        output = run_command(self.arguments.binary, "bench", "forecast",
+                             *self.deployment.get_benchmark_arguments(), f"--size={size}",
+                             f"--seed={self.seed}", f"--phases={phases}", "--json")
         return dict(json.loads(output)) if self.deployment.is_first_machine else {}
 
     def get_repair_status(self) -> dict[str, int]:
@@ -137,7 +140,8 @@ class Measurement:
 
     def print_result(self, name: str, **values: float) -> None:
         if self.deployment.is_first_machine:
-            print(json.dumps({"measurement": name, **{key: round(value, 1) for key, value in values.items()}}), flush=True)
+            rounded_values = {key: round(value, 1) for key, value in values.items()}
+            print(json.dumps({"measurement": name, **rounded_values}), flush=True)
 
 
 @contextlib.contextmanager
@@ -165,7 +169,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size", default="8GiB", help="of the stored file")
     parser.add_argument("--checkpoint-size", default="2GiB")
     parser.add_argument("--checkpoints", type=int, default=12)
-    parser.add_argument("--lead-seconds", type=float, default=8, help="from the first checkpoint to the second rebuild")
+    parser.add_argument("--lead-seconds", type=float, default=8,
+                        help="from the first checkpoint to the second rebuild")
     parser.add_argument("--time-limit", type=float, default=120, help="seconds for the first rebuild")
     modes = parser.add_subparsers(required=True)
     local = modes.add_parser("local")

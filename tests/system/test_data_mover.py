@@ -52,6 +52,7 @@ def test_capacity_returns_after_the_disks_filled_while_two_were_down(make_cluste
     assert size < 0.6 * capacity
     for name in names:
         cluster.start(name)
-    wait_until(lambda: get_report(cluster)["rebalance"]["compaction_region_count"] == 0, MOVER_TIMEOUT_SECONDS)
+    wait_until(lambda: get_report(cluster)["rebalance"]["compaction_region_count"] == 0,
+               MOVER_TIMEOUT_SECONDS)
     assert size + fill_file_system(cluster.mounts[0] / "wide") >= 0.95 * capacity
     assert has_contents(cluster.mounts[1], "narrow", b"x" * size)

@@ -87,7 +87,7 @@ def test_checkpoint_cycles_on_a_nearly_full_file_system(cluster, discard):
 
 
 def test_random_4_kib_overwrites_occupy_the_documented_multiple_of_the_size(cluster):
-    """The reuse of dead rows limits the multiple to about 2.2, where it would be 9. Compaction follows after 30 s."""
+    """The reuse of dead rows lowers the multiple from 9 to about 2.2. Compaction follows after 30 s."""
     local, remote, *_ = cluster.get_paths("file")
     capacity = get_free_bytes(cluster.mounts[0])
     generator = random.Random(1)
