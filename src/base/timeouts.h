@@ -36,7 +36,7 @@ constexpr Duration kCatchUpTimeout = 3s;
 
 // A disk is slow if its operations take this long for kDiskHealthDelay, and those of most disks do not.
 constexpr Duration kSlowDiskLatency = 1s;
-// A disk is hung once an operation takes this long, until they have been fast for kDiskHealthDelay.
+// A disk is hung once an operation takes this long, until they have taken under half for kDiskHealthDelay.
 constexpr Duration kHungDiskLatency = 5s;
 // Replaces kHungDiskLatency while more than fault_tolerance failure groups would be out of service.
 constexpr Duration kMaxDiskLatency = 20s;

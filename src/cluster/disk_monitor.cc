@@ -42,7 +42,7 @@ void DiskMonitor::record_report(DiskId disk, const DiskReport& report, bool is_l
   Record& record = records_.at(disk);
   record.report_age = {};
   record.report.latency = report.latency;
-  const Duration hang_latency = record.remaining_hang_time > 0s ? kSlowDiskLatency : kHungDiskLatency;
+  const Duration hang_latency = record.remaining_hang_time > 0s ? kHungDiskLatency / 2 : kHungDiskLatency;
   if (report.latency >= hang_latency) record.remaining_hang_time = kDiskHealthDelay;
   if (!is_lease_granted) return;
   record.lease_age = {};

@@ -59,13 +59,16 @@ TEST_F(DiskMonitorTest, OnlyASustainedOutlierIsSlow) {
   EXPECT_EQ(monitor_->count_impaired_groups(), kDiskCount);
 }
 
-TEST_F(DiskMonitorTest, HungDiskReturnsOnlyOnceItIsFast) {
+TEST_F(DiskMonitorTest, HungDiskReturnsOnceItsLatencyHasHalved) {
   reports_[0].latency = kHungDiskLatency;
   run_for(kStepDuration);
-  reports_[0].latency = kSlowDiskLatency;
+  reports_[0].latency = kHungDiskLatency / 2;
   change_leader();
   run_for(10s);
   EXPECT_EQ(get_state().health, DiskHealth::kHung);
+  reports_[0].latency = kSlowDiskLatency;
+  run_for(kDiskHealthDelay);
+  EXPECT_EQ(get_state().health, DiskHealth::kSlow);
   reports_[0].latency = 1ms;
   run_for(kDiskHealthDelay);
   EXPECT_EQ(get_state().health, DiskHealth::kHealthy);
