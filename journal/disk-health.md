@@ -33,8 +33,8 @@ A disk out of service gets no requests, so it would look fast, return, and hang 
 server therefore also rewrites its anchors while the latency is high. The renewal used to wait for the fence table to be stored, so a hung disk turned into a
 down one at each expulsion; it now continues to report.
 
-At first a hung disk returned only below 1 s. A system test with 1.5 s for each operation then failed in 4 of 7 runs on a loaded machine: the queue of
-its first writes took the latency past 5 s, and the disk never became merely slow again. The limit is now half of the 5 s.
+At first a hung disk returned only below 1 s. A system test with 1.5 s for each operation then failed in 4 of 8 runs on a loaded machine. The inferred cause is that
+the queue of its first writes took the latency past 5 s, after which the disk could never become merely slow. With a limit of 2.5 s it passed 12 of 12.
 
 For crash loops, a fixed penalty for each restart was rejected: seven quick restarts by an administrator would start a rebuild. An uptime of under 30 s
 counts as outage instead, so the flag needs 60 s of real trouble.
