@@ -8,7 +8,7 @@
 namespace gyrefs::fs {
 
 // The right to rename directories without a deadlock between the kernels of two nodes. It ends with its
-// destruction, with its incarnation, or at `expiry_time`.
+// destruction, with its incarnation, or from `expiry_time` on while no rename uses it.
 struct MovePermit {
   ~MovePermit() { released->set(); }
 
@@ -16,6 +16,7 @@ struct MovePermit {
   // node watches them, or can begin to.
   MovableDirectories directories;
   TimePoint expiry_time;
+  size_t rename_count = 0;
   bool is_held = true;
   std::shared_ptr<Event> released = std::make_shared<Event>();
 };

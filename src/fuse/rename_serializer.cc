@@ -29,11 +29,10 @@ Task<Status> RenameSerializer::run_rename(const Request& request, std::vector<Lo
     if (needs_permit && (permit == nullptr || !permit->is_held)) {
       CO_ASSIGN_OR_RETURN(permit, co_await acquire_permit(request, directories));
     }
-    if (permit != nullptr && permit->is_held) {
-      permit->expiry_time = TimePoint::max();
-      directories = permit->directories;
-    }
+    if (permit != nullptr && permit->is_held) directories = permit->directories;
+    if (permit != nullptr) ++permit->rename_count;
     const Status status = co_await attempt(directories);
+    if (permit != nullptr) --permit->rename_count;
     if (!has_error(status, ClusterError::kMissingMovePermit)) {
       get_retry(request).end_call();
       co_return status;

@@ -78,7 +78,7 @@ Task<std::set<Incarnation>> DirectoryWatches::list_other_watchers(InodeId direct
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::get_move_permit(KernelLocks locks) {
   if (locks == KernelLocks::kFree) return wait_for_move_permit();
-  return run_until_first(context_.runtime, wait_for_move_permit(), fail_on_blocked_notice());
+  return run_until_first(context_.runtime, wait_for_move_permit(), wait_for_local_permit());
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit() {
@@ -87,8 +87,12 @@ Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit
   co_return make_permit(std::move(pins), std::nullopt);
 }
 
-Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::fail_on_blocked_notice() {
-  co_await notice_blocked_.wait();
+// A local holder of the permit may wait for the caller's kernel locks too, so it shares the permit.
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_local_permit() {
+  for (const uint64_t count = blocked_notice_count_; count == blocked_notice_count_;) {
+    if (auto permit = move_permit_.lock(); permit != nullptr && permit->is_held) co_return permit;
+    co_await changed_.wait();
+  }
   co_return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
 }
 
@@ -117,6 +121,10 @@ std::shared_ptr<MovePermit> DirectoryWatches::make_permit(std::vector<token::Tok
   auto permit = std::make_shared<MovePermit>();
   permit->directories = std::move(directories);
   permit->expiry_time = context_.runtime.get_time() + kPermitDuration;
+  if (!permit->directories) {
+    move_permit_ = permit;
+    changed_.notify_all();
+  }
   tasks_.spawn(hold_permit(std::move(pins), permit));
   return permit;
 }
@@ -126,11 +134,11 @@ Task<> DirectoryWatches::hold_permit(std::vector<token::TokenPin> /*pins*/,
   const absl::Cleanup end_permit = [&] {
     if (!permit.expired()) permit.lock()->is_held = false;
   };
-  while (!permit.expired() && context_.runtime.get_time() < permit.lock()->expiry_time) {
-    const std::shared_ptr<Event> released = permit.lock()->released;
-    const TimePoint expiry_time = permit.lock()->expiry_time;
-    co_await released->wait_until(expiry_time);
-  }
+  if (permit.expired()) co_return;
+  const std::shared_ptr<Event> released = permit.lock()->released;
+  TimePoint check_time = permit.lock()->expiry_time;
+  while (!co_await released->wait_until(check_time) && !permit.expired() && permit.lock()->rename_count > 0)
+    check_time += kPermitDuration;
 }
 
 Task<> DirectoryWatches::notify_watchers(const proto::DirectoryChangeReply& change,
@@ -156,7 +164,9 @@ Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
   const std::shared_ptr<Event> finished =
       listener->start_directory_update(notice.inode(), {notice.names().begin(), notice.names().end()});
   while (!co_await finished->wait_until(context_.runtime.get_time() + kDeadlockCheckInterval)) {
-    if (!notice.names().empty()) notice_blocked_.notify_all();
+    if (notice.names().empty()) continue;
+    ++blocked_notice_count_;
+    changed_.notify_all();
   }
   co_return proto::DirectoryNoticeReply();
 }

@@ -35,7 +35,7 @@ class DirectoryWatches {
   void remove_watch(InodeId directory);
   Task<std::set<Incarnation>> list_other_watchers(InodeId directory);
   Task<Result<std::shared_ptr<MovePermit>>> wait_for_move_permit();
-  Task<Result<std::shared_ptr<MovePermit>>> fail_on_blocked_notice();
+  Task<Result<std::shared_ptr<MovePermit>>> wait_for_local_permit();
   std::shared_ptr<MovePermit> make_permit(std::vector<token::TokenPin> pins, MovableDirectories directories);
   Task<> hold_permit(std::vector<token::TokenPin> pins, std::weak_ptr<MovePermit> permit);
   Task<Result<proto::DirectoryNoticeReply>> answer_notice(const proto::DirectoryNotice& notice,
@@ -45,8 +45,12 @@ class DirectoryWatches {
   NodeContext context_;
   InodeCache& inodes_;
   absl::flat_hash_map<InodeId, size_t> watch_counts_;
-  // Notified repeatedly while the notice of a rename waits for this node's kernel.
-  Condition notice_blocked_;
+  // The latest permit for all directories.
+  std::weak_ptr<MovePermit> move_permit_;
+  // Rises repeatedly while the notice of a rename waits for this node's kernel.
+  uint64_t blocked_notice_count_ = 0;
+  // Notified when one of these two members changes.
+  Condition changed_;
   rpc::RpcService service_;
   TaskGroup tasks_;
   // Tells a DirectoryWatch whether this object still exists.

@@ -133,6 +133,20 @@ TEST_F(DirectoryWatchTest, WaitUnderKernelLocksFailsOnceThePermitHolderNeedsThem
   EXPECT_OK(wait_for_result(rename));
 }
 
+TEST_F(DirectoryWatchTest, WaitUnderKernelLocksSharesThePermitOfALocalHolder) {
+  const auto get_permit = [&](KernelLocks locks) {
+    return watcher_.run([locks](FileSystem& fs) { return fs.get_move_permit(locks); }).value();
+  };
+  const std::shared_ptr<MovePermit> permit = get_permit(KernelLocks::kFree);
+  EXPECT_EQ(get_permit(KernelLocks::kHeld), permit);
+  ++permit->rename_count;
+  simulator_.run_for(10s);
+  EXPECT_TRUE(permit->is_held);
+  --permit->rename_count;
+  simulator_.run_for(10s);
+  EXPECT_FALSE(permit->is_held);
+}
+
 TEST_F(DirectoryWatchTest, WatcherChecksItsDirectoriesIfRenamerDiesBeforeItsNotice) {
   const Result<DirectoryWatch> watch = wait_for_result(start_watch());
   start_rename();
