@@ -107,6 +107,11 @@ The audit used to discard these results. It now requires a path that was current
   EEXIST, in 2 of 5,744 differential rounds. These calls now get a private id for a directory that the kernel would have to move.
 - A rename's source went to the target's name and back between the lookups, so the kernel saw one file under both names, and refused to replace it
   in a sticky directory (1 of 11,720 rounds). The target is now looked up again.
+- A rename without a retry waited under the kernel's locks for a permit that a local thread had reserved, probably while that thread waited for those locks.
+  It stalled for the permit's 4 s, and gave ESTALE. Local holders now share the permit.
+- A rename into a directory that another node had just replaced gave EACCES for ENOENT, because only the removing kernel marks it dead. The target's lookup now checks that.
+  The round still failed in 3 of 381 repetitions, probably because the retry of the previous round counted as used. Any request that cannot belong to a rename
+  now ends that state. The round was not repeated after this change.
 
 ## Found by reading
 

@@ -127,3 +127,6 @@ received no request. A security hook can refuse a call but cannot permit one.
 A node that acquires the token after the listing reads the permissions in its `open`. A `chown` that changes nothing notifies too, since it could
 otherwise return before the notices of an equal one. Without its allowance, the differential test found the refusal in 2 of 252 rounds before the change,
 and in none of 4,141 after it. The median `chown` went from 570, 394 and 713 us to 664, 767 and 701 us, on a busy machine.
+
+A longer run found one more refusal. A local SETATTR in progress suspends corrections, because its reply replaces the attributes, but this one failed. Such a
+request now corrects the kernel before it replies, while it still holds the inode lock. A failed truncation cannot, since the kernel drops all attributes meanwhile.

@@ -86,7 +86,7 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
       !node.has_outdated_permissions && node.approval_time <= context_.runtime.get_time();
   const uint64_t expected_version =
       node.attributes.permission_version + (node.has_pending_permission_change ? 1 : 0);
-  const absl::Cleanup end_change = [&] {
+  absl::Cleanup end_change = [&] {
     --node.pending_change_count;
     node.has_pending_permission_change = false;
     context_.cache.start_size_correction(request.node);
@@ -99,8 +99,14 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
       co_return co_await file_system.set_attributes(inode, changes, caller);
     });
   };
-  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                      co_await context_.authorizer.authorize(request, {}, change_attributes));
+  Result<fs::Attributes> result = co_await context_.authorizer.authorize(request, {}, change_attributes);
+  // Corrections have relied on this reply, but a refusal carries no attributes.
+  if ((has_error(result, EPERM) || has_error(result, EACCES)) && !changes.size) {
+    std::move(end_change).Invoke();
+    co_await context_.cache.synchronize_permissions(request.node);
+    co_return result.status();
+  }
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, std::move(result));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
   co_await context_.cache.synchronize_readers(inode, node.id);

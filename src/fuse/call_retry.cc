@@ -17,8 +17,9 @@ void CallRetry::begin_request(uint32_t opcode, TimePoint now) {
   if (opcode != FUSE_GETATTR) directory_update_.reset();
   if (opcode == FUSE_LOOKUP) return;
   is_refusing_lookups_ = false;
+  // Only a rename asks whether its retry is used, and it makes no other requests than these.
   if (opcode != FUSE_GETATTR && opcode != FUSE_READLINK && opcode != FUSE_RENAME && opcode != FUSE_RENAME2)
-    move_permit_.reset();
+    end_call();
 }
 
 void CallRetry::end_call() {

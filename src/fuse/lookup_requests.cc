@@ -83,7 +83,15 @@ Task<Result<bool>> LookupRequests::check_rename_target(const Request& request, I
   if (source_node == nullptr || directory == nullptr) co_return false;
   const Result<fs::Attributes> current_source = co_await context_.call(
       request, &fs::FileSystem::lookup, directory->attributes.inode, source.location.name);
-  if (has_error(current_source, ENOENT)) {
+  bool is_outdated = has_error(current_source, ENOENT);
+  // The kernel does not know that another node has removed the target's directory, and would check
+  // permissions.
+  if (current_source.ok() && target == 0 && directory != request.node) {
+    CO_ASSIGN_OR_RETURN(const fs::Attributes target_directory,
+                        co_await context_.call(request, &fs::FileSystem::get_attributes, request.inode));
+    is_outdated = target_directory.link_count == 0;
+  }
+  if (is_outdated) {
     CallRetry& retry = context_.threads.get_state(request).retry;
     co_return retry.refuse_rename_target(S_ISDIR(source_node->attributes.mode));
   }

@@ -17,7 +17,7 @@ class LookupRequests {
   Task<Status> check_result(const Request& request, const fs::Attributes& attributes, bool& needs_private_id);
   Task<Status> retain_file(const Request& request, InodeId inode);
   // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails if the
-  // source of the rename is gone, and with kConflict if `target` is outdated.
+  // rename's source or the target's directory is gone, and with kConflict if `target` is outdated.
   Task<Result<bool>> check_rename_target(const Request& request, InodeId target);
   Task<bool> is_creation_at_moved_directory(const Request& request, InodeId inode);
   NodeReference add_lookup(const Request& request, const fs::Attributes& attributes, bool needs_private_id);

@@ -19,6 +19,8 @@ TEST_F(CallRetryTest, EachCallHasOneRetry) {
   EXPECT_FALSE(retry_.use_retry());
   retry_.end_call();
   EXPECT_TRUE(retry_.use_retry());
+  retry_.begin_request(FUSE_OPEN, now_);
+  EXPECT_TRUE(retry_.use_retry());
   retry_.begin_request(FUSE_GETATTR, now_ + 1min);
   EXPECT_TRUE(retry_.use_retry());
 }
