@@ -50,7 +50,7 @@ def list_object_blocks(disk):
         end = begin + -(-(size + 4) // SECTOR_SIZE) * SECTOR_SIZE
         offset = begin + BATCH_HEADER_SIZE
         while offset < begin + size:
-            record_type, key_space, _, owner, index, _, _, value_size = RECORD_HEADER.unpack_from(disk, offset)
+            record_type, key_space, _, owner, index, *_, value_size = RECORD_HEADER.unpack_from(disk, offset)
             offset += RECORD_HEADER.size
             if record_type == PUT_RECORD and key_space == OBJECT_SPACE:
                 yield owner, index, offset, begin, end
@@ -104,7 +104,8 @@ def run_repair(cluster):
 
 @pytest.fixture
 def cluster(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, disk_size="64MiB", lease_duration=SHORT_LEASE)
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, disk_size="64MiB",
+                           lease_duration=SHORT_LEASE)
     (cluster.mounts[0] / "intact").write_bytes(b"intact")
     return cluster
 

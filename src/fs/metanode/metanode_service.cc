@@ -77,7 +77,7 @@ Task<Result<proto::MetanodeAcknowledgement>> MetanodeService::apply_batch(
     CO_RETURN_IF_ERROR(co_await owner_.salvage_inode(request.inode()));
     status = co_await write_applier_.apply(caller, request);
   }
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   co_return proto::MetanodeAcknowledgement();
 }
 

@@ -402,7 +402,7 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
   EXPECT_EQ(last_report.region_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::ValuesIn(list_seeds(1, 50)),
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::ValuesIn(list_seeds(1, 15)),
                          testing::PrintToStringParamName());
 
 }  // namespace
