@@ -32,17 +32,6 @@ uint64_t RunPacker::get_packable_size(uint64_t size) const {
   return row_size - last_row_size <= size / kMaxPaddingDivisor ? size : size - last_row_size;
 }
 
-// A run that is split needs two entries in the block map, so the extent ends with a whole run if it can.
-uint64_t RunPacker::choose_size(const BufferList& runs) const {
-  const uint64_t max_size = get_packable_size(get_total_size(runs));
-  uint64_t size = 0;
-  for (const Buffer& run : runs) {
-    if (size + run.size() > max_size) break;
-    size += run.size();
-  }
-  return size > 0 && get_packable_size(size) == size && max_size - size < get_row_size() ? size : max_size;
-}
-
 Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, space::PreallocationCheck check, bool allows_padding) {
   const auto request =
       std::make_shared<Request>(Request{.runs = std::move(runs), .allows_padding = allows_padding});
@@ -61,7 +50,7 @@ Task<Status> RunPacker::write_batch(space::SpaceClass space_class, const Batcher
     for (const Mapping& run : request->runs) buffers.push_back(run.data);
   }
   uint64_t size = get_total_size(buffers);
-  if (std::ranges::none_of(batch, &Request::allows_padding)) size = choose_size(buffers);
+  if (std::ranges::none_of(batch, &Request::allows_padding)) size = get_packable_size(size);
   if (size == 0) co_return Status();
   const auto is_preallocated = [&]() -> Task<bool> {
     co_return space_class == space::SpaceClass::kPreallocated;

@@ -29,7 +29,6 @@ class RunPacker {
     std::vector<Mapping> packed;
   };
 
-  uint64_t choose_size(const BufferList& runs) const;
   Task<Status> write_batch(space::SpaceClass space_class, const Batcher<Request>::Batch& batch);
 
   NodeContext context_;
