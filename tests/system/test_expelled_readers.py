@@ -101,7 +101,8 @@ def test_descriptors_that_can_write_or_have_lost_a_lock_fail(cluster, lock_funct
     written_path, locked_path = cluster.mounts[0] / "written", cluster.mounts[0] / "locked"
     written_path.write_bytes(b"data")
     locked_path.write_bytes(b"data")
-    with open_on_failing_node(written_path) as writer, open_on_failing_node(locked_path, os.O_RDONLY) as locked:
+    with (open_on_failing_node(written_path) as writer,
+          open_on_failing_node(locked_path, os.O_RDONLY) as locked):
         with open_descriptor(written_path, os.O_RDONLY) as reader:
             lock_function(locked, fcntl.LOCK_SH)
             expel_node(cluster)

@@ -100,7 +100,8 @@ def test_stalls_of_one_sendfile_share_its_timeout(make_cluster):
         cluster.resume(*block_servers)
         time.sleep(0.02)
 
-    with open(os.memfd_create("source"), "wb") as source, open_descriptor(cluster.mounts[0] / "file") as target:
+    with (open(os.memfd_create("source"), "wb") as source,
+          open_descriptor(cluster.mounts[0] / "file") as target):
         source.truncate(size)
 
         def send_file():
