@@ -112,6 +112,20 @@ TEST_F(SizePublicationTest, ReadOfADeadWritersExtensionReturnsAfterItsAnnounceme
   EXPECT_EQ(get_kernel_size(), 200);
 }
 
+TEST_F(SizePublicationTest, ReadOfAnExtensionWaitsForTheSlowestWatcher) {
+  watcher_.get_handle(inode_);
+  const FileHandle file = metanode_.run([&](FileSystem& fs) { return fs.open(inode_); }).value();
+  start_writers();
+  watcher_.get_process().pause();
+  start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  const auto data = metanode_.start([=](FileSystem& fs) { return fs.read(file, 199, 1); });
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(data->has_value());
+  watcher_.get_process().resume();
+  EXPECT_EQ(get_total_size(wait_for_result(data).value()), 1);
+}
+
 TEST_F(SizePublicationTest, RecoveryAnnouncesAnExtensionThatItsWriterDidNotReport) {
   watcher_.get_handle(inode_);
   start_writers();
