@@ -65,8 +65,10 @@ Stalls still counted separately if over 1 s of prompt requests lay between them,
 
 With eight exceptions throughout, a loop of 0.9 s lookups failed after a stall of 54 s. After the timeout only two are therefore allowed.
 
-`test_stalled_call_does_not_queue_behind_a_later_stall` failed in 2 of 2 runs of the old code at a load average of 60. The kernel repeats a LOOKUP
-that has timed out, the answer was cached by then, and the call went on to wait for the kernel lock. That LOOKUP is now held back too.
+`test_stalled_call_does_not_queue_behind_a_later_stall` failed in 2 of 2 runs of the old code. My first guess was that the kernel repeats a LOOKUP
+that has timed out, and that its answer is cached by then. Holding that back too left 6 failures in 15 runs. A trace showed the cause: when the root's random
+metanode was the paused node, both calls stalled there, and the second took the lock only after the first had been answered. Every later path request of
+a stalled call is now held back in the same way. Which call gets the lock first is then a race, so the test fixes the metanodes.
 
 ## What remains
 

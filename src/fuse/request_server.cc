@@ -122,8 +122,10 @@ Task<Reply> RequestServer::handle_timed_request(Request& request) {
   co_await router_.prepare_request(request);
   PendingRequest pending;
   call_timer_.add_pending_request(request, pending);
-  while (true) {
-    const TimePoint begin = context_.runtime.get_time();
+  // A lock holder may have appeared since an earlier request of the call has stalled.
+  const CallState& call = context_.threads.get_state(request).call;
+  for (TimePoint begin = call.stall_end > call.start_time ? call.start_time : context_.runtime.get_time();;
+       begin = context_.runtime.get_time()) {
     Reply reply = co_await router_.handle_request(request);
     const auto lock_holders =
         call_timer_.find_later_lock_holders(request, begin, context_.runtime.get_time());

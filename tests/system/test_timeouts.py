@@ -121,6 +121,9 @@ def test_stalled_call_does_not_queue_behind_a_later_stall(make_cluster):
     with open_descriptor(root / "second", os.O_PATH) as second:
         (root / "first/link").symlink_to("../second")
         (root / "second/file").touch()
+        # Each chmod makes its node the metanode.
+        for directory in (root, root / "second"):
+            directory.chmod(0o751)
         (cluster.mounts[1] / "first").chmod(0o750)
         # Removing this file needs node-2, and holds the kernel's lock of its directory.
         (cluster.mounts[2] / "second/file").chmod(0o600)
