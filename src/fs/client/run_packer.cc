@@ -32,7 +32,8 @@ uint64_t RunPacker::get_packable_size(uint64_t size) const {
   return row_size - last_row_size <= size / kMaxPaddingDivisor ? size : size - last_row_size;
 }
 
-Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, space::PreallocationCheck check, bool allows_padding) {
+Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, space::PreallocationCheck check,
+                                                bool allows_padding) {
   const auto request =
       std::make_shared<Request>(Request{.runs = std::move(runs), .allows_padding = allows_padding});
   if (request->runs.empty()) co_return std::vector<Mapping>();
