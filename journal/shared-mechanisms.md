@@ -27,6 +27,19 @@ Each library has one. `base` and `runtime` are inline, because `Task`, `Result` 
 are still distinct for the linker. Adding the prefixes showed six names that two libraries both used for different things (`Tree`,
 `Shard`, `Region`, `Node`, `Candidate`, `OpenFile`), one of each pair as a nested or private type.
 
+## Homonyms
+
+| Word | Keeps its meaning for | Renamed |
+|---|---|---|
+| Metadata log | A member's log of transactions | A block server's *disk log* |
+| Cleaner | The metanode's | A block server's *log compactor* |
+| Generation | Truncations of an inode | A replica's *purge round*, and the sector log's *buffer* |
+| Page cache | The kernel's | The B+tree's *tree cache* |
+| Pin | Tokens and tree pages, where it means the same | The region table's *hold* on space |
+
+The configuration keys `page_cache_size` and `address_generation`, and the metric `gyrefs_metadata_log_bytes`, keep their names, because
+users have them in files.
+
 ## Backoff
 
 No schedule had jitter, so 700 nodes that lost the same server retried in step. There are now three schedules, and one that scales

@@ -83,7 +83,7 @@ struct Config {
   uint64_t fuse_request_size = 32 * kMiB;
   // A write of at most this size goes into the recovery log, and not into an extent of its own.
   uint64_t logged_payload_limit = 16 * kKiB;
-  // A block server makes a shard write of at most this size durable in its metadata log, and writes it to the
+  // A block server makes a shard write of at most this size durable in its disk log, and writes it to the
   // data area later (journal/small-write-cost.md).
   uint64_t logged_shard_limit = 32 * kKiB;
   // Soft limit of each recovery log ring.

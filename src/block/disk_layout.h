@@ -33,7 +33,7 @@ struct DiskLayout {
     return std::min(4 * kMiB, divide_rounding_up(log_size / 7, kSectorSize) * kSectorSize);
   }
   // Returns the part of the log that may be in use. The rest is for one batch of a client, one of the
-  // cleaner, and the local entries, purges and discards that do not wait for space.
+  // log compactor, and the local entries, purges and discards that do not wait for space.
   uint64_t get_metadata_capacity() const { return log_size - 2 * get_max_batch_size() - 32 * kSectorSize; }
 
   // True if the sectors, which are numbered from the start of the data area, are one or more of its own.

@@ -8,7 +8,7 @@ namespace gyrefs::block {
 // The key of an entry in a block server's metadata area: a versioned block, a promise or a tombstone.
 //
 // A promise has kPromiseFlag in its space, and its ballot as the version. A tombstone for the indexes
-// [begin, end) has kTombstoneFlag in its space, `end` as the index, and {generation, begin} as the version.
+// [begin, end) has kTombstoneFlag in its space, `end` as the index, and {purge round, begin} as the version.
 struct StoreKey {
   static constexpr uint8_t kTombstoneFlag = 0x40;
   static constexpr uint8_t kPromiseFlag = 0x80;

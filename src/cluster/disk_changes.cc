@@ -67,7 +67,7 @@ Status add_disk(DiskTable& table, DiskEntry server) {
 }
 
 // Without its address the disk is unavailable, so the cluster must be able to do without it.
-Status check_dispensable(const Config& config, const ClusterView& view, DiskId disk) {
+Status check_disk_can_stop(const Config& config, const ClusterView& view, DiskId disk) {
   const DiskEntry& entry = view.disk_table.entries[disk];
   if (view.disks[disk].health != DiskHealth::kDown) {
     return make_error(EBUSY, fmt::format("{} is still up at {}; stop that block server first", entry.name,
@@ -87,7 +87,7 @@ Status replace_disk(const Config& config, const ClusterView& view, DiskTable& ta
   RETURN_IF_ERROR(check_fixed_settings(entry, server));
   if (entry.has_address() && entry.address == server.address) return {};
   RETURN_IF_ERROR(check_unused_address(table, server));
-  if (entry.has_address()) RETURN_IF_ERROR(check_dispensable(config, view, disk));
+  if (entry.has_address()) RETURN_IF_ERROR(check_disk_can_stop(config, view, disk));
   entry.address = entry.has_address() ? Address() : server.address;
   return {};
 }

@@ -61,7 +61,7 @@ bool Election::is_sufficient(const VoteTally& tally) const {
   return needs_certain_votes_ ? tally.is_certain : tally.has_majority;
 }
 
-Task<> Election::wait_for_vacancy() {
+Task<> Election::wait_for_free_votes() {
   Runtime& runtime = environment_.runtime;
   const auto& managers = environment_.config.managers;
   const int64_t rank = std::ranges::find(managers, candidate_.name, &ManagerConfig::name) - managers.begin();
@@ -74,7 +74,7 @@ Task<> Election::wait_for_vacancy() {
     const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::QUERY);
     may_lack_disk_table_ = !tally.has_quorum || is_sufficient(tally);
     if (is_sufficient(tally)) {
-      if (is_incumbent_) co_return;
+      if (is_record_owner_) co_return;
       // The incumbent, then the challengers in turn. After an outage the incumbent may need a whole attempt.
       const Duration outage_delay =
           has_seen_outage && tally.is_certain ? timing_.leader.duration / 2 : Duration();
@@ -152,15 +152,15 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
     view.epoch = std::max(view.epoch, known_disks.epoch);
   }
   const CandidateId owner = (*record)->owner;
-  is_incumbent_ = owner == candidate_.id;
-  needs_certain_votes_ = !is_incumbent_ && owner != kNoCandidate;
+  is_record_owner_ = owner == candidate_.id;
+  needs_certain_votes_ = !is_record_owner_ && owner != kNoCandidate;
   DiskTable disks = (*record)->view.disk_table;
   disks.apply_config(environment_.config);
   co_await wait_for_longer_leases(**record, disks);
   const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
   if (!tally.has_quorum) report_changed_addresses(disks);
   if (!is_sufficient(tally)) co_return nullptr;
-  if (is_incumbent_) environment_.count_event("probe_leader_role_regained");
+  if (is_record_owner_) environment_.count_event("probe_leader_role_regained");
   if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");
   needs_certain_votes_ = false;
   co_return std::make_shared<LeaderTerm>(environment_, candidate_, **std::move(record), tally.lease_end);
@@ -192,7 +192,7 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
   const LeaderTerm::Outcome outcome = co_await term->wait_until_ended();
   renewal.cancel();
   term_.reset();
-  is_incumbent_ = outcome == LeaderTerm::Outcome::kLeaseLost;
+  is_record_owner_ = outcome == LeaderTerm::Outcome::kLeaseLost;
   if (outcome == LeaderTerm::Outcome::kResigned) {
     environment_.logger.info("resigned as the cluster manager");
     resigned_member_ = candidate_.server.get_incarnation();
@@ -214,7 +214,7 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
 Task<> Election::run_campaigns() {
   Runtime& runtime = environment_.runtime;
   while (true) {
-    co_await wait_for_vacancy();
+    co_await wait_for_free_votes();
     const std::shared_ptr<LeaderTerm> term = co_await run_campaign();
     if (term != nullptr) co_await serve_term(term);
     if (runtime.get_time() >= vote_dependency_end_)

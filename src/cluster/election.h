@@ -30,7 +30,7 @@ class Election {
   Task<> run_campaigns();
   // Follows the moves of the cluster record while this process may have missed them.
   Task<> run_table_fetches();
-  Task<> wait_for_vacancy();
+  Task<> wait_for_free_votes();
   // Logs, once, the addresses in the configuration that differ from those in `disks`.
   void report_changed_addresses(const DiskTable& disks);
   bool is_sufficient(const VoteTally& tally) const;
@@ -52,7 +52,7 @@ class Election {
   TimePoint join_eligibility_end_ = TimePoint::min();
   Incarnation resigned_member_ = kNoIncarnation;
   // This process owned the record when it last knew, so it campaigns without the delay of a challenger.
-  bool is_incumbent_ = false;
+  bool is_record_owner_ = false;
   // The record had another owner at the last campaign, so uncertain votes are of no use.
   bool needs_certain_votes_ = false;
   // Until then, leases may depend on this candidate's votes, which must not be released.

@@ -177,8 +177,8 @@ Task<> LeaderTerm::run_timer() {
   while (true) {
     // Only the planned interval counts as silence: renewals could not be received during any further delay.
     co_await environment_.runtime.sleep_for(interval);
-    leases_.add_silence(interval);
-    arbiter_.sample_impairment();
+    leases_.advance_renewal_ages(interval);
+    arbiter_.record_cluster_health();
     if (leases_.is_isolated(candidate_.server.get_incarnation(),
                             std::bind_front(&AdmissionControl::is_failing, &admission_)))
       co_return end_term(Outcome::kIsolated);

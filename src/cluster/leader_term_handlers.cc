@@ -70,7 +70,7 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
     return member != nullptr && member->join_id == request.join_id();
   };
   const auto must_give_up_lease = [&] { return leases_.is_expulsion_pending(request.incarnation()); };
-  const auto has_news = [&] {
+  const auto is_reply_due = [&] {
     if (!is_active()) return true;
     return !request.has_given_up_lease() && (view_.epoch > request.view_epoch() || must_give_up_lease());
   };
@@ -79,7 +79,7 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
 
   const TimePoint deadline =
       request.has_given_up_lease() ? TimePoint::max() : get_poll_deadline(request.max_wait_time());
-  while (!has_news()) {
+  while (!is_reply_due()) {
     if (outcome_) co_return make_not_leader_error();
     if (!co_await changed_.wait_until(deadline)) break;
   }

@@ -114,7 +114,7 @@ void LeaseTable::request_expulsion(Incarnation incarnation, std::string reason, 
   if (!has_lease || !GYREFS_GUARD(expulsion_wait)) lease.end = TimePoint::min();
 }
 
-void LeaseTable::add_silence(Duration elapsed) {
+void LeaseTable::advance_renewal_ages(Duration elapsed) {
   const TimePoint now = environment_.runtime.get_time();
   for (auto& [incarnation, lease] : members_) {
     lease.silence += elapsed;

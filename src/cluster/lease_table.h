@@ -59,7 +59,7 @@ class LeaseTable {
   // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
   void request_expulsion(Incarnation incarnation, std::string reason, bool has_lease = true);
   // Adds `elapsed` to the silence of every holder, and acts on the timeouts.
-  void add_silence(Duration elapsed);
+  void advance_renewal_ages(Duration elapsed);
 
   // True if update_view may change `view`.
   bool has_pending_changes(const ClusterView& view) const;

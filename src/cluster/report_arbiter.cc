@@ -49,7 +49,7 @@ void ReportArbiter::record_disk_wait() {
   if (GYREFS_GUARD(disk_wait)) last_impairment_time_ = environment_.runtime.get_time();
 }
 
-void ReportArbiter::sample_impairment() {
+void ReportArbiter::record_cluster_health() {
   const TimePoint now = environment_.runtime.get_time();
   const bool is_recovering = std::ranges::any_of(view_.members, [](const auto& entry) {
     return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;

@@ -24,7 +24,7 @@ class ReportArbiter {
   // Writes wait for a disk with a high latency, which can stall any member.
   void record_disk_wait();
   // Notes whether the cluster is impaired now. Called periodically.
-  void sample_impairment();
+  void record_cluster_health();
 
  private:
   std::vector<Incarnation> select_witnesses(Incarnation reporter, Incarnation peer) const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/page_cache.h"
+#include "storage/tree_cache.h"
 
 namespace gyrefs::storage {
 
@@ -17,7 +17,7 @@ struct ObjectContext {
 
   Environment environment;
   block::VersionedStore& store;
-  PageCache cache;
+  TreeCache cache;
   Semaphore request_slots{kMaxObjectRequests};
   uint64_t unreadable_page_count = 0;
 };

@@ -144,7 +144,7 @@ class ObjectStore {
   // lock. A cancelled close leaves the object open.
   Task<> close(Object* object);
 
-  // Waits until the ring and the page cache have space. Called before a transaction, without any
+  // Waits until the ring and the tree cache have space. Called before a transaction, without any
   // Object::lock.
   Task<> wait_for_space();
   // Applies `transaction` in memory and starts its commit. The caller holds the lock of each object.

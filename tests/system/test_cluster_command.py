@@ -98,13 +98,13 @@ def test_down_spares_a_process_with_a_reused_pid(make_cluster):
     cluster.terminate("node-0")
     pid_file = cluster.directory / "run/node-0.node.pid"
     _, start_time, boot_id = pid_file.read_text().split()
-    with subprocess.Popen(["sleep", "600"]) as bystander:
+    with subprocess.Popen(["sleep", "600"]) as unrelated_process:
         try:
-            pid_file.write_text(f"{bystander.pid} {int(start_time) - 1} {boot_id}")
+            pid_file.write_text(f"{unrelated_process.pid} {int(start_time) - 1} {boot_id}")
             cluster.down()
         finally:
-            bystander.send_signal(signal.SIGUSR1)
-    assert bystander.returncode == -signal.SIGUSR1
+            unrelated_process.send_signal(signal.SIGUSR1)
+    assert unrelated_process.returncode == -signal.SIGUSR1
 
 
 def test_clusters_start_at_the_same_time(make_cluster):

@@ -26,7 +26,7 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
     if (!replies.empty()) co_return replies;
     auto redirected = std::make_shared<Request>(*request);
     redirected->set_replica_set(select_set(*request));
-    redirected->set_generation(std::min(request->generation(), generations_[redirected->replica_set()]));
+    redirected->set_purge_round(std::min(request->purge_round(), purge_rounds_[redirected->replica_set()]));
     request = std::move(redirected);
   }
 }
@@ -63,9 +63,9 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_set(std::shared_ptr<co
 Task<QuorumClient::Reply> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {
   while (true) {
     request->set_replica_set(select_set(*request));
-    request->set_generation(generations_[request->replica_set()]);
+    request->set_purge_round(purge_rounds_[request->replica_set()]);
     Reply reply = std::move((co_await call_majority(request)).front());
-    if (reply.outcome() != Reply::STALE_GENERATION) co_return reply;
+    if (reply.outcome() != Reply::STALE_PURGE_ROUND) co_return reply;
     // Calls in flight still refer to the previous request.
     request = std::make_shared<Request>(*request);
   }
@@ -144,8 +144,8 @@ Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const R
     co_return reply;
   }
   environment_.metrics.get_counter("disk_read_bytes") += reply->entry().value().size();
-  uint64_t& generation = generations_[request.replica_set()];
-  generation = std::max(generation, reply->generation());
+  uint64_t& purge_round = purge_rounds_[request.replica_set()];
+  purge_round = std::max(purge_round, reply->purge_round());
   last_sets_[disk] = request.replica_set();
   usage_monitor_.record_usage(disk, reply->usage());
   co_return reply;

@@ -21,7 +21,7 @@ class QuorumClient {
   // requests in flight to the other replicas continue, but are not retried.
   Task<std::vector<Reply>> call_majority(std::shared_ptr<const Request> request);
   static bool is_refusal(const Reply& reply) { return reply.outcome() >= Reply::SUPERSEDED; }
-  // Like call_majority for a write, which it sends with the set's current generation. Returns the first
+  // Like call_majority for a write, which it sends with the set's current purge round. Returns the first
   // reply.
   Task<Reply> write_to_majority(std::shared_ptr<Request> request);
   // Returns a request that reads nothing, and so only fetches the usage.
@@ -72,8 +72,8 @@ class QuorumClient {
   Environment environment_;
   rpc::RpcClient& rpc_;
   Placement placement_;
-  // The highest generation that a replica of each set has reported.
-  std::map<ReplicaSetId, uint64_t> generations_;
+  // The highest purge round that a replica of each set has reported.
+  std::map<ReplicaSetId, uint64_t> purge_rounds_;
   std::map<DiskId, Semaphore> budgets_;
   // The set in which each server has last answered.
   std::map<DiskId, ReplicaSetId> last_sets_;

@@ -99,9 +99,9 @@ Task<VersionedValue> VersionedClient::read(BlockKey key) {
       co_await erase(key.space, key.owner, {{key.index, key.index + 1}});
       co_return result;
     }
-    // With a later generation than that of the reply, the write could undo a concurrent deletion.
+    // With a later purge round than that of the reply, the write could undo a concurrent deletion.
     const auto write_back = make_request(*quorum_, Request::WRITE, key, result.version, *result.value);
-    write_back->set_generation(newest.generation());
+    write_back->set_purge_round(newest.purge_round());
     if (!QuorumClient::is_refusal((co_await quorum_->call_majority(write_back)).front())) co_return result;
   }
 }

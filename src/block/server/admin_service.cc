@@ -66,7 +66,7 @@ Task<Result<proto::AdvanceWriteCounterReply>> AdminService::advance_write_counte
   constexpr int kEpochShift = 20;
   if (request.boot_id() != boot_id_)
     co_return make_error(ClusterError::kSuperseded, "boot_id is not that of the current boot");
-  MetadataLog& log = store_.get_log();
+  DiskLog& log = store_.get_log();
   CO_RETURN_IF_ERROR(co_await log.advance_write_counter(
       GYREFS_GUARD(write_counter_epoch) ? request.epoch() << kEpochShift : 0));
   proto::AdvanceWriteCounterReply reply;
@@ -117,7 +117,7 @@ Task<proto::ScrubMetadataReply> AdminService::run_scrub_step(proto::ScrubMetadat
   co_return reply;
 }
 
-// The cleaner verifies each entry that it moves beyond positions.end meanwhile.
+// The log compactor verifies each entry that it moves beyond positions.end meanwhile.
 Task<proto::ScrubMetadataReply> AdminService::scrub_entries(Range positions, TimePoint deadline) {
   const auto& keys = store_.get_index().get_keys_by_position();
   proto::ScrubMetadataReply reply;

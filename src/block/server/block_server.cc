@@ -59,28 +59,28 @@ struct BlockServer::Components {
 
 Task<Status> BlockServer::Components::recover(uint64_t cluster_id) {
   CO_RETURN_IF_ERROR(co_await store.recover(std::bind_front(&ShardTable::restore_record, &shards)));
-  const MetadataLog& log = store.get_log();
+  const DiskLog& log = store.get_log();
   is_first_boot = log.get_end() == 0 && log.get_initial_integrity() == proto::ReplicaState::COMPLETE;
   co_await access.load_fence_table();
   co_await host.load_replicas(cluster_id);
   is_state_loaded = true;
 
   if (store.has_lost_records()) {
-    environment.count_event("probe_metadata_log_corrupt");
-    environment.logger.error("the metadata log is corrupt before position {}", log.get_damage_end());
+    environment.count_event("probe_disk_log_corrupt");
+    environment.logger.error("the disk log is corrupt before position {}", log.get_damage_end());
     for (auto& [replica_set, replica] : replicas) replica.store_state();
   } else if (log.get_damage_end() != 0) {
     environment.count_event("probe_obsolete_batch_corrupt");
-    environment.logger.warn("the metadata log is corrupt before position {}, but has all live records",
+    environment.logger.warn("the disk log is corrupt before position {}, but has all live records",
                             log.get_damage_end());
   }
   co_await scrubber.rewrite_unreadable_sectors();
-  store.start_cleaner();
+  store.start_compactor();
   co_return Status();
 }
 
 Task<Status> BlockServer::Components::store_boot_records() {
-  const MetadataLog& log = store.get_log();
+  const DiskLog& log = store.get_log();
   // No block server has ever served a disk with an empty log, so it holds no file data.
   const bool is_unused = log.get_end() == 0 && log.get_initial_integrity() != proto::ReplicaState::DAMAGED;
   co_await shards.finish_recovery();

@@ -17,7 +17,7 @@ class DataService {
               const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards);
 
  private:
-  // Bounds the device queue in front of a commit of the metadata log.
+  // Bounds the device queue in front of a commit of the disk log.
   static constexpr uint64_t kMaxWriteBytesInFlight = 16 * kMiB;
   static constexpr uint64_t kMaxReadBytesInFlight = 32 * kMiB;
   // A cache entry is sent without a copy from this read on. With fewer, the copies cost less than new pages

@@ -134,10 +134,10 @@ void MetadataIndex::split_set(ReplicaSetId replica_set, uint64_t set_count) {
   }
 }
 
-void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {
+void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit) {
   auto entry = entries_.lower_bound(StoreKey{replica_set});
   while (entry != entries_.end() && is_tombstone_of(entry->first, replica_set)) {
-    entry = entry->second.version.epoch < generation_limit ? remove_entry(entry) : std::next(entry);
+    entry = entry->second.version.epoch < purge_round_limit ? remove_entry(entry) : std::next(entry);
   }
 }
 

@@ -5,11 +5,11 @@
 #include <array>
 #include <map>
 
-#include "block/server/metadata_log.h"
+#include "block/server/disk_log.h"
 
 namespace gyrefs::block {
 
-// The live records of a metadata log, by key and by position. Tombstones of one owner are disjoint and not
+// The live records of a disk log, by key and by position. Tombstones of one owner are disjoint and not
 // adjacent, and cover no value.
 class MetadataIndex {
  public:
@@ -30,7 +30,7 @@ class MetadataIndex {
   const Entry* find(const StoreKey& key) const;
   bool is_deleted(const StoreKey& key) const;
   bool has_tombstones(ReplicaSetId replica_set) const;
-  // Returns the union of `tombstone` and the tombstones that it touches, with their highest generation.
+  // Returns the union of `tombstone` and the tombstones that it touches, with their highest purge round.
   MetadataRecord merge_tombstone(MetadataRecord tombstone) const;
 
   // The sums of the hashes of the keys and versions in each bucket.
@@ -66,7 +66,7 @@ class MetadataIndex {
   // Removes the entries from `first` up to, but excluding, `end`.
   void remove_entries(const StoreKey& first, const StoreKey& end);
   void split_set(ReplicaSetId replica_set, uint64_t set_count);
-  void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
+  void purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit);
 
   Entries entries_;
   absl::btree_map<uint64_t, StoreKey> keys_by_position_;

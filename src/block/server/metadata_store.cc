@@ -44,7 +44,7 @@ void MetadataStore::discard_damage_before(uint64_t position) {
   log_.get_progress_condition().notify_all();
 }
 
-// Leaves dead space in the log, which bounds the write amplification of the cleaner.
+// Leaves dead space in the log, which bounds the write amplification of the log compactor.
 uint64_t MetadataStore::get_live_limit() const { return get_used_limit() / 8 * 7; }
 
 Task<> MetadataStore::wait_for_space() {
@@ -54,7 +54,7 @@ Task<> MetadataStore::wait_for_space() {
   }
 }
 
-// Sectors must not delay versioned blocks, take their space, or make the cleaner copy much.
+// Sectors must not delay versioned blocks, take their space, or make the log compactor copy much.
 bool MetadataStore::can_log_sectors(uint64_t size) const {
   return sector_log_.can_buffer(size) && index_.get_live_bytes() <= get_live_limit() / 8 &&
          log_.get_end() - log_.get_tail() + size <= get_used_limit() / 8 * 7 &&
@@ -130,8 +130,8 @@ bool MetadataStore::has_space_for_local(const StoreKey& key, uint64_t size, uint
          usage.live_bytes() + size <= capacity_ - get_level_bytes(usage, 1) / 2;
 }
 
-void MetadataStore::purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit) {
-  append({MetadataRecord::Type::kPurge, {replica_set}, {generation_limit, 0}, {}});
+void MetadataStore::purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit) {
+  append({MetadataRecord::Type::kPurge, {replica_set}, {purge_round_limit, 0}, {}});
 }
 
 void MetadataStore::discard_set(ReplicaSetId replica_set) {
@@ -219,9 +219,9 @@ uint64_t MetadataStore::get_first_live_position() const {
   return keys.empty() ? log_.get_durable_end() : index_.find(keys.begin()->second)->location.batch_position;
 }
 
-// A short log makes recovery quick, and a long one makes cleaning cheap. When the area is well filled, the
-// cleaner keeps half of the dead space free, as a buffer for the time that it spends on cold records.
-bool MetadataStore::needs_cleaning() const {
+// A short log makes recovery quick, and a long one makes compaction cheap. When the area is well filled, the
+// log compactor keeps half of the dead space free, as a buffer for the time that it spends on cold records.
+bool MetadataStore::needs_compaction() const {
   const uint64_t live_bytes = index_.get_live_bytes();
   const uint64_t target_size =
       std::min(std::max(4 * live_bytes, 128 * kMiB), (live_bytes + get_used_limit()) / 2);
@@ -289,14 +289,14 @@ Task<> MetadataStore::relocate_oldest_batches() {
   co_await flush();
 }
 
-Task<> MetadataStore::run_cleaner() {
+Task<> MetadataStore::run_compactor() {
   while (true) {
     if (needs_anchors()) {
       const uint64_t tail = get_first_live_position();
       co_await flush();
       co_await sector_log_.write_back_before(tail);
       if (!(co_await log_.write_anchors(tail)).ok()) co_return;
-    } else if (needs_cleaning()) {
+    } else if (needs_compaction()) {
       co_await relocate_oldest_batches();
     } else {
       co_await log_.get_progress_condition().wait();

@@ -6,8 +6,8 @@
 
 namespace gyrefs::block {
 
-// The key-value store in the metadata area: the log, its index, and the cleaner that moves live records from
-// the tail to the head. A change is visible at once and durable after flush.
+// The key-value store in the metadata area: the log, its index, and the log compactor that moves live records
+// from the tail to the head. A change is visible at once and durable after flush.
 class MetadataStore {
  public:
   // The pseudo replica set of the entries that belong to this block server alone.
@@ -21,12 +21,12 @@ class MetadataStore {
   Task<Status> recover(std::function<void(const MetadataRecord&)> visit_local = {});
   // True if the damage that recover found has lost a live record, or has uncovered a superseded one.
   bool has_lost_records() const { return has_lost_records_; }
-  // Called once the damage that recover found is recorded, because the cleaner removes the evidence.
-  void start_cleaner() { tasks_.spawn(run_cleaner()); }
-  // Makes the cleaner move the tail to `position` or beyond.
+  // Called once the damage that recover found is recorded, because the log compactor removes the evidence.
+  void start_compactor() { tasks_.spawn(run_compactor()); }
+  // Makes the log compactor move the tail to `position` or beyond.
   void discard_damage_before(uint64_t position);
   bool is_discarding_damage() const { return log_.get_tail() < damage_end_; }
-  MetadataLog& get_log() { return log_; }
+  DiskLog& get_log() { return log_; }
   MetadataIndex& get_index() { return index_; }
   SectorLog& get_sector_log() { return sector_log_; }
   // True if the caller may pass `size` bytes to SectorLog::append before its next suspension.
@@ -43,7 +43,7 @@ class MetadataStore {
   // True if a value of `size` bytes fits for the local `key`. It may use space that all other entries leave.
   // The permanent bytes must stay within `level`.
   bool has_space_for_local(const StoreKey& key, uint64_t size, uint64_t level);
-  void purge_tombstones(ReplicaSetId replica_set, uint64_t generation_limit);
+  void purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit);
   void discard_set(ReplicaSetId replica_set);
   // Gives the entries of `replica_set` to the sets that they have among `set_count` sets. Copies no value.
   void split_set(ReplicaSetId replica_set, uint32_t set_count);
@@ -74,17 +74,17 @@ class MetadataStore {
   uint64_t get_live_limit() const;
   uint64_t get_used_limit() const { return capacity_; }
   uint64_t get_first_live_position() const;
-  bool needs_cleaning() const;
+  bool needs_compaction() const;
   bool needs_anchors() const;
   std::vector<std::vector<LiveRecord>> select_oldest_batches() const;
   Task<> relocate_oldest_batches();
-  Task<> run_cleaner();
+  Task<> run_compactor();
 
   Environment environment_;
   std::function<void(const StoreKey&, Version)> on_entry_lost_;
   uint64_t capacity_;
   bool is_nearly_full_ = false;
-  MetadataLog log_;
+  DiskLog log_;
   MetadataIndex index_;
   SectorLog sector_log_;
   // The tail must pass this position, so that the next recovery does not find the same damage again.

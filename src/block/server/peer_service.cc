@@ -31,7 +31,7 @@ Task<Result<proto::CompareReplicaReply>> PeerService::compare_replica(
     const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(request.replica_set());
     reply.mutable_bucket_digests()->Add(digests.begin(), digests.end());
   }
-  if (!is_equal || request.state().generation() > reply.state().generation()) {
+  if (!is_equal || request.state().purge_round() > reply.state().purge_round()) {
     replica->request_synchronization();
   }
   co_await store_.flush();

@@ -33,9 +33,9 @@ Task<> Replica::load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t 
     state_.set_integrity(store_.get_log().get_initial_integrity());
   }
   if (is_stored != is_loaded || store_.has_lost_records()) {
-    // Lost tombstones may have uncovered deleted values, so the generation no longer holds.
+    // Lost tombstones may have uncovered deleted values, so the purge round no longer holds.
     if (state_.integrity() != proto::ReplicaState::INCOMING) set_integrity(proto::ReplicaState::DAMAGED);
-    state_.set_generation(0);
+    state_.set_purge_round(0);
   }
   if (state_.set_count() == 0 || state_.slot() >= group_.slots.size()) {
     state_.set_slot(initial_slot);
@@ -212,20 +212,20 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
   return {};
 }
 
-void Replica::raise_generation(uint64_t generation) {
-  if (generation <= state_.generation()) return;
-  state_.set_generation(generation);
+void Replica::raise_purge_round(uint64_t purge_round) {
+  if (purge_round <= state_.purge_round()) return;
+  state_.set_purge_round(purge_round);
   store_state();
-  if (generation > kObsoleteGenerationLag) {
-    store_.purge_tombstones(replica_set_, generation - kObsoleteGenerationLag);
+  if (purge_round > kObsoletePurgeRoundLag) {
+    store_.purge_tombstones(replica_set_, purge_round - kObsoletePurgeRoundLag);
   }
 }
 
 void Replica::discard_entries() {
   if (state_.integrity() == proto::ReplicaState::COMPLETE) {
     environment_.count_event("probe_rollback_detected");
-    environment_.logger.warn("replica set {}: this disk was rolled back to generation {}", replica_set_,
-                             state_.generation());
+    environment_.logger.warn("replica set {}: this disk was rolled back to purge round {}", replica_set_,
+                             state_.purge_round());
     state_.set_integrity(proto::ReplicaState::EMPTY);
     store_state();
   } else if (!state_.lost_entries().empty()) {

@@ -6,14 +6,15 @@ namespace gyrefs::block {
 
 // The state of one block server within one replica set.
 //
-// The generation is a logical clock that makes the purge of tombstones safe. A replica advances it only after
-// it has merged the entries of all peers, each of which had reached its generation. So a tombstone that was
-// created in generation g is on every replica of generation g + 2, and whatever lacks it (a delayed write, a
-// rolled-back disk) has a generation of at most g + 1. It is purged once such a generation is obsolete.
+// The purge round is a logical clock that makes the purge of tombstones safe. A replica advances it only
+// after it has merged the entries of all peers, each of which had reached its purge round. So a tombstone
+// that was created in purge round g is on every replica of purge round g + 2, and whatever lacks it (a
+// delayed write, a rolled-back disk) has a purge round of at most g + 1. It is purged once such a purge round
+// is obsolete.
 class Replica {
  public:
-  // Live replicas differ by one generation, or by two directly after a catch-up.
-  static constexpr uint64_t kObsoleteGenerationLag = 3;
+  // Live replicas differ by one purge round, or by two directly after a catch-up.
+  static constexpr uint64_t kObsoletePurgeRoundLag = 3;
 
   // It starts as DROPPED.
   Replica(const Environment& environment, MetadataStore& store, ReplicaSetId replica_set);
@@ -41,7 +42,7 @@ class Replica {
   void record_loss(bool is_total);
   void acknowledge_loss();
   bool is_complete(const proto::ReplicaState& state) const {
-    return state.integrity() == proto::ReplicaState::COMPLETE && !is_obsolete(state.generation());
+    return state.integrity() == proto::ReplicaState::COMPLETE && !is_obsolete(state.purge_round());
   }
   bool has_loss() const { return state_.loss_count() > state_.acknowledged_loss_count(); }
 
@@ -58,14 +59,14 @@ class Replica {
   // Learns the cluster id, boot numbers and losses from a peer. Fails with EXDEV if it belongs to another
   // cluster.
   Status merge_peer_state(const proto::ReplicaState& peer);
-  // Raises the generation, and purges the tombstones that expire.
-  void raise_generation(uint64_t generation);
+  // Raises the purge round, and purges the tombstones that expire.
+  void raise_purge_round(uint64_t purge_round);
   // Drops all entries, which may include some whose tombstones the peers have purged.
   void discard_entries();
-  bool is_obsolete(uint64_t generation) const {
-    return generation + kObsoleteGenerationLag <= state_.generation();
+  bool is_obsolete(uint64_t purge_round) const {
+    return purge_round + kObsoletePurgeRoundLag <= state_.purge_round();
   }
-  bool is_tombstone_expired(uint64_t generation) const { return is_obsolete(generation + 1); }
+  bool is_tombstone_expired(uint64_t purge_round) const { return is_obsolete(purge_round + 1); }
 
   // Asks for a round of anti-entropy.
   void request_synchronization();

@@ -5,7 +5,7 @@
 namespace gyrefs::block {
 namespace {
 
-// A write-back starts at this size or age of the open generation.
+// A write-back starts at this size or age of the open buffer.
 constexpr uint64_t kWriteBackSize = 4 * kMiB;
 constexpr Duration kWriteBackDelay = 100ms;
 constexpr uint64_t kMaxBufferedSize = 4 * kWriteBackSize;
@@ -14,7 +14,7 @@ constexpr uint64_t kWriteBackStepSize = 256 * kKiB;
 
 }  // namespace
 
-bool SectorLog::Generation::overlaps(Range range) const {
+bool SectorLog::SectorBuffer::overlaps(Range range) const {
   const auto sector = sectors_by_offset.lower_bound(range.begin);
   return sector != sectors_by_offset.end() && sector->first < range.end;
 }
@@ -54,8 +54,8 @@ void SectorLog::buffer_sectors(uint64_t offset, const Buffer& data, ValueLocatio
 Task<Result<Buffer>> SectorLog::read(uint64_t offset, size_t size) {
   // Collected first, because a write-back may finish during the disk read.
   absl::btree_map<uint64_t, Buffer> buffered;
-  for (const Generation* generation : {&open_, &closed_}) {
-    const auto& sectors = generation->sectors_by_offset;
+  for (const SectorBuffer* buffer : {&open_, &closed_}) {
+    const auto& sectors = buffer->sectors_by_offset;
     buffered.insert(sectors.lower_bound(offset), sectors.lower_bound(offset + size));
   }
   Buffer result;
@@ -75,19 +75,19 @@ Task<> SectorLog::write_back_range(Range range) {
   if (!GYREFS_GUARD(overlap_write_back)) co_return;
   while (open_.overlaps(range) || closed_.overlaps(range)) {
     environment_.count_event("probe_write_waited_for_write_back");
-    co_await expedite_write_back();
+    co_await force_write_back();
   }
 }
 
 Task<> SectorLog::write_back_before(uint64_t position) {
   if (!GYREFS_GUARD(trim_write_back)) co_return;
   while (open_.has_record_before(position) || closed_.has_record_before(position)) {
-    environment_.count_event("probe_cleaner_waited_for_write_back");
-    co_await expedite_write_back();
+    environment_.count_event("probe_log_compactor_waited_for_write_back");
+    co_await force_write_back();
   }
 }
 
-Task<> SectorLog::expedite_write_back() {
+Task<> SectorLog::force_write_back() {
   if (closed_.size == 0) {
     open_.deadline = environment_.runtime.get_time();
     deadline_changed_.notify_all();
@@ -95,7 +95,7 @@ Task<> SectorLog::expedite_write_back() {
   co_await write_back_finished_.wait();
 }
 
-Task<Status> SectorLog::write_back_generation() {
+Task<Status> SectorLog::write_back_buffer() {
   const auto& sectors = closed_.sectors_by_offset;
   for (auto sector = sectors.begin(); sector != sectors.end();) {
     std::vector<Task<Status>> writes;
@@ -124,7 +124,7 @@ Task<> SectorLog::run_write_backs() {
       co_await deadline_changed_.wait_until(open_.deadline);
     }
     closed_ = std::exchange(open_, {});
-    if (!(co_await write_back_generation()).ok()) co_return;
+    if (!(co_await write_back_buffer()).ok()) co_return;
     closed_ = {};
     write_back_finished_.notify_all();
   }

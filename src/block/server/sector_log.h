@@ -2,17 +2,17 @@
 
 #include <absl/container/btree_map.h>
 
-#include "block/server/metadata_log.h"
+#include "block/server/disk_log.h"
 
 namespace gyrefs::block {
 
-// Makes small writes of the data area durable as records of the metadata log, where they share one disk write
+// Makes small writes of the data area durable as records of the disk log, where they share one disk write
 // with each other and with versioned blocks. The sectors stay in memory until a write-back has coalesced them
 // into the data area, synced it, and moved the anchor's replay position past their records. Offsets are disk
 // offsets in bytes. After a disk failure, no wait ends.
 class SectorLog {
  public:
-  SectorLog(const Environment& environment, Disk& disk, const DiskLayout& layout, MetadataLog& log)
+  SectorLog(const Environment& environment, Disk& disk, const DiskLayout& layout, DiskLog& log)
       : environment_(environment), disk_(disk), layout_(layout), log_(log), tasks_(environment.tasks) {}
 
   // Buffers a record that the recovery of the log has found.
@@ -33,7 +33,7 @@ class SectorLog {
 
  private:
   // The records of one write-back.
-  struct Generation {
+  struct SectorBuffer {
     absl::btree_map<uint64_t, Buffer> sectors_by_offset;
     // Includes overwritten sectors, whose memory may still be held.
     uint64_t size = 0;
@@ -47,18 +47,18 @@ class SectorLog {
 
   void buffer_sectors(uint64_t offset, const Buffer& data, ValueLocation location);
   // Returns when a write-back has finished.
-  Task<> expedite_write_back();
-  Task<Status> write_back_generation();
+  Task<> force_write_back();
+  Task<Status> write_back_buffer();
   Task<> run_write_backs();
 
   Environment environment_;
   Disk& disk_;
   DiskLayout layout_;
-  MetadataLog& log_;
+  DiskLog& log_;
   // Receives new records.
-  Generation open_;
+  SectorBuffer open_;
   // Is being written back.
-  Generation closed_;
+  SectorBuffer closed_;
   Condition deadline_changed_;
   Condition write_back_finished_;
   TaskGroup tasks_;

@@ -15,7 +15,7 @@ Task<uint32_t> StructureScrubber::scrub_headers() {
 }
 
 Task<bool> StructureScrubber::scrub_batches(Range& positions, TimePoint deadline) {
-  MetadataLog& log = store_.get_log();
+  DiskLog& log = store_.get_log();
   bool has_invalid_batch = false;
   while (environment_.runtime.get_time() < deadline) {
     positions.begin = std::clamp(log.get_tail(), positions.begin, std::max(positions.begin, positions.end));
@@ -29,7 +29,7 @@ Task<bool> StructureScrubber::scrub_batches(Range& positions, TimePoint deadline
     // The space before the tail may have been reused during the read.
     if (positions.begin >= end || positions.begin < log.get_tail()) continue;
     environment_.count_event("probe_scrubbed_batch_invalid");
-    environment_.logger.warn("the batch at metadata log position {} is invalid; rewriting the log",
+    environment_.logger.warn("the batch at disk log position {} is invalid; rewriting the log",
                              positions.begin);
     has_invalid_batch = true;
     store_.discard_damage_before(log.get_durable_end());

@@ -7,7 +7,7 @@
 namespace gyrefs::block {
 
 // Verifies and rewrites the parts of a disk that need no peer for their repair: the superblocks, the anchors
-// and the batches of the metadata log. Otherwise only the next start would find their damage, on all disks at
+// and the batches of the disk log. Otherwise only the next start would find their damage, on all disks at
 // once. After a disk failure, no call has an effect.
 class StructureScrubber {
  public:
@@ -18,7 +18,8 @@ class StructureScrubber {
   // Returns the number of superblocks and anchors that were invalid.
   Task<uint32_t> scrub_headers();
   // Verifies the batches at `positions` until `deadline`, and advances positions.begin, which is 0 or the
-  // position of a batch. Returns true if one was invalid; the cleaner then rewrites the log up to its end.
+  // position of a batch. Returns true if one was invalid; the log compactor then rewrites the log up to its
+  // end.
   Task<bool> scrub_batches(Range& positions, TimePoint deadline);
   // Rewrites the sectors before the data area that are known to be unreadable, unless the log still uses
   // them.

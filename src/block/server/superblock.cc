@@ -5,7 +5,7 @@
 #include "base/duration_format.h"
 #include "block/placement.h"
 #include "block/server/block_server.h"
-#include "block/server/metadata_log.h"
+#include "block/server/disk_log.h"
 #include "block/server/monitored_disk.h"
 #include "runtime/combinators.h"
 
@@ -137,7 +137,7 @@ Buffer encode_superblock(const Superblock& superblock) {
 Task<Status> write_format(Runtime& runtime, Disk& disk, Superblock superblock, Integrity integrity) {
   const Buffer sector = encode_superblock(superblock);
   CO_RETURN_IF_ERROR(co_await write_durably(disk, DiskLayout::kBackupSuperblockOffset, sector));
-  CO_RETURN_IF_ERROR(co_await MetadataLog::format(runtime, disk, integrity));
+  CO_RETURN_IF_ERROR(co_await DiskLog::format(runtime, disk, integrity));
   co_return co_await write_durably(disk, DiskLayout::kSuperblockOffset, sector);
 }
 

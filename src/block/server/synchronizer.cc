@@ -48,9 +48,9 @@ Task<> Synchronizer::run_boot() {
     co_await runtime.sleep_for(std::max(kAntiEntropyInterval, 4 * round_duration));
     replica_.take_synchronization_request();
     const TimePoint start_time = runtime.get_time();
-    const bool is_settled = co_await run_anti_entropy_round();
+    const bool is_converged = co_await run_anti_entropy_round();
     round_duration = std::min(runtime.get_time() - start_time, kAntiEntropyInterval);
-    while (is_settled && !replica_.take_synchronization_request()) co_await replica_.get_condition().wait();
+    while (is_converged && !replica_.take_synchronization_request()) co_await replica_.get_condition().wait();
   }
 }
 
@@ -159,7 +159,7 @@ size_t Synchronizer::count_peer_reports() const {
 Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& report) {
   const Mutex::Permit permit = co_await merge_mutex_.acquire();
   co_await store_.wait_for_space();
-  if (!is_boot_current() || replica_.is_obsolete(report.state().generation())) co_return Status();
+  if (!is_boot_current() || replica_.is_obsolete(report.state().purge_round())) co_return Status();
   if (is_rolled_back(report) && GYREFS_GUARD(rollback_discard)) {
     replica_.discard_entries();
     std::ranges::fill(reports_, std::nullopt);
@@ -167,7 +167,7 @@ Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& rep
   }
   CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
   if (!is_boot_current()) co_return Status();
-  replica_.raise_generation(report.state().generation());
+  replica_.raise_purge_round(report.state().purge_round());
   replica_.check_lost_entries();
   co_return Status();
 }
@@ -179,7 +179,7 @@ bool Synchronizer::has_current_report(size_t slot) const {
 }
 
 bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
-  size_t heard_count = 0;
+  size_t report_count = 0;
   size_t caught_up_count = 0;
   size_t complete_count = 0;
   bool is_any_damaged = false;
@@ -191,7 +191,7 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
       continue;
     }
     const proto::ReplicaState& state = is_own ? get_own_slot_state() : reports_[slot]->state();
-    ++heard_count;
+    ++report_count;
     is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
     if (!replica_.is_complete(state)) continue;
     ++complete_count;
@@ -200,7 +200,7 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   const size_t majority = reports_.size() / 2 + 1;
   // Without any complete replica, a damaged one would present older values as current.
   return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
-         (heard_count == reports_.size() && !needs_source_report() &&
+         (report_count == reports_.size() && !needs_source_report() &&
           (complete_count > 0 || !is_any_damaged));
 }
 
@@ -220,15 +220,15 @@ bool Synchronizer::is_beyond_fault_tolerance() const {
 }
 
 Task<bool> Synchronizer::run_anti_entropy_round() {
-  const uint64_t generation = replica_.get_state().generation();
-  // A learner that fell behind the generation would have to start its copy again.
+  const uint64_t purge_round = replica_.get_state().purge_round();
+  // A learner that fell behind the purge round would have to start its copy again.
   bool can_advance = !replica_.get_group().move;
   bool is_behind = false;
   bool is_equal = true;
   for (size_t slot = 0; slot < replica_.get_group().slots.size(); ++slot) {
     if (slot == replica_.get_own_slot()) continue;
     const Result<PeerReport> report = co_await compare_with_peer(slot);
-    if (!report.ok() || !report->is_caught_up() || replica_.is_obsolete(report->state().generation())) {
+    if (!report.ok() || !report->is_caught_up() || replica_.is_obsolete(report->state().purge_round())) {
       can_advance = false;
       continue;
     }
@@ -237,13 +237,13 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
       co_return false;
     }
     const bool is_merged = (co_await merge_entries(slot, *report)).ok();
-    can_advance &= is_merged && report->state().generation() >= generation;
-    is_behind |= report->state().generation() > generation;
+    can_advance &= is_merged && report->state().purge_round() >= purge_round;
+    is_behind |= report->state().purge_round() > purge_round;
     is_equal &= report->bucket_digests().empty();
   }
   const bool should_advance = is_behind || store_.get_index().has_tombstones(replica_.get_set());
   co_await store_.wait_for_space();
-  if (can_advance && should_advance && is_boot_current()) replica_.raise_generation(generation + 1);
+  if (can_advance && should_advance && is_boot_current()) replica_.raise_purge_round(purge_round + 1);
   co_return can_advance&& is_equal && !should_advance;
 }
 
@@ -280,7 +280,7 @@ Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t sl
 }
 
 bool Synchronizer::is_rolled_back(const PeerReport& report) const {
-  return replica_.get_state().generation() + Replica::kObsoleteGenerationLag <= report.state().generation();
+  return replica_.get_state().purge_round() + Replica::kObsoletePurgeRoundLag <= report.state().purge_round();
 }
 
 Task<Status> Synchronizer::merge_entries(size_t slot, const PeerReport& report) {

@@ -8,7 +8,7 @@
 namespace gyrefs::block {
 
 // Copies entries from the peers of one replica: first to catch up after each boot (I2), then as anti-entropy,
-// which repairs missed writes and advances the generation. Idle while the replicas are equal.
+// which repairs missed writes and advances the purge round. Idle while the replicas are equal.
 class Synchronizer {
  public:
   static constexpr Duration kAntiEntropyInterval = 4s;

@@ -42,8 +42,8 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   }
   call.boot_number = replica->get_boot_number();
   CO_RETURN_IF_ERROR(check_call(call));
-  // Taken before the operation, so that a value that is read was not deleted in this generation.
-  call.reply.set_generation(replica->get_state().generation());
+  // Taken before the operation, so that a value that is read was not deleted in this purge round.
+  call.reply.set_purge_round(replica->get_state().purge_round());
   CO_RETURN_IF_ERROR(co_await run_operation(call));
   CO_RETURN_IF_ERROR(check_call(call));
   GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
@@ -135,10 +135,10 @@ Task<Status> VersionedService::write_block(Call& call) {
   CO_RETURN_IF_ERROR(co_await admit_change(call));
   if (call.request.operation() == Request::WRITE_RESERVED && refuse_if_superseded(call)) co_return Status();
   // The tombstone of an absent key may have been purged since the write was sent.
-  if (call.replica.is_obsolete(call.request.generation()) && store_.get_index().find(call.key) == nullptr &&
-      GYREFS_GUARD(tombstone_generation)) {
-    call.reply.set_outcome(Reply::STALE_GENERATION);
-    call.reply.set_generation(call.replica.get_state().generation());
+  if (call.replica.is_obsolete(call.request.purge_round()) && store_.get_index().find(call.key) == nullptr &&
+      GYREFS_GUARD(tombstone_purge_round)) {
+    call.reply.set_outcome(Reply::STALE_PURGE_ROUND);
+    call.reply.set_purge_round(call.replica.get_state().purge_round());
     co_return Status();
   }
   if (call.request.operation() == Request::RESERVE_SPACE && !can_reserve_space(call)) {
@@ -166,7 +166,7 @@ Task<Status> VersionedService::erase_blocks(Call& call) {
     CO_RETURN_IF_ERROR(co_await admit_change(call));
     const StoreKey key =
         call.key.with_space_and_index(call.key.space | StoreKey::kTombstoneFlag, bounds[index + 1]);
-    CO_RETURN_IF_ERROR(store_.merge(key, {call.replica.get_state().generation(), bounds[index]}, {}));
+    CO_RETURN_IF_ERROR(store_.merge(key, {call.replica.get_state().purge_round(), bounds[index]}, {}));
   }
   co_await store_.flush();
   co_return Status();

@@ -23,7 +23,7 @@ constexpr uint64_t kMaxStepsPerFree = 128;
 }  // namespace
 
 void Cleaner::schedule(InodeId id) {
-  const auto [job, is_new] = jobs_.try_emplace(id, Job{.served_urgency = urgency_});
+  const auto [job, is_new] = jobs_.try_emplace(id, Job{.served_run_number = run_number_});
   job->second.is_requested = true;
   if (is_new) tasks_.spawn(run_job(id));
 }
@@ -39,11 +39,11 @@ Task<> Cleaner::adopt(std::set<InodeId> ids) {
 }
 
 Task<> Cleaner::run_now() {
-  const uint64_t urgency = ++urgency_;
-  urgency_raised_.notify_all();
+  const uint64_t run_number = ++run_number_;
+  run_requested_.notify_all();
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     const InodeId id = job->first;
-    if (job->second.served_urgency >= urgency) {
+    if (job->second.served_run_number >= run_number) {
       ++job;
       continue;
     }
@@ -57,14 +57,15 @@ Task<> Cleaner::run_job(InodeId id) {
   // An orphan is deleted only by an attempt that follows one in which it was an orphan already.
   bool was_orphan = false;
   while (job.is_requested) {
-    if (job.served_urgency == urgency_) {
-      co_await urgency_raised_.wait_until(context_.runtime.get_time() +
-                                          (was_orphan ? kDeletionDelay : kFreeDelay));
+    if (job.served_run_number == run_number_) {
+      co_await run_requested_.wait_until(context_.runtime.get_time() +
+                                         (was_orphan ? kDeletionDelay : kFreeDelay));
     }
     const Semaphore::Permit slot = co_await attempt_slots_.acquire();
-    const uint64_t urgency = urgency_;
+    const uint64_t run_number = run_number_;
     job.is_requested = false;
-    const Result<bool> is_finished = co_await clean(id, was_orphan || job.served_urgency != urgency);
+    const Result<bool> is_finished =
+        co_await clean_up_inode(id, was_orphan || job.served_run_number != run_number);
     if (!is_finished.ok()) {
       context_.logger.error("inode {}: cleanup failed: {}", id, is_finished.status().ToString());
       // What cannot be salvaged stays allocated, and is left to fsck.
@@ -73,7 +74,7 @@ Task<> Cleaner::run_job(InodeId id) {
     }
     was_orphan = !is_finished.value_or(true);
     job.is_requested |= was_orphan;
-    job.served_urgency = urgency;
+    job.served_run_number = run_number;
     attempt_finished_.notify_all();
   }
   objects_.finish_cleanup(id);
@@ -81,7 +82,7 @@ Task<> Cleaner::run_job(InodeId id) {
 }
 
 // Returns false if the inode is an orphan that is not deleted yet.
-Task<Result<bool>> Cleaner::clean(InodeId id, bool may_delete) {
+Task<Result<bool>> Cleaner::clean_up_inode(InodeId id, bool may_delete) {
   const InodeReference inode = inodes_.get(id);
   const auto drain = [&] {
     return call_metanode<proto::DrainFreesReply>(context_, *inode, proto::DrainFreesRequest());

@@ -27,12 +27,12 @@ class Cleaner {
     // The inode was scheduled after the current attempt began.
     bool is_requested = true;
     int failure_count = 0;
-    // The value of urgency_ before the last attempt.
-    uint64_t served_urgency = 0;
+    // The value of run_number_ before the last attempt.
+    uint64_t served_run_number = 0;
   };
 
   Task<> run_job(InodeId id);
-  Task<Result<bool>> clean(InodeId id, bool may_delete);
+  Task<Result<bool>> clean_up_inode(InodeId id, bool may_delete);
   Task<Status> delete_inode(InodeId id);
   // Frees the extents of an inode whose deletion is durable.
   Task<Status> free_block_map(InodeId id, KeyPrefix prefix);
@@ -43,8 +43,8 @@ class Cleaner {
   InodeOwner& owner_;
   std::map<InodeId, Job> jobs_;
   // Counts the calls of run_now.
-  uint64_t urgency_ = 0;
-  Condition urgency_raised_;
+  uint64_t run_number_ = 0;
+  Condition run_requested_;
   Condition attempt_finished_;
   Semaphore attempt_slots_{64};
   TaskGroup tasks_;

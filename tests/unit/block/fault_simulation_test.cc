@@ -224,7 +224,7 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
   for (const uint64_t seed : list_seeds(1, 36)) {
     FaultSimulation simulation(seed);
     EXPECT_EQ(simulation.run(), "") << "seed " << seed;
-    for (const char* name : {"probe_disk_replaced", "probe_rollback_detected", "probe_metadata_log_corrupt",
+    for (const char* name : {"probe_disk_replaced", "probe_rollback_detected", "probe_disk_log_corrupt",
                              "probe_boot_number_forgotten", "probe_catch_up_by_timeout"}) {
       probe_totals[name] += simulation.get_cluster().get_counter(name);
     }

@@ -129,7 +129,7 @@ TEST_F(MediaErrorTest, InvalidObsoleteBatchOnEveryReplicaDamagesNone) {
   restart_servers();
   EXPECT_EQ(read_value(1), "current value");
   EXPECT_EQ(cluster_.get_counter("probe_obsolete_batch_corrupt"), kDiskCount);
-  EXPECT_EQ(cluster_.get_counter("probe_metadata_log_corrupt"), 0);
+  EXPECT_EQ(cluster_.get_counter("probe_disk_log_corrupt"), 0);
 
   simulator_.run_for(1s);
   restart_servers();
@@ -190,7 +190,7 @@ TEST_F(MediaErrorTest, TransientReadErrorsOnAllReplicasLoseNoValue) {
     for (int index = 0; index < 100; ++index) ASSERT_EQ(read_value(1), "value");
   }
   EXPECT_EQ(cluster_.get_counter("probe_metadata_entry_corrupt"), 0);
-  EXPECT_EQ(cluster_.get_counter("probe_metadata_log_corrupt"), 0);
+  EXPECT_EQ(cluster_.get_counter("probe_disk_log_corrupt"), 0);
 }
 
 TEST_F(MediaErrorTest, ServerStopsWithoutAChangeIfNoSectorBecomesReadable) {
@@ -243,7 +243,7 @@ TEST(LostValueTest, ReplicasSurviveConcurrentLossesOfDifferentValues) {
 TEST(IndexDigestTest, RecoveryReportsALossExactlyIfALiveRecordIsMissing) {
   Simulator simulator;
   SimulatedDisk& disk = simulator.add_disk(16 * kMiB);
-  ASSERT_OK(simulator.run(MetadataLog::format(simulator.get_driver(), disk, proto::ReplicaState::COMPLETE)));
+  ASSERT_OK(simulator.run(DiskLog::format(simulator.get_driver(), disk, proto::ReplicaState::COMPLETE)));
   const auto open_store = [&] {
     auto store = std::make_unique<MetadataStore>(
         simulator.get_environment(), disk, DiskLayout(disk.get_size()), [](const StoreKey&, Version) {});

@@ -10,8 +10,7 @@ namespace {
 class StoreWorkload {
  public:
   explicit StoreWorkload(uint64_t seed) : simulator_(seed), max_value_size_(300 << (seed % 6 * 2)) {
-    EXPECT_OK(
-        simulator_.run(MetadataLog::format(simulator_.get_driver(), disk_, proto::ReplicaState::COMPLETE)));
+    EXPECT_OK(simulator_.run(DiskLog::format(simulator_.get_driver(), disk_, proto::ReplicaState::COMPLETE)));
   }
 
   void run() {
@@ -41,7 +40,7 @@ class StoreWorkload {
     CO_ASSERT_OK(co_await store.recover());
     EXPECT_EQ(store.get_log().get_damage_end(), 0);
     EXPECT_EQ(store.get_log().get_durable_index_digest(), store.get_index().get_content_digest());
-    store.start_cleaner();
+    store.start_compactor();
     for (const uint64_t index : deleted_) EXPECT_TRUE(store.get_index().is_deleted(make_key(index)));
     for (const auto& [index, counter] : acknowledged_) {
       const MetadataIndex::Entry* entry = store.get_index().find(make_key(index));
@@ -56,7 +55,7 @@ class StoreWorkload {
     const uint64_t key_count = 8 * kMiB / max_value_size_;
     while (true) {
       co_await store.wait_for_space();
-      // A few keys are hot, so that the cleaner has to move the cold ones.
+      // A few keys are hot, so that the log compactor has to move the cold ones.
       const uint64_t index =
           deletion_count_ + simulator_.get_random_below(simulator_.get_random_bool(0.5) ? 4 : key_count);
       const uint64_t counter = ++next_counter_;
@@ -104,14 +103,14 @@ TEST(MetadataStoreTest, KeepsAcknowledgedValuesAtHighFillAcrossPowerLoss) {
   expect_probe_coverage(totals);
 }
 
-TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByGeneration) {
+TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByPurgeRound) {
   MetadataIndex index;
   uint64_t position = 0;
   const StoreKey key = StoreKey::make(0, static_cast<uint8_t>(KeySpace::kObject), 1, 0);
-  const auto erase = [&](Range range, uint64_t generation) {
+  const auto erase = [&](Range range, uint64_t purge_round) {
     index.apply(index.merge_tombstone(
                     {.key = key.with_space_and_index(key.space | StoreKey::kTombstoneFlag, range.end),
-                     .version = {generation, range.begin}}),
+                     .version = {purge_round, range.begin}}),
                 {++position});
   };
   const auto get_deleted_indexes = [&] {

@@ -7,7 +7,7 @@ namespace gyrefs::block {
 namespace {
 
 // Writers overwrite their own sectors with logged and direct writes, while the server crashes. Versioned
-// blocks share the log, whose cleaner passes it many times.
+// blocks share the log, whose log compactor passes it many times.
 class SectorWorkload {
  public:
   explicit SectorWorkload(uint64_t seed) : cluster_({.seed = seed, .fault_tolerance = 0, .server_count = 1}) {
@@ -69,7 +69,7 @@ class SectorWorkload {
 
   BlockCluster cluster_;
   Simulator& simulator_ = cluster_.simulator;
-  // Direct writes force write-backs, so the log wraps around a generation only if they are rare.
+  // Direct writes force write-backs, so the log wraps around a buffer only if they are rare.
   double direct_probability_ = simulator_.get_random_bool(0.5) ? 0.1 : 0.002;
   uint64_t write_count_ = 0;
   uint64_t wrong_sector_count_ = 0;
@@ -79,7 +79,7 @@ TEST(SectorLogFaultTest, KeepsTheLastWriteOfEachSectorAcrossCrashes) {
   std::map<std::string, uint64_t> totals{{"probe_sector_record_replayed", 0},
                                          {"probe_buffered_sectors_read", 0},
                                          {"probe_write_waited_for_write_back", 0},
-                                         {"probe_cleaner_waited_for_write_back", 0},
+                                         {"probe_log_compactor_waited_for_write_back", 0},
                                          {"probe_log_batch_invalid", 0}};
   for (const uint64_t seed : list_seeds(1, 6)) {
     SCOPED_TRACE(seed);

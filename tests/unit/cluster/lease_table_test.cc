@@ -46,7 +46,7 @@ TEST_F(LeaseTableTest, MemberThatNeverAppliesTheViewDoesNotBlockTheFence) {
     table_->renew_member(view_.leader, view_.epoch, leader_lease_end);
     table_->renew_member(outdated, previous_epoch_, leader_lease_end);
     simulator_.run_for(1s);
-    table_->add_silence(1s);
+    table_->advance_renewal_ages(1s);
     commit_view();
   }
   EXPECT_EQ(view_.get_state(expelled_), MemberState::kFenced);

@@ -1,15 +1,15 @@
-#include "storage/page_cache.h"
+#include "storage/tree_cache.h"
 
 namespace gyrefs::storage {
 
-std::shared_ptr<const TreeNode> PageCache::find(ObjectId object_id, PageId page_id) {
+std::shared_ptr<const TreeNode> TreeCache::find(ObjectId object_id, PageId page_id) {
   const auto found = entry_by_key_.find(Key{object_id, page_id});
   if (found == entry_by_key_.end()) return nullptr;
   entries_.splice(entries_.end(), entries_, found->second);
   return found->second->node;
 }
 
-void PageCache::insert(ObjectId object_id, PageId page_id, std::shared_ptr<const TreeNode> node) {
+void TreeCache::insert(ObjectId object_id, PageId page_id, std::shared_ptr<const TreeNode> node) {
   erase(object_id, page_id);
   const Key key{object_id, page_id};
   clean_bytes_ += node->get_memory_size();
@@ -17,7 +17,7 @@ void PageCache::insert(ObjectId object_id, PageId page_id, std::shared_ptr<const
   evict_excess_pages();
 }
 
-void PageCache::erase(ObjectId object_id, PageId page_id) {
+void TreeCache::erase(ObjectId object_id, PageId page_id) {
   const auto found = entry_by_key_.find(Key{object_id, page_id});
   if (found == entry_by_key_.end()) return;
   clean_bytes_ -= found->second->node->get_memory_size();
@@ -25,12 +25,12 @@ void PageCache::erase(ObjectId object_id, PageId page_id) {
   entry_by_key_.erase(found);
 }
 
-void PageCache::adjust_dirty_bytes(int64_t difference) {
+void TreeCache::adjust_dirty_bytes(int64_t difference) {
   dirty_bytes_ += difference;
   evict_excess_pages();
 }
 
-void PageCache::evict_excess_pages() {
+void TreeCache::evict_excess_pages() {
   while (!entries_.empty() && clean_bytes_ + dirty_bytes_ > capacity_) {
     erase(entries_.front().key.first, entries_.front().key.second);
   }

@@ -1,7 +1,7 @@
-// Recovers a block server's metadata log from anchors and batches with valid checksums and arbitrary
+// Recovers a block server's disk log from anchors and batches with valid checksums and arbitrary
 // contents.
 
-#include "block/server/metadata_log.h"
+#include "block/server/disk_log.h"
 #include "fuzz_input.h"
 #include "simulator/simulator.h"
 
@@ -52,7 +52,7 @@ void run_fuzz_case(FuzzInput& input) {
   layout.log_size = 16 * kSectorSize;
   SimulatedDisk& disk = simulator.add_disk(block::DiskLayout::kMinDiskSize);
   write_log(input, disk);
-  block::MetadataLog log(simulator.get_environment(), disk, layout);
+  block::DiskLog log(simulator.get_environment(), disk, layout);
   const Status status =
       simulator.run(log.recover([&](const block::MetadataRecord& record, block::ValueLocation location) {
         GYREFS_CHECK(record.value.size() == location.size && location.size <= log.get_max_batch_size());

@@ -11,9 +11,9 @@ namespace gyrefs::storage {
 
 // A least-recently-used cache of the stored pages of all objects. Pages are immutable and their ids are never
 // reused, so entries stay valid while another incarnation owns the object.
-class PageCache {
+class TreeCache {
  public:
-  explicit PageCache(uint64_t capacity) : capacity_(capacity) {}
+  explicit TreeCache(uint64_t capacity) : capacity_(capacity) {}
 
   // Returns nullptr on a miss.
   std::shared_ptr<const TreeNode> find(ObjectId object_id, PageId page_id);

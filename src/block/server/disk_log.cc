@@ -1,4 +1,4 @@
-#include "block/server/metadata_log.h"
+#include "block/server/disk_log.h"
 
 #include "base/check.h"
 
@@ -41,7 +41,7 @@ bool are_valid_positions(Range positions, uint64_t capacity) {
          positions.get_length() <= capacity && positions.begin < kInfinity / 2;
 }
 
-Status visit_records(std::string_view contents, uint64_t position, const MetadataLog::RecordVisitor& visit) {
+Status visit_records(std::string_view contents, uint64_t position, const DiskLog::RecordVisitor& visit) {
   uint32_t offset = sizeof(BatchHeader);
   while (offset + sizeof(RecordHeader) <= contents.size()) {
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
@@ -58,12 +58,12 @@ Status visit_records(std::string_view contents, uint64_t position, const Metadat
     offset = value_offset + header.value_size;
   }
   if (offset == contents.size()) return {};
-  return make_error(EIO, fmt::format("malformed record at metadata log position {}", position + offset));
+  return make_error(EIO, fmt::format("malformed record at disk log position {}", position + offset));
 }
 
 }  // namespace
 
-Task<Status> MetadataLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first_slot) {
+Task<Status> DiskLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first_slot) {
   const Buffer sector = make_checksummed_block(get_structure_bytes(anchor));
   for (const uint64_t slot : {first_slot, 1 - first_slot}) {
     CO_RETURN_IF_ERROR(co_await disk.write(DiskLayout::kAnchorOffset + slot * kSectorSize, sector));
@@ -72,22 +72,22 @@ Task<Status> MetadataLog::store_anchor(Disk& disk, Anchor anchor, uint64_t first
   co_return Status();
 }
 
-Task<Status> MetadataLog::format(Runtime& runtime, Disk& disk, Integrity initial_integrity) {
+Task<Status> DiskLog::format(Runtime& runtime, Disk& disk, Integrity initial_integrity) {
   return store_anchor(disk, {runtime.get_random_number() | 1, 0, 0, initial_integrity, 0, 0, 0}, 0);
 }
 
-MetadataLog::MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
+DiskLog::DiskLog(const Environment& environment, Disk& disk, const DiskLayout& layout)
     : environment_(environment),
       disk_(disk),
       capacity_(layout.log_size),
       max_batch_size_(layout.get_max_batch_size()),
       tasks_(environment.tasks) {}
 
-Integrity MetadataLog::get_initial_integrity() const {
+Integrity DiskLog::get_initial_integrity() const {
   return static_cast<Integrity>(anchor_.initial_integrity.value());
 }
 
-Task<Result<bool>> MetadataLog::load_anchor() {
+Task<Result<bool>> DiskLog::load_anchor() {
   CO_ASSIGN_OR_RETURN(const Buffer sectors, co_await disk_.read(DiskLayout::kAnchorOffset, 2 * kSectorSize));
   bool is_found = false;
   for (const uint64_t slot : {0, 1}) {
@@ -104,7 +104,7 @@ Task<Result<bool>> MetadataLog::load_anchor() {
   co_return is_found;
 }
 
-Task<Status> MetadataLog::recover(RecordVisitor visit) {
+Task<Status> DiskLog::recover(RecordVisitor visit) {
   // A crashed predecessor may have left readable writes that are not durable.
   CO_RETURN_IF_ERROR(co_await disk_.sync());
   CO_ASSIGN_OR_RETURN(const bool has_anchor, co_await load_anchor());
@@ -146,7 +146,7 @@ Task<Status> MetadataLog::recover(RecordVisitor visit) {
   co_return Status();
 }
 
-Task<Result<std::string_view>> MetadataLog::read_ahead(ScanWindow& window, uint64_t position, uint64_t size) {
+Task<Result<std::string_view>> DiskLog::read_ahead(ScanWindow& window, uint64_t position, uint64_t size) {
   if (position + size > window.position + window.bytes.size()) {
     CO_ASSIGN_OR_RETURN(window.bytes, co_await read({position, position + get_max_batch_size()}));
     window.position = position;
@@ -154,7 +154,7 @@ Task<Result<std::string_view>> MetadataLog::read_ahead(ScanWindow& window, uint6
   co_return window.bytes.get_view().substr(position - window.position, size);
 }
 
-Task<Result<std::string_view>> MetadataLog::read_batch(ScanWindow& window, uint64_t position) {
+Task<Result<std::string_view>> DiskLog::read_batch(ScanWindow& window, uint64_t position) {
   CO_ASSIGN_OR_RETURN(const std::string_view sector, co_await read_ahead(window, position, kSectorSize));
   const auto header = load_structure<BatchHeader>(sector);
   const uint64_t size = get_padded_size(header.size);
@@ -164,8 +164,8 @@ Task<Result<std::string_view>> MetadataLog::read_batch(ScanWindow& window, uint6
   co_return co_await read_ahead(window, position, size);
 }
 
-Task<Result<uint64_t>> MetadataLog::replay_batch(ScanWindow& window, uint64_t position,
-                                                 const RecordVisitor& visit) {
+Task<Result<uint64_t>> DiskLog::replay_batch(ScanWindow& window, uint64_t position,
+                                             const RecordVisitor& visit) {
   CO_ASSIGN_OR_RETURN(const std::string_view block, co_await read_batch(window, position));
   if (block.empty()) co_return 0;
   const uint64_t contents_size = load_structure<BatchHeader>(block).size;
@@ -177,7 +177,7 @@ Task<Result<uint64_t>> MetadataLog::replay_batch(ScanWindow& window, uint64_t po
   co_return block.size();
 }
 
-Task<uint64_t> MetadataLog::skip_valid_batches(Range positions) {
+Task<uint64_t> DiskLog::skip_valid_batches(Range positions) {
   ScanWindow window;
   while (!positions.is_empty()) {
     const Result<std::string_view> block = co_await read_batch(window, positions.begin);
@@ -187,7 +187,7 @@ Task<uint64_t> MetadataLog::skip_valid_batches(Range positions) {
   co_return positions.begin;
 }
 
-Task<> MetadataLog::clear_free_sectors(Range offsets) {
+Task<> DiskLog::clear_free_sectors(Range offsets) {
   for (uint64_t offset = offsets.begin; offset < offsets.end; offset += kSectorSize) {
     const Mutex::Permit lock = co_await write_mutex_.acquire();
     const uint64_t tail_distance =
@@ -198,12 +198,12 @@ Task<> MetadataLog::clear_free_sectors(Range offsets) {
   }
 }
 
-void MetadataLog::set_index_digest(uint64_t digest) {
+void DiskLog::set_index_digest(uint64_t digest) {
   index_digest_ = digest;
   if (!queued_batches_.empty()) queued_batches_.back().index_digest = digest;
 }
 
-ValueLocation MetadataLog::append(const MetadataRecord& record) {
+ValueLocation DiskLog::append(const MetadataRecord& record) {
   GYREFS_CHECK(record.value.size() <= get_max_value_size());
   const uint64_t record_size = sizeof(RecordHeader) + record.value.size();
   if (queued_batches_.empty() ||
@@ -229,11 +229,11 @@ ValueLocation MetadataLog::append(const MetadataRecord& record) {
   return location;
 }
 
-Task<> MetadataLog::wait_until_durable(uint64_t end) {
+Task<> DiskLog::wait_until_durable(uint64_t end) {
   while (durable_end_ < end) co_await progress_.wait();
 }
 
-Task<Result<Buffer>> MetadataLog::read(Range positions) {
+Task<Result<Buffer>> DiskLog::read(Range positions) {
   if (positions.is_empty()) co_return Buffer();
   const uint64_t end = round_up_to_sector(positions.end);
   BufferList parts;
@@ -247,7 +247,7 @@ Task<Result<Buffer>> MetadataLog::read(Range positions) {
   co_return concatenate_buffers(parts).get_slice(positions.begin % kSectorSize, positions.get_length());
 }
 
-Task<Status> MetadataLog::write_anchors(uint64_t tail) {
+Task<Status> DiskLog::write_anchors(uint64_t tail) {
   const Mutex::Permit lock = co_await anchor_mutex_.acquire();
   anchor_.tail = std::max<uint64_t>(anchor_.tail, tail);
   anchor_.durable_end = durable_end_;
@@ -260,19 +260,19 @@ Task<Status> MetadataLog::write_anchors(uint64_t tail) {
   co_return Status();
 }
 
-Task<Status> MetadataLog::advance_sector_replay_position(uint64_t position) {
+Task<Status> DiskLog::advance_sector_replay_position(uint64_t position) {
   // After a crash, new records take the positions beyond the durable end.
   co_await wait_until_durable(position);
   anchor_.sector_replay_position = position;
   co_return co_await write_anchors(tail_);
 }
 
-Task<Status> MetadataLog::advance_write_counter(uint64_t minimum) {
+Task<Status> DiskLog::advance_write_counter(uint64_t minimum) {
   anchor_.write_counter = std::max<uint64_t>(anchor_.write_counter + 1, minimum);
   co_return co_await write_anchors(tail_);
 }
 
-Task<uint32_t> MetadataLog::scrub_anchors() {
+Task<uint32_t> DiskLog::scrub_anchors() {
   uint32_t invalid_count = 0;
   for (const uint64_t slot : {0, 1}) {
     const Mutex::Permit lock = co_await anchor_mutex_.acquire();
@@ -285,7 +285,7 @@ Task<uint32_t> MetadataLog::scrub_anchors() {
   co_return invalid_count > 0 && (co_await write_anchors(tail_)).ok() ? invalid_count : 0;
 }
 
-Task<Status> MetadataLog::commit_batch(Batch batch) {
+Task<Status> DiskLog::commit_batch(Batch batch) {
   const BatchHeader header{anchor_.log_id, batch.position, batch.contents.size()};
   batch.contents.replace(0, sizeof header, get_structure_bytes(header));
   const RecordHeader digest{
@@ -307,7 +307,7 @@ Task<Status> MetadataLog::commit_batch(Batch batch) {
   co_return Status();
 }
 
-Task<> MetadataLog::run_commits() {
+Task<> DiskLog::run_commits() {
   while (true) {
     while (queued_batches_.empty()) co_await batch_queued_.wait();
     const Mutex::Permit lock = co_await write_mutex_.acquire();

@@ -15,7 +15,7 @@ using Integrity = proto::ReplicaState::Integrity;
 struct MetadataRecord {
   enum class Type : uint8_t {
     kPut = 1,
-    // Removes the tombstones of key.replica_set whose generation is below version.epoch.
+    // Removes the tombstones of key.replica_set whose purge round is below version.epoch.
     kPurge = 2,
     // Removes every entry of key.replica_set.
     kDiscard = 3,
@@ -48,14 +48,14 @@ struct ValueLocation {
 // The circular log in the metadata area. Records are group-committed in checksummed batches, with one write
 // and one sync each. One batch is in flight at a time and shares no sector with its predecessor, so a torn
 // write damages nothing that was acknowledged. After a disk failure nothing more becomes durable.
-class MetadataLog {
+class DiskLog {
  public:
   using RecordVisitor = std::function<void(const MetadataRecord&, ValueLocation)>;
 
   // Creates an empty log under a new random id, which invalidates the batches on the disk.
   static Task<Status> format(Runtime& runtime, Disk& disk, Integrity initial_integrity);
 
-  MetadataLog(const Environment& environment, Disk& disk, const DiskLayout& layout);
+  DiskLog(const Environment& environment, Disk& disk, const DiskLayout& layout);
 
   // Visits the records from the tail to the head, in order, except for the kSectors records before the
   // sector replay position. Called once, first.
