@@ -63,3 +63,13 @@ docs/kernels.md lists what passed. On RHEL 8.5, 57 of the 67 selected tests pass
 | Needs a named network namespace | 1 | `ip netns add` fails in the guest. |
 
 On 6.12, one test expects EINVAL for a second write with the offset -1. That kernel advances the position, so the write succeeds.
+
+On 4.18.20, the comparison of set-id bits with a local disk differs in 7 of 48 cases. In each, GyreFS clears bits as recent kernels
+do, and the ext4 of that kernel keeps them: six are `fallocate`, and one is `fchown`.
+
+On 5.10, four io_uring tests failed before those requests were refused there. The refusal itself was not run on that kernel.
+
+For some minutes the load average was 70 to 100, and each guest had less than one core for its four processors. Two tests on 4.18.20
+then failed because the cluster had no manager. Three coherence tests failed in two other guests, which were stopped before they
+printed the cause. The tests of 4.18.20 and 6.1 passed when fewer guests ran. The two of RHEL 8.5 were not repeated, so the coherence tests
+have no complete pass on that kernel.
