@@ -32,7 +32,8 @@ class SparseCluster:
 
     def start(self) -> None:
         os.environ["TURN_TIMER_PATH"] = str(self.turn_path)
-        os.environ["LD_PRELOAD"] = str((self.options.build_directory / "libturn_timer.so").resolve(strict=True))
+        library_path = self.options.build_directory / "libturn_timer.so"
+        os.environ["LD_PRELOAD"] = str(library_path.resolve(strict=True))
         (self.directory / "disk").mkdir()
         disk_size = self.options.disk_tebibytes * TIB
         for index in range(self.options.block_servers):
@@ -67,16 +68,18 @@ class SparseCluster:
         self.turn_path.touch()
         turns = [line.split() for line in self.turn_path.read_text().splitlines()]
         self.turn_path.unlink()
-        longest = max((float(duration) for pid, duration in turns if int(pid) in self.manager_pids), default=10)
-        print(f"{phase}: managers peak at {peak_kib // 1024} MiB, longest turn at most {longest:.0f} ms of CPU")
+        longest = max((float(duration) for pid, duration in turns if int(pid) in self.manager_pids),
+                      default=10)
+        print(f"{phase}: largest manager {peak_kib // 1024} MiB, longest turn at most {longest:.0f} CPU ms")
 
 
 def measure_failover(cluster: SparseCluster) -> None:
     """The node has no open region, so its write needs the new leader."""
-    wait_until(lambda: cluster.get_status()["health"] == "healthy", "a healthy cluster", 120)
+    wait_until(lambda: bool(cluster.get_status()["health"] == "healthy"), "a healthy cluster", 120)
     # Longer than a node keeps an unused region.
     time.sleep(12)
-    leader = next(manager["name"] for manager in cluster.get_status()["managers"] if manager["state"] == "leader")
+    managers = cluster.get_status()["managers"]
+    leader = next(manager["name"] for manager in managers if manager["state"] == "leader")
     pid = cluster.get_manager_pids()[leader]
     start_time = time.monotonic()
     os.kill(pid, signal.SIGKILL)
@@ -102,7 +105,7 @@ def measure_deletion(cluster: SparseCluster) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("terabytes", type=float, nargs="+", help="each is added, and then the leader is killed")
+    parser.add_argument("terabytes", type=float, nargs="+", help="the leader is killed after each increment")
     parser.add_argument("--build-directory", type=Path, default=BUILD_DIRECTORY)
     parser.add_argument("--directory", default="/dev/shm", help="the parent directory of the cluster")
     parser.add_argument("--block-servers", type=int, default=12)

@@ -38,7 +38,7 @@ Task<Status> Preallocator::preallocate(InodeReference inode, Range range) {
     const Status status =
         co_await run_steps(inode, range, block::MetadataUse::kGrowth, std::move(assign_space));
     context_.extents.discard(std::array{*unused});
-    CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) co_return status;
   }
   co_return Status();
 }

@@ -61,7 +61,7 @@ Task<Status> RunPacker::write_batch(space::SpaceClass space_class, const Batcher
                            .write(concatenate_buffers(buffers).get_slice(0, size),
                                   !GYREFS_GUARD(flush_without_space), std::ref(is_preallocated))
                            .forbid_resource_waits();
-  CO_RETURN_IF_ERROR(extents.status());
+  if (!extents.ok()) co_return extents.status();
   context_.metrics.get_counter("packed_bytes") += size;
 
   MappingSet written;

@@ -128,7 +128,8 @@ Task<Status> Cleaner::free_block_map(InodeId id, KeyPrefix prefix) {
       if (message.has_region()) extents.insert(Mapping::parse(message).get_extent());
     }
     const bool is_last_step = entries.size() < kFreeStepMappingCount;
-    if (is_last_step || std::has_single_bit(++step_count) || step_count % kMaxStepsPerFree == 0) {
+    ++step_count;
+    if (is_last_step || std::has_single_bit(step_count) || step_count % kMaxStepsPerFree == 0) {
       co_await context_.extents.free(extents.take_extents());
     }
     context_.metrics.get_counter("freed_mapping_count") += entries.size();

@@ -59,6 +59,7 @@ TEST_F(PreallocationTest, RefusesMoreThanTheFreeSpaceAndChangesNothing) {
 
 TEST_F(PreallocationTest, ConcurrentCallsForOneRangeAllSucceed) {
   std::vector<std::shared_ptr<std::optional<Status>>> results;
+  results.reserve(nodes_.size());
   for (TestNode& node : nodes_) node.get_handle(inode_);
   for (TestNode& node : nodes_) {
     results.push_back(node.start([&, file = node.get_handle(inode_)](FileSystem& fs) {

@@ -184,8 +184,8 @@ TEST(ExtentStoreTest, LeaksNothingWhenAWriteIsCancelled) {
 
 TEST(ExtentStoreTest, JoinsSuccessiveUnalignedWritesIntoOneRange) {
   SpaceCluster cluster;
-  std::vector<StoredData> writes;
-  for (int count = 0; count < 200; ++count) writes.push_back(cluster.write(0, 47008));
+  std::vector<StoredData> writes(200);
+  for (StoredData& stored : writes) stored = cluster.write(0, 47008);
   cluster.expect_consistent(writes);
   // The last piece in a region may be too short to keep its padding.
   for (const auto& [id, region] : cluster.load_table().regions)

@@ -41,6 +41,7 @@ class RegionTableFormatTest : public testing::Test {
   }
   Result<RegionTableContents> parse() const {
     std::vector<storage::ObjectEntry> entries;
+    entries.reserve(entries_.size());
     for (const auto& [key, value] : entries_) entries.push_back({key, value});
     return parse_region_table(disks_, header_.SerializeAsString(), entries);
   }
