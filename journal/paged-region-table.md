@@ -65,6 +65,19 @@ merge. 3 million extents took 3.7 s at 1 PB. The variant without collection was 
 | 1 PB | 3.6 s | 144 MiB | 14 ms |
 | 100 TB of 47 KB writes | 3.7 s | 139 MiB | under 10 ms |
 
+The versions before and after the whole change ran side by side, three times, with 8 nodes and disks in memory, on a machine with a load
+of 60 to 90. A first comparison showed 7 to 13% more CPU time, but its two binaries also differed by unrelated commits.
+
+| Workload | Before, MB/s | After, MB/s | CPU of the block servers before; after, s |
+|---|---|---|---|
+| Forecast cycle, 2 GiB | 1,045, 1,194, 1,271 | 996, 1,172, 1,306 | 7.8, 8.8, 8.4; 7.9, 10.0, 8.7 |
+| 47,008-byte records | 37, 63, 60 | 38, 65, 62 | 9.5, 9.8, 10.1; 9.5, 9.9, 10.1 |
+| 4 KiB records | 4, 8, 4 | 4, 8, 5 | 8.2, 8.6, 9.2; 8.8, 8.9, 9.3 |
+
+The case `full_cycles` ran twice on that machine. The first cycle of the empty file system had 769 and 724 MB/s, and the median of the eight
+that fill it 986 and 977. The twenty cycles at 80% had medians of 891 and 1,023 MB/s, and the slowest had 705 and 804. The load varied by
+more than these differences.
+
 The first version paused its long loops with a yield. The runtime runs 16 rounds of ready coroutines before it polls, so a yield does not end a
 turn; a sleep of 1 µs does. That was found by reading, before any measurement.
 
