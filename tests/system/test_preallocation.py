@@ -6,7 +6,7 @@ import os
 import shutil
 
 import pytest
-from harness import MIB, open_descriptor, run_concurrently, wait_until
+from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
 from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range, expect_error
 
 RECORD_SIZE = 100_000
@@ -35,6 +35,7 @@ def test_only_one_of_three_calls_for_70_percent_succeeds(cluster):
             preallocate(mount / f"other-{mount.name}", size)
     assert size <= (cluster.mounts[1] / "first").stat().st_blocks * 512 < size + 512
     assert shutil.disk_usage(cluster.mounts[2]).free < capacity - size
+    run_gyrefs("scrub", cluster.config_path)
     (cluster.mounts[1] / "first").unlink()
     preallocate(cluster.mounts[2] / "second", size)
     os.truncate(cluster.mounts[0] / "second", 0)
