@@ -116,7 +116,8 @@ Task<Result<uint64_t>> Scrubber::estimate_live_bytes(Range ids) {
   uint64_t live_bytes = 0;
   for (const RegionId id : page) {
     if (id >= ids.end) co_return live_bytes;
-    if (const RegionHandle region = co_await context_.find_region(id))
+    const RegionHandle region = co_await context_.find_region(id);
+    if (region != nullptr && !region->layout.is_preallocation())
       live_bytes += region->live_bytes.get_total_length();
   }
   if (page.size() < kRegionPageSize) co_return live_bytes;
@@ -156,7 +157,7 @@ Task<> Scrubber::run_background_scrub() {
 
 Task<> Scrubber::scrub_region(RegionId id, proto::SpaceScrubReply& totals) {
   const Result<RegionHandle> loaded = co_await context_.table.load_region(id);
-  if (loaded.ok() && *loaded == nullptr) co_return;
+  if (loaded.ok() && (*loaded == nullptr || (*loaded)->layout.is_preallocation())) co_return;
   if (!loaded.ok() || (*loaded)->is_open()) {
     totals.set_incomplete_region_count(totals.incomplete_region_count() + 1);
     if (!loaded.ok()) totals.set_failed_region_count(totals.failed_region_count() + 1);

@@ -20,7 +20,8 @@ Task<Result<proto::SpaceLookupReply>> LookupService::handle_lookup(const proto::
     if (layout_bytes > kMaxLayoutBytes) break;
     proto::SpaceLookupResult& result = *reply.add_results();
     CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(extent.region()));
-    if (region != nullptr && region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
+    if (region != nullptr && !region->layout.is_preallocation() &&
+        region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
       result.set_is_live(true);
       const auto sent = sent_seeds.find(extent.region());
       if (sent != sent_seeds.end() && sent->second == region->layout.checksum_seed) continue;
