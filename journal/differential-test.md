@@ -68,7 +68,12 @@ but stopped at a cached size that a remote truncation had made obsolete, while a
 The allowances now apply only if the truncation concerns the file of the copy, and to a refused `fchmod` only during the `chown`. In 1 of 11,720 rounds, a
 copy was short *after* a truncation from 20 to 15 bytes. A local append of 2 bytes had taken the offset 20 from the cached size, and
 `fuse_write_update_attr` raised the size to 22 as it returned. The daemon can correct that only afterwards. Meanwhile a copy took 22 as its limit, and other
-appends made the file longer. The bytes were right and the count was not 0, so the allowance covers a copy that races a change after such an append.
+appends made the file longer. The bytes were right and the count was not 0, so this has an allowance.
+
+Its first version accepted any prefix for the rest of the round. Now the copy must end exactly at a size from just before the truncation plus the
+append's length, and must start before the correction. The test cannot observe the correction, and a time limit would depend on the load. So the
+allowance ends with the first later call that implies it: a truncation, a remote append, or a local `fstat`. The daemon could avoid the result by
+failing the append, whose offset the kernel chooses before any request. We prefer a short count, which callers of a copy must handle anyway.
 
 Another round gave a real fault: `splice` returned 18 zeros for bytes that another node was writing. Its thread had been woken with the short last page, and had
 not run yet when the page was invalidated and the size raised. A test with a reader that shares a processor with a busy loop reproduced it with plain appends, in 2 of 3

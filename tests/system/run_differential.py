@@ -70,7 +70,61 @@ def is_documented_failure(record, records):
     return False
 
 
-def permit_short_copy(record, records):
+def is_append(record, records, test_round):
+    """The last successful open of the process's descriptor "writer" determines whether a write appends."""
+    flags = [test_round.scripts[record.process_index].writer_flags]
+    flags += [other.call.arguments[1] for other in records
+              if other.process_index == record.process_index and other.start_time < record.start_time
+              and other.call.operation == "open" and other.call.get_descriptor_name() == "writer"
+              and other.outcome is None]
+    return record.call.operation == "write" and flags[-1] & os.O_APPEND != 0
+
+
+def find_sizes_before(truncation, changes, initial_size, appends):
+    """Returns the size just before `truncation` in each order of `changes` that their times allow."""
+    @functools.cache
+    def find_sizes(pending, size):
+        sizes, first_end_time = set(), min(change.end_time for change in pending)
+        for change in (change for change in pending if change.start_time <= first_end_time):
+            if change == truncation:
+                sizes.add(size)
+            elif change.call.is_truncation():
+                new_size = 0 if change.call.operation == "open" else change.call.arguments[-1]
+                sizes |= find_sizes(pending - {change}, new_size)
+            else:
+                offset = size if change in appends else change.call.arguments[0]
+                sizes |= find_sizes(pending - {change}, max(size, offset + change.outcome))
+        return sizes
+
+    return find_sizes(frozenset(changes), initial_size)
+
+
+def ends_at_stale_append(copy, changes, records, test_round):
+    """A local append that overlaps a truncation takes its offset from the size before the truncation, and
+    fuse_write_update_attr sets the cached size to that offset plus its length. True if `copy` ends exactly
+    there, and has started before the correction of that size."""
+    mount_index = get_mount_index(copy.process_index)
+    appends = [change for change in changes if is_append(change, records, test_round)]
+    truncations = [change for change in changes if change.call.is_truncation()]
+    # The correction has no Record. Each of these calls returns only when the kernel has a current size.
+    size_updates = truncations + [other for other in appends
+                                  if get_mount_index(other.process_index) != mount_index]
+    size_updates += [other for other in records if other.call.operation == "fstat"
+                     and get_mount_index(other.process_index) == mount_index
+                     and may_share_file(copy, other, records)]
+    initial_size = sum(len(inode.content) for inode in test_round.inodes if inode.path == copy.file[0])
+    end_offset = test_round.page_offset + len(copy.outcome)
+    return any(are_concurrent(change, copy) for change in changes) and any(
+        end_offset - append.outcome in find_sizes_before(
+            truncation, [change for change in changes if change != append], initial_size, appends)
+        for append in appends
+        if get_mount_index(append.process_index) == mount_index and append.start_time < copy.end_time
+        and not any(append.end_time < update.start_time and update.end_time < copy.start_time
+                    for update in size_updates)
+        for truncation in truncations if are_concurrent(truncation, append))
+
+
+def permit_short_copy(record, records, test_round):
     """During a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
     which these calls permit, and the bytes must be right."""
     if (record.call.operation not in ("copy_file_range", "sendfile", "splice")
@@ -86,11 +140,7 @@ def permit_short_copy(record, records):
     overlaps_truncation = any(
         local_writes or get_mount_index(other.process_index) == mount_index
         for other in truncations if are_concurrent(other, record))
-    # That sum is corrected only after the append has returned, and a concurrent extension can pass it.
-    follows_stale_append = any(are_concurrent(other, record) for other in changes) and any(
-        are_concurrent(other, write) and write.start_time < record.end_time
-        for other in truncations for write in local_writes)
-    if overlaps_truncation or follows_stale_append:
+    if overlaps_truncation or ends_at_stale_append(record, changes, records, test_round):
         return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
     return record
 
@@ -174,7 +224,7 @@ def run_rounds(options, directories, connections, oracle_root):
         checker = Checker(oracle_root, test_round, records, final_tree)
         if checker.find_interleaving():
             continue
-        required_records = [permit_short_copy(record, records) for record in records
+        required_records = [permit_short_copy(record, records, test_round) for record in records
                             if not is_documented_failure(record, records)]
         if required_records != records:
             checker = Checker(oracle_root, test_round, required_records, final_tree)
