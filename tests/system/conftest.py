@@ -1,6 +1,8 @@
 """Fixtures that start real clusters, check them after the test, and always remove them."""
 
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -49,8 +51,13 @@ def make_cluster(request, tmp_path_factory):
     """
 
     def create_cluster(directory_name="cluster", start=True, disk_size="256MiB", cluster_type=Cluster,
-                       **options):
-        cluster = cluster_type(tmp_path_factory.mktemp("gyrefs") / directory_name)
+                       is_in_memory=False, **options):
+        if is_in_memory:
+            parent = Path(tempfile.mkdtemp(prefix="gyrefs-test.", dir="/dev/shm"))
+            request.addfinalizer(parent.rmdir)
+        else:
+            parent = tmp_path_factory.mktemp("gyrefs")
+        cluster = cluster_type(parent / directory_name)
         request.addfinalizer(lambda: check_and_remove_cluster(cluster))
         if start:
             cluster.up(disk_size=disk_size, **options)

@@ -180,7 +180,9 @@ def exchange_writes(cluster, round_count):
 
 @pytest.mark.parametrize(("latency_ms", "state"), [(1500, "slow"), (12_000, "hung")])
 def test_two_disks_with_a_high_latency_expel_no_node(make_cluster, attach_faults, latency_ms, state):
-    cluster = make_cluster(nodes=2, managers=1, disk_size="64MiB", metrics_port=METRICS_PORT)
+    # A disk is slow only relative to the others, whose latency must not depend on the load of the machine.
+    cluster = make_cluster(nodes=2, managers=1, disk_size="64MiB", metrics_port=METRICS_PORT,
+                           is_in_memory=True)
     disk_faults = {name: attach_faults(cluster, name) for name in BLOCK_SERVERS[:2]}
     exchange_writes(cluster, 2)
     for faults in disk_faults.values():
