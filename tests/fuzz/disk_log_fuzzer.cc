@@ -11,9 +11,11 @@ namespace {
 constexpr uint64_t kLogId = 1;
 
 std::string encode_number(uint64_t number) {
-  return std::string(get_structure_bytes(block::DiskUint64(number)));
+  return std::string(block::get_structure_bytes(block::DiskUint64(number)));
 }
-std::string encode_size(size_t size) { return std::string(get_structure_bytes(block::DiskUint32(size))); }
+std::string encode_size(size_t size) {
+  return std::string(block::get_structure_bytes(block::DiskUint32(size)));
+}
 
 std::string make_batch(FuzzInput& input, uint64_t position) {
   std::string records;

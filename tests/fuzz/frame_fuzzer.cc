@@ -54,7 +54,7 @@ Frame make_frame(FuzzInput& input, const Address& address) {
   body.set_protocol_version(input.consume_number());
   body.set_server_address(address.to_string());
   const rpc::FramePrefix prefix{.type = static_cast<rpc::FrameType>(input.consume_number()),
-                                .method_id = get_method_id<proto::RpcHello>(),
+                                .method_id = rpc::get_method_id<proto::RpcHello>(),
                                 .incarnation = static_cast<Incarnation>(input.consume_number())};
   return {input.damage(encode_message(prefix, body))};
 }

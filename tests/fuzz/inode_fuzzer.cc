@@ -4,6 +4,7 @@
 
 #include "fs/metanode/block_map.h"
 #include "fsck/inode_checker.h"
+#include "fsck/namespace_checker.h"
 #include "fuzz_input.h"
 #include "unit/storage/memory_store.h"
 
@@ -68,10 +69,11 @@ Task<Status> check_block_map(storage::ObjectStore& objects, InodeId id,
 
 void run_fuzz_case(FuzzInput& input) {
   Simulator simulator;
-  MemoryStore store(simulator);
+  storage::MemoryStore store(simulator);
   storage::ObjectStore objects(simulator.get_environment(), store, 1);
-  std::vector<std::string> problems;
-  fsck::InodeChecker checker(problems);
+  fsck::Findings findings;
+  const std::vector<std::string>& problems = findings.report.problems;
+  fsck::InodeChecker checker(findings);
   for (InodeId id = kRootInode; id < 8 && input.has_bytes(); ++id) {
     std::vector<storage::ObjectEntry> entries(input.consume_count(6));
     for (storage::ObjectEntry& entry : entries) {
@@ -79,13 +81,13 @@ void run_fuzz_case(FuzzInput& input) {
     }
     std::ranges::sort(entries, {}, &storage::ObjectEntry::key);
     const size_t problem_count = problems.size();
-    checker.add_inode(id, make_header(input), entries);
+    checker.add_inode(id, {.exists = true, .header = make_header(input), .entries = entries});
     const Range range{input.consume_number(), input.consume_number()};
     const Status status = simulator.run(check_block_map(objects, id, entries, range));
     // fsck reports every block map that a node refuses.
     GYREFS_CHECK(!has_error(status, EIO) || problems.size() > problem_count);
   }
-  checker.check_namespace();
+  fsck::check_namespace(findings);
   checker.check_allocation({});
 }
 

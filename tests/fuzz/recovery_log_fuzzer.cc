@@ -27,7 +27,7 @@ std::string make_record(FuzzInput& input) {
   return input.damage(record);
 }
 
-void store_ring(FuzzInput& input, MemoryStore& store) {
+void store_ring(FuzzInput& input, storage::MemoryStore& store) {
   const auto store_block = [&](uint64_t index, const google::protobuf::MessageLite& message) {
     store.get_blocks()[{block::KeySpace::kMetadataLog, kOwner, index}] = {{0, 1}, input.damage(message)};
   };
@@ -50,7 +50,7 @@ void store_ring(FuzzInput& input, MemoryStore& store) {
   }
 }
 
-Task<> replay_ring(Environment environment, MemoryStore& store) {
+Task<> replay_ring(Environment environment, storage::MemoryStore& store) {
   const storage::SealedLog first =
       co_await storage::seal_log(environment, store, block::KeySpace::kMetadataLog, kOwner, 1);
   const storage::SealedLog second =
@@ -65,7 +65,7 @@ Task<> replay_ring(Environment environment, MemoryStore& store) {
 
 void run_fuzz_case(FuzzInput& input) {
   Simulator simulator(1, {.page_size = 128});
-  MemoryStore store(simulator);
+  storage::MemoryStore store(simulator);
   store_ring(input, store);
   simulator.run(replay_ring(simulator.get_environment(), store));
 }

@@ -19,7 +19,7 @@ void check_page(const std::string& bytes) {
   }
 }
 
-void store_object(FuzzInput& input, MemoryStore& store) {
+void store_object(FuzzInput& input, storage::MemoryStore& store) {
   proto::ObjectRootBlock root;
   root.set_exists(true);
   root.set_next_page_id(16 - input.consume_number());
@@ -57,7 +57,7 @@ Task<Status> change_key(storage::ObjectStore& objects, storage::Object& object, 
   co_return Status();
 }
 
-Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& input) {
+Task<Status> use_object(Environment environment, storage::MemoryStore& store, FuzzInput& input) {
   storage::ObjectStore objects(environment, store, 1);
   CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kObjectId));
   const bool is_readable =
@@ -76,7 +76,7 @@ Task<Status> use_object(Environment environment, MemoryStore& store, FuzzInput& 
 void run_fuzz_case(FuzzInput& input) {
   check_page(std::string(input.get_all_bytes()));
   Simulator simulator(1, {.page_size = 128});
-  MemoryStore store(simulator);
+  storage::MemoryStore store(simulator);
   store_object(input, store);
   const Status status = simulator.run(use_object(simulator.get_environment(), store, input));
   GYREFS_CHECK(status.ok() || has_error(status, EIO));
