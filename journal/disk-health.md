@@ -59,4 +59,4 @@ Of 3,500 seeds with the default options and 1,200 each with `--delays` and `--ti
 
 - fsck raced with a [confirmation](restart-verification.md#what-went-wrong).
 - A write appeared after its call had failed. A one-way partition had kept its report from the metanode, the node was expelled and returned EIO at once, and a
-  `stat` came in the 19 ms before the replay. An expelled node with dirty writes now fails its calls only after the replay. The supervisor of a dead daemon does not wait for it.
+  `stat` came in the 19 ms before the replay. An expelled node with dirty writes now fails its calls only after the replay. The [supervisor](supervisor.md#a-write-that-appeared-after-its-failure) of a dead daemon needed the same wait.

@@ -55,3 +55,18 @@ A heartbeat would find a stopped supervisor, but it would kill a slow one in the
 lets it give up a lease without a handshake. That handshake was a second hole: a node confirmed a requested expulsion first, and invalidated afterwards.
 
 The node's usable lease ends at the margin for all answers, not only for pages. Otherwise an attribute reply within the margin would remove the marker again.
+
+## A write that appeared after its failure
+
+In simulator seed 2, a daemon was killed in an extending write whose log record was durable, but whose report had not reached the metanode. The call failed after a
+third of the lease, a `stat` on another node showed the old size, and the replay at 10 s made the write appear. The options were compared by reasoning only.
+
+| Option | Verdict |
+|---|---|
+| Wait a fixed time | The replay has no upper bound: it needs a leader and a fence. |
+| The metanode delays `stat` while a writer is silent | It would need a lease for each writer, and one dead node would stall every `stat` of the file. |
+| The replay drops unreported writes | The log does not show whether the call had returned. |
+| The supervisor polls the leader, like an expelled node | Chosen. The call now fails after about one lease instead of a third. |
+
+The supervisor loads the configuration only after the death, so an idle one still has one thread and no connection. The timeout counts from the oldest request, because counting
+from the death could stall a call for twice `operation_timeout`. The simulator models both waits, but not their early ends.

@@ -95,13 +95,14 @@ class MountStartup {
 
 // Returns after a termination signal or an unmount.
 Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startup,
-                   const std::string& mount_point) {
+                   const MountOptions& options) {
   const Environment& environment = context.get_environment();
   context.run_until_terminated(wait_for_cluster(environment, node));
   if (context.get_termination_event().is_set()) return {};
   ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
-  ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection)));
-  environment.logger.info("Mounted at {}", mount_point);
+  ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection),
+                                                         std::filesystem::absolute(options.config_path)));
+  environment.logger.info("Mounted at {}", options.mount_point);
   notify_readiness();
   context.run_until_terminated(mount->wait_until_unmounted());
   context.get_runtime().run(mount->unmount());
@@ -130,7 +131,7 @@ Status run_node(const MountOptions& options) {
   environment.logger.info("Listening on {}", server->get_address().to_string());
   fs::Node node(environment, *server, options.name);
   const absl::Cleanup cancel_tasks = [&] { context.cancel_tasks(); };
-  Status status = serve_mount(context, node, startup, options.mount_point);
+  Status status = serve_mount(context, node, startup, options);
   context.get_runtime().run(node.shut_down());
   if (status.ok()) environment.logger.info("Stopped");
   return status;

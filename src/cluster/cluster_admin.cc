@@ -43,6 +43,17 @@ Task<Result<ClusterView>> fetch_cluster_view(Environment environment, rpc::RpcCl
   co_return std::move(status.view);
 }
 
+Task<> wait_for_recovery(Environment environment, std::vector<Incarnation> incarnations) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  for (Backoff backoff(environment.runtime, kPeerRetry);; co_await backoff.wait_for_retry()) {
+    const Result<ClusterView> view = co_await fetch_cluster_view(environment, rpc);
+    const auto is_recovered = [&](Incarnation incarnation) {
+      return view->get_state(incarnation) == MemberState::kRecovered;
+    };
+    if (view.ok() && std::ranges::all_of(incarnations, is_recovered)) co_return;
+  }
+}
+
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
   using Reply = proto::FetchClusterViewReply;
   std::vector<Task<Result<Reply>>> calls;

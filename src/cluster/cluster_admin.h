@@ -31,6 +31,9 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
 Task<Result<ClusterView>> fetch_cluster_view(Environment environment, rpc::RpcClient& rpc,
                                              Duration timeout = 5s);
 
+// Returns once the cluster manager shows all of `incarnations` as recovered. It has no timeout.
+Task<> wait_for_recovery(Environment environment, std::vector<Incarnation> incarnations);
+
 // Asks each manager once, and returns true if one answers as the cluster manager. Unlike the other requests,
 // it does not wait for managers that refuse the connection, or for an election.
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout = 2s);

@@ -136,11 +136,7 @@ Task<> Node::wait_for_write_replays(TimePoint deadline) {
 
 // Asks the leader, because the admission of the next incarnation may be delayed.
 Task<> Node::watch_write_replay(Incarnation incarnation) {
-  rpc::RpcClient rpc(environment_, kNoIncarnation);
-  for (Backoff backoff(environment_.runtime, kPeerRetry);; co_await backoff.wait_for_retry()) {
-    const Result<cluster::ClusterView> view = co_await cluster::fetch_cluster_view(environment_, rpc);
-    if (view.ok() && view->get_state(incarnation) == cluster::MemberState::kRecovered) break;
-  }
+  co_await cluster::wait_for_recovery(environment_, std::vector(1, incarnation));
   --pending_replay_count_;
   instance_changed_.notify_all();
 }

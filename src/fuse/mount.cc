@@ -15,12 +15,14 @@ namespace {
 // What serves the connection. The kernel aborts the connection when this is destroyed.
 struct Server {
   Server(const Environment& environment, fs::Node& node, const std::shared_ptr<Device>& device,
-         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount)
+         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount,
+         const std::string& config_path)
       : notifier(std::move(kernel_notifier)),
         pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
         session(environment, node, device, pages, limit, mount),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
-        supervisor(environment, device, std::bind_front(&RequestReader::read_forwarded_requests, &reader),
+        supervisor(environment, node, config_path, device,
+                   std::bind_front(&RequestReader::read_forwarded_requests, &reader),
                    std::bind_front(&Session::remove_size_markers, &session)) {}
 
   std::unique_ptr<KernelNotifier> notifier;
@@ -96,13 +98,14 @@ class KernelMount : public Mount {
 }  // namespace
 
 Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs::Node& node,
-                                             Connection connection) {
+                                             Connection connection, const std::string& config_path) {
   LocalLockRefusal lock_refusal = refuse_local_locks(environment.logger);
   auto& [kernel_mount, device, limit] = connection;
   const int descriptor = device->get_descriptor();
   ASSIGN_OR_RETURN(auto notifier, KernelNotifier::create(environment.runtime, descriptor));
   const MountIdentity identity{kernel_mount->get_path(), kernel_mount->get_device()};
-  auto server = std::make_unique<Server>(environment, node, device, std::move(notifier), limit, identity);
+  auto server =
+      std::make_unique<Server>(environment, node, device, std::move(notifier), limit, identity, config_path);
   RETURN_IF_ERROR(server->supervisor.start());
   return std::make_unique<KernelMount>(environment.runtime, node, std::move(kernel_mount), std::move(server),
                                        std::move(lock_refusal));

@@ -13,9 +13,10 @@ namespace gyrefs::fuse {
 // The process must not access its own mount.
 class Mount {
  public:
-  // Serves `node`, which must be ready, on `connection`.
+  // Serves `node`, which must be ready, on `connection`. The supervisor reads the absolute `config_path`
+  // after the death of this process.
   static Result<std::unique_ptr<Mount>> create(const Environment& environment, fs::Node& node,
-                                               Connection connection);
+                                               Connection connection, const std::string& config_path);
   virtual ~Mount() = default;
 
   // Waits until the kernel has ended the connection, as after umount(8).

@@ -58,6 +58,11 @@ Task<> RequestServer::serve_request(Request request) {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
   SharedState& shared_state = *device_->get_shared_state();
+  std::optional<SharedState::TimedRequest> timed_request;
+  if (header.opcode != FUSE_SETLKW) timed_request = shared_state.begin_timed_request(start_time);
+  const absl::Cleanup end_timed_request = [&] {
+    if (timed_request) shared_state.end_timed_request(*timed_request);
+  };
   const int change_count = is_change(header.opcode) ? 1 : 0;
   shared_state.add_pending_changes(change_count);
   const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
+#include "cluster/cluster_admin.h"
 #include "fsck/fsck.h"
 #include "simulation/disk_administrator.h"
 #include "simulation/fault_injector.h"
@@ -231,12 +232,17 @@ class Scenario {
     client.has_short_timeouts = false;
   }
 
-  // The mount's supervisor fails the calls of a dead daemon once their request leases have ended.
+  // The mount's supervisor fails the calls of a dead daemon once their request leases have ended, and the
+  // leader shows its incarnation as recovered. No run reaches operation_timeout.
   void schedule_call_failures(Incarnation incarnation) {
-    simulator_.schedule_after(add_drift_margin(LeaseTiming(simulator_.get_config()).request),
-                              [this, incarnation] {
-                                for (const auto& workload : workloads_) workload->fail_calls(incarnation);
-                              });
+    simulator_.schedule_after(
+        add_drift_margin(LeaseTiming(simulator_.get_config()).request),
+        [this, incarnation] { simulator_.get_driver().spawn(fail_calls_after_recovery(incarnation)); });
+  }
+
+  Task<> fail_calls_after_recovery(Incarnation incarnation) {
+    co_await cluster::wait_for_recovery(simulator_.get_environment(), std::vector(1, incarnation));
+    for (const auto& workload : workloads_) workload->fail_calls(incarnation);
   }
 
   Task<> observe_incarnation(fs::NodeInstance& instance, Incarnation& incarnation) {

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kMaxSlotCount = size_t{1} << 22;
 // Each is an inode object of the kernel, of about 1 KiB.
 constexpr size_t kMaxNodeCount = size_t{1} << 27;
+// A call of an expelled incarnation can be in progress until its timeout, while later ones join.
+constexpr size_t kMaxIncarnationCount = 64;
 
 ssize_t read_device(int device, std::span<const iovec> vectors) {
   return readv(device, vectors.data(), static_cast<int>(vectors.size()));
@@ -36,6 +38,9 @@ struct SharedState::Layout {
 
   std::atomic<TimePoint> lease_end;
   std::atomic<int64_t> pending_change_count;
+  std::atomic<TimePoint> oldest_request_time;
+  // The newest is first. kNoIncarnation marks a free entry.
+  std::array<std::atomic<Incarnation>, kMaxIncarnationCount> incarnations;
   std::atomic<uint64_t> marker_step_count;
   std::atomic<uint64_t> backlog_begin;
   std::atomic<uint64_t> backlog_end;
@@ -90,6 +95,31 @@ void SharedState::set_lease_end(TimePoint end) { layout_->lease_end = end; }
 void SharedState::add_pending_changes(int64_t count) { layout_->pending_change_count += count; }
 
 bool SharedState::has_pending_changes() const { return layout_->pending_change_count > 0; }
+
+SharedState::TimedRequest SharedState::begin_timed_request(TimePoint now) {
+  if (request_start_times_.empty()) layout_->oldest_request_time = now;
+  return request_start_times_.insert(request_start_times_.end(), now);
+}
+
+void SharedState::end_timed_request(TimedRequest request) {
+  request_start_times_.erase(request);
+  if (!request_start_times_.empty()) layout_->oldest_request_time = request_start_times_.front();
+}
+
+TimePoint SharedState::get_oldest_request_time() const { return layout_->oldest_request_time; }
+
+void SharedState::record_incarnation(Incarnation incarnation) {
+  auto& entries = layout_->incarnations;
+  if (incarnation == kNoIncarnation || incarnation == entries.front()) return;
+  for (size_t index = entries.size() - 1; index > 0; --index) entries[index] = entries[index - 1].load();
+  entries.front() = incarnation;
+}
+
+std::vector<Incarnation> SharedState::list_incarnations() const {
+  std::vector<Incarnation> incarnations(layout_->incarnations.begin(), layout_->incarnations.end());
+  std::erase(incarnations, kNoIncarnation);
+  return incarnations;
+}
 
 void SharedState::register_node(uint64_t node_id) {
   if (free_node_indexes_.empty()) {

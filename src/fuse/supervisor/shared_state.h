@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -75,6 +76,18 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   void add_pending_changes(int64_t count);
   bool has_pending_changes() const;
 
+  // Bracket a request that has a timeout. The daemon's event loop only.
+  using TimedRequest = std::list<TimePoint>::const_iterator;
+  TimedRequest begin_timed_request(TimePoint now);
+  void end_timed_request(TimedRequest request);
+  // Returns the start time of the oldest such request in progress. Unspecified if there is none.
+  TimePoint get_oldest_request_time() const;
+
+  // Records the node's current incarnation. The daemon's event loop only.
+  void record_incarnation(Incarnation incarnation);
+  // Returns the last kMaxIncarnationCount recorded incarnations.
+  std::vector<Incarnation> list_incarnations() const;
+
   // Records that the kernel may cache pages of `node_id`. The daemon's event loop only.
   void register_node(uint64_t node_id);
   void unregister_node(uint64_t node_id);
@@ -118,6 +131,7 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // The other members are private to the daemon.
   absl::flat_hash_map<uint64_t, size_t> node_indexes_;
   std::vector<size_t> free_node_indexes_;
+  std::list<TimePoint> request_start_times_;
   uint64_t known_marker_step_count_ = 0;
   std::vector<uint64_t> unregistered_marked_nodes_;
 };

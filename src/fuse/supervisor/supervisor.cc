@@ -45,9 +45,12 @@ Status leave_freezable_cgroups(pid_t process_id) {
 
 }  // namespace
 
-Supervisor::Supervisor(const Environment& environment, std::shared_ptr<Device> device,
-                       std::function<void()> read_backlog, std::function<void()> on_renewal)
+Supervisor::Supervisor(const Environment& environment, const fs::Node& node, std::string config_path,
+                       std::shared_ptr<Device> device, std::function<void()> read_backlog,
+                       std::function<void()> on_renewal)
     : environment_(environment),
+      node_(node),
+      config_path_(std::move(config_path)),
       device_(std::move(device)),
       state_(device_->get_shared_state()),
       read_backlog_(std::move(read_backlog)),
@@ -75,6 +78,7 @@ Task<> Supervisor::stop() {
 }
 
 void Supervisor::set_lease_end(TimePoint end) {
+  state_->record_incarnation(node_.get_incarnation());
   if (end > environment_.runtime.get_time()) {
     are_caches_empty_ = false;
     ++renewal_count_;
@@ -106,7 +110,9 @@ Status Supervisor::spawn_process() {
                                      .socket = sockets[1],
                                      .daemon_process_id = getpid(),
                                      .max_request_size = device_->get_max_request_size(),
-                                     .lease_nanoseconds = environment_.config.lease_duration.count()}));
+                                     .lease_nanoseconds = environment_.config.lease_duration.count(),
+                                     .timeout_nanoseconds = environment_.config.operation_timeout.count(),
+                                     .config_path = config_path_}));
   // The process has a deadline, and is otherwise idle. This fails without CAP_SYS_NICE.
   setpriority(PRIO_PROCESS, process_id_, PRIO_MIN);
   if (const Status status = leave_freezable_cgroups(process_id_); !status.ok()) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/membership.h"
+#include "fs/node.h"
 #include "fuse/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/event_loop.h"
@@ -16,8 +17,9 @@ class Supervisor : public cluster::LeaseListener {
  public:
   // `read_backlog` is called when the process has forwarded requests, and `on_renewal` before a renewed lease
   // is used.
-  Supervisor(const Environment& environment, std::shared_ptr<Device> device,
-             std::function<void()> read_backlog, std::function<void()> on_renewal);
+  Supervisor(const Environment& environment, const fs::Node& node, std::string config_path,
+             std::shared_ptr<Device> device, std::function<void()> read_backlog,
+             std::function<void()> on_renewal);
 
   Status start();
   // Follows end_lease. Waits for the end of the process and of all invalidations, during which requests must
@@ -34,6 +36,8 @@ class Supervisor : public cluster::LeaseListener {
   Task<> watch_lease();
 
   Environment environment_;
+  const fs::Node& node_;
+  const std::string config_path_;
   const std::shared_ptr<Device> device_;
   const std::shared_ptr<SharedState> state_;
   const std::function<void()> read_backlog_;

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/timeouts.h"
@@ -23,10 +24,17 @@ constexpr Duration kDaemonExitTimeout = 1s;
 // Bounds the time between two steps of an invalidation.
 constexpr int kMaxRequestCountPerStep = 256;
 
-// Calls `visit` with all fields of `arguments`, in the order of the command line.
+// Calls `visit` with the integer fields of `arguments`, in the order of the command line.
 auto visit_fields(auto& arguments, auto visit) {
   return visit(arguments.device, arguments.shared_state, arguments.timer, arguments.socket,
-               arguments.daemon_process_id, arguments.max_request_size, arguments.lease_nanoseconds);
+               arguments.daemon_process_id, arguments.max_request_size, arguments.lease_nanoseconds,
+               arguments.timeout_nanoseconds);
+}
+
+// The process blocks all signals, so a SIGTERM stays pending.
+bool has_received_sigterm() {
+  sigset_t signals;
+  return sigpending(&signals) == 0 && sigismember(&signals, SIGTERM) == 1;
 }
 
 bool is_readable(int descriptor) {
@@ -44,9 +52,16 @@ class SupervisorProcess {
         buffer_(memory_.get(), arguments.max_request_size),
         invalidator_(arguments.device, state) {}
 
-  void run() {
+  void run(const RecoveryWaiter& wait_for_recovery) {
     while (wait_for_lease_end()) {
       if (!has_lease()) invalidate_until_renewal();
+    }
+    if (state_->has_pending_changes()) {
+      is_replay_pending_ = true;
+      recovery_thread_ = std::jthread([this, wait_for_recovery](const std::stop_token& stop_token) {
+        is_replay_pending_ =
+            !wait_for_recovery(arguments_.config_path, state_->list_incarnations(), stop_token);
+      });
     }
     invalidate_after_exit();
   }
@@ -95,10 +110,20 @@ class SupervisorProcess {
       invalidator_.advance(now);
       const bool has_daemon_ended =
           getppid() != arguments_.daemon_process_id || now > exit_time + kDaemonExitTimeout;
-      if (invalidator_.is_idle() && has_daemon_ended && now >= earliest_end) break;
+      if (invalidator_.is_idle() && has_daemon_ended && now >= earliest_end && !must_wait_for_replay(now))
+        break;
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
     close(arguments_.device);
+  }
+
+  // A logged write whose report did not reach the metanode becomes visible only with the replay (I14).
+  bool must_wait_for_replay(TimePoint now) const {
+    // The device reports POLLERR once the connection has ended, and no call is left then.
+    pollfd connection{.fd = arguments_.device};
+    return is_replay_pending_ &&
+           now < state_->get_oldest_request_time() + Duration(arguments_.timeout_nanoseconds) &&
+           poll(&connection, 1, 0) <= 0 && !has_received_sigterm();
   }
 
   // The other requests that the daemon has read fail when this process closes the device.
@@ -120,20 +145,22 @@ class SupervisorProcess {
   const std::unique_ptr<char[]> memory_;
   const std::span<char> buffer_;
   CacheInvalidator invalidator_;
+  std::atomic<bool> is_replay_pending_ = false;
+  std::jthread recovery_thread_;
 };
 
 }  // namespace
 
 std::vector<std::string> SupervisorArguments::format_command_line() const {
-  return visit_fields(*this, [](auto... fields) {
-    return std::vector<std::string>{kSupervisorProgramName, std::to_string(fields)...};
+  return visit_fields(*this, [this](auto... fields) {
+    return std::vector<std::string>{kSupervisorProgramName, std::to_string(fields)..., config_path};
   });
 }
 
-int run_supervisor(int argument_count, char** arguments) {
+int run_supervisor(int argument_count, char** arguments, const RecoveryWaiter& wait_for_recovery) {
   SupervisorArguments parsed;
   const bool is_parsed = visit_fields(parsed, [&](auto&... fields) {
-    return argument_count == 1 + sizeof...(fields) && (absl::SimpleAtoi(*++arguments, &fields) && ...);
+    return argument_count == 2 + sizeof...(fields) && (absl::SimpleAtoi(*++arguments, &fields) && ...);
   });
   const Result<std::shared_ptr<SharedState>> state =
       is_parsed ? SharedState::attach(parsed.shared_state)
@@ -142,10 +169,11 @@ int run_supervisor(int argument_count, char** arguments) {
     fmt::print(stderr, "{}: {}\n", kSupervisorProgramName, std::string(state.status().message()));
     return EXIT_FAILURE;
   }
+  parsed.config_path = *++arguments;
   prctl(PR_SET_NAME, kSupervisorProgramName);
   std::ignore = chdir("/");
   close_other_descriptors(parsed.list_descriptors());
-  SupervisorProcess(parsed, *state).run();
+  SupervisorProcess(parsed, *state).run(wait_for_recovery);
   return EXIT_SUCCESS;
 }
 

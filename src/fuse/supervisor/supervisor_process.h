@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <functional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -31,10 +33,19 @@ struct SupervisorArguments {
   size_t max_request_size = 0;
   // Config::lease_duration.
   int64_t lease_nanoseconds = 0;
+  // Config::operation_timeout.
+  int64_t timeout_nanoseconds = 0;
+  std::string config_path;
 };
+
+// Blocks until the cluster manager shows `incarnations` as recovered, and returns true. Returns false after a
+// stop request, or if the configuration cannot be loaded.
+using RecoveryWaiter =
+    std::function<bool(const std::string& config_path, std::vector<Incarnation> incarnations,
+                       const std::stop_token& stop_token)>;
 
 // The main function of the supervisor. Returns its exit code after the daemon has exited. It logs nothing,
 // because a write to a full log pipe would stop it along with the daemon.
-int run_supervisor(int argument_count, char** arguments);
+int run_supervisor(int argument_count, char** arguments, const RecoveryWaiter& wait_for_recovery);
 
 }  // namespace gyrefs::fuse
