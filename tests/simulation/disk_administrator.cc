@@ -3,8 +3,10 @@
 namespace gyrefs {
 
 DiskAdministrator::DiskAdministrator(Simulator& simulator, SimulatedCluster& cluster,
-                                     std::optional<DiskId> movable_disk)
-    : simulator_(simulator), process_(simulator.add_process("administrator")) {
+                                     std::optional<DiskId> movable_disk, bool is_any_disk_dispensable)
+    : simulator_(simulator),
+      process_(simulator.add_process("administrator")),
+      is_any_disk_dispensable_(is_any_disk_dispensable) {
   const Config& config = simulator.get_config();
   for (const char* name : {"block-server-a", "block-server-b"}) {
     BlockServerConfig settings =
@@ -48,8 +50,9 @@ Task<> DiskAdministrator::run(Environment environment) {
     Server& server = servers_[simulator_.get_random_below(servers_.size())];
     const bool is_initial = server.get_settings().is_initial();
     if (is_initial && !server.is_enabled) continue;
-    // The absence of any other server with metadata could exceed the fault tolerance.
-    const bool may_stop = server.is_enabled && (is_initial || server.get_settings().is_data_only);
+    // An address change stops the server, which counts toward fault_tolerance if it holds metadata.
+    const bool may_stop =
+        server.is_enabled && (is_initial || is_any_disk_dispensable_ || server.get_settings().is_data_only);
     if (may_stop && simulator_.get_random_bool(is_initial ? 0.5 : 0.3)) {
       co_await change_address(operations, server);
     } else if (!server.is_enabled || simulator_.get_random_bool(0.2)) {

@@ -11,8 +11,10 @@ namespace gyrefs {
 // times. Only the affected block server gets the new settings: every other process keeps the outdated Config.
 class DiskAdministrator {
  public:
-  // `movable_disk` may be absent without exceeding the fault tolerance.
-  DiskAdministrator(Simulator& simulator, SimulatedCluster& cluster, std::optional<DiskId> movable_disk);
+  // `movable_disk` may be absent without exceeding the fault tolerance. With `is_any_disk_dispensable`, so
+  // may any other single disk.
+  DiskAdministrator(Simulator& simulator, SimulatedCluster& cluster, std::optional<DiskId> movable_disk,
+                    bool is_any_disk_dispensable);
 
   // Starts no more operations.
   void stop() { is_stopping_ = true; }
@@ -38,6 +40,7 @@ class DiskAdministrator {
 
   Simulator& simulator_;
   SimulatedProcess& process_;
+  const bool is_any_disk_dispensable_;
   // The added servers, then the movable one.
   std::deque<Server> servers_;
   bool is_stopping_ = false;

@@ -22,6 +22,10 @@ class FaultInjector {
   void replace_lost_disks();
   // Returns a disk whose absence, together with these faults, stays within the fault tolerance.
   std::optional<DiskId> pick_dispensable_disk();
+  // Returns true if these faults leave the fault tolerance for the absence of any one disk.
+  bool is_any_disk_dispensable() const {
+    return simulator_.get_config().fault_tolerance > 0 && victims_.empty();
+  }
   bool has_corrupted_sectors() const { return has_corrupted_sectors_; }
 
  private:

@@ -91,7 +91,8 @@ class Scenario {
       run_lasting_fault(faults);
     } else {
       if (options_.changes_disks || simulator_.get_random_bool(0.25))
-        administrator_.emplace(simulator_, cluster_, faults.pick_dispensable_disk());
+        administrator_.emplace(simulator_, cluster_, faults.pick_dispensable_disk(),
+                               faults.is_any_disk_dispensable());
       for (uint64_t count = 1 + simulator_.get_random_below(8); count > 0; --count) {
         start_burst();
         if (options_.has_faults) faults.inject_fault();
