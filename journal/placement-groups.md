@@ -50,3 +50,23 @@ a fifth failure group. Instead the list stays as the cluster's identity: an adde
 ## Results
 
 Three disks of 256 MiB with three added ones end with 8 groups, 4 replicas on each disk, and twice the free inodes in `df -i`.
+
+## Address changes in the simulator
+
+The simulated administrator stops a block server to change its address. Once added disks held metadata, 26 of 600 seeds stalled, and the first answer
+was to skip that change for all such disks. That left it untested. The stopped server counts toward `fault_tolerance`, which is 0 in some seeds, and is
+used up by lost or damaged disks in others. The change is now skipped only in those two cases.
+With that, 600 seeds of `simulate --change-disks` pass, without a change to the system.
+
+## A list that looked like a leak
+
+`CreatingAndDeletingObjectsLeaksNothingAndEndsIdle` began to find keys 2 s after their deletion, without a fault. A client has at most 8 MiB outstanding
+on a server, and counts 4 KiB for each request, so the slowest replica misses some of 2,000 concurrent deletions. `list_keys` returns a superset.
+
+| Batch | Limit | Rounds of 40 that listed deleted keys |
+|---|---|---|
+| 2,000 | 8 MiB | 9, including the last |
+| 1,000 or 500 | 8 MiB | 0 |
+| 2,000 | 64 MiB | 0 |
+
+The test checks only the last round, so any change of timing can decide it. It now waits for one anti-entropy interval.

@@ -1,4 +1,5 @@
 #include "block/disk_layout.h"
+#include "block/server/synchronizer.h"
 #include "block_cluster.h"
 #include "proto/block.pb.h"
 
@@ -275,8 +276,10 @@ TEST_F(VersionedBlocksTest, CreatingAndDeletingObjectsLeaksNothingAndEndsIdle) {
     });
   }
   EXPECT_EQ(cluster_.get_counter("probe_metadata_area_full"), 0);
-  // The list includes the keys of a replica that has missed their deletion, until anti-entropy repairs it.
-  simulator_.run_for(kPurgeTime);
+  // One batch nearly fills QuorumClient::kMaxBytesInFlight. So even without a fault, the slowest replica may
+  // miss deletions that the majority acknowledges while its writes are outstanding. list_keys returns the
+  // union of a majority, which includes those keys until that replica's next anti-entropy pass.
+  simulator_.run_for(Synchronizer::kAntiEntropyInterval);
   EXPECT_EQ(count_keys(), 0);
   simulator_.run_for(10min);
   const uint64_t event_count = simulator_.get_event_count();
