@@ -16,11 +16,8 @@ constexpr Duration kPollInterval = 500ms;
 
 std::string describe_unmovable_shards(const std::string& name, uint64_t size) {
   return fmt::format(
-      "no other disk can take {} bytes of {}: a shard needs free space on a disk that is up, in a failure "
-      "group "
-      "without another shard of its stripe; add a disk first, for example to the same failure group, or "
-      "delete "
-      "files",
+      "no other disk can take {} bytes of {}: its shards need free space on disks that are up, in distinct "
+      "failure groups; add a disk first, for example to the same failure group, or delete files",
       size, name);
 }
 

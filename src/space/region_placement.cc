@@ -46,9 +46,9 @@ size_t RegionPlacement::get_stripe_width(const DiskMask& disks) const {
   return std::min<size_t>(std::ranges::count_if(get_groups(), has_disk), get_max_width());
 }
 
-size_t RegionPlacement::get_full_stripe_width() const {
+size_t RegionPlacement::get_full_stripe_width(std::optional<DiskId> excluded_disk) const {
   DiskMask disks(view_.disks.size());
-  for (DiskId disk = 0; disk < disks.size(); ++disk) disks[disk] = is_active(disk);
+  for (DiskId disk = 0; disk < disks.size(); ++disk) disks[disk] = is_active(disk) && disk != excluded_disk;
   return get_stripe_width(disks);
 }
 
@@ -81,10 +81,10 @@ uint64_t RegionPlacement::count_usable_bytes(const std::vector<uint64_t>& sector
   return data_sector_count * kSectorPayloadSize;
 }
 
-uint64_t RegionPlacement::count_total_bytes() const {
+uint64_t RegionPlacement::count_total_bytes(std::optional<DiskId> excluded_disk) const {
   std::vector<uint64_t> sector_counts(view_.disks.size());
   for (DiskId disk = 0; disk < sector_counts.size(); ++disk) {
-    sector_counts[disk] = table_.get_capacity_sectors(disk);
+    if (disk != excluded_disk) sector_counts[disk] = table_.get_capacity_sectors(disk);
   }
   return count_usable_bytes(sector_counts);
 }
@@ -119,6 +119,18 @@ std::optional<RegionLayout> RegionPlacement::place_region(const DiskMask& disks,
     layout.shards.push_back(make_shard(disk));
   }
   return layout;
+}
+
+std::optional<RegionLayout> RegionPlacement::place_whole_region(DiskMask disks, uint64_t size) const {
+  const size_t width = get_stripe_width(disks);
+  if (size == 0 || !has_enough_groups(disks)) return std::nullopt;
+  const uint64_t row_count = divide_rounding_up(size, (width - config_.fault_tolerance) * kSectorPayloadSize);
+  for (DiskId disk = 0; disk < disks.size(); ++disk) {
+    if (disks[disk]) disks[disk] = table_.get_available_sectors(disk) >= row_count;
+  }
+  if (get_stripe_width(disks) < width) return std::nullopt;
+  std::optional<RegionLayout> layout = place_region(disks, size);
+  return layout && layout->get_size() >= size ? layout : std::nullopt;
 }
 
 std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, size_t shard_index,

@@ -24,13 +24,13 @@ class RegionPlacement {
   // Returns the shard count of the widest stripe on `disks`, whether or not they have space.
   size_t get_stripe_width(const DiskMask& disks) const;
   // The same for all active disks, whether or not they are up.
-  size_t get_full_stripe_width() const;
+  size_t get_full_stripe_width(std::optional<DiskId> excluded_disk = std::nullopt) const;
   // Returns true if the available sectors of `disks` allow their widest stripe.
   bool has_space_for_widest_stripe(const DiskMask& disks) const;
   // Returns the file data that fits into the given number of sectors of each active disk.
   uint64_t count_usable_bytes(const std::vector<uint64_t>& sector_counts) const;
   // Returns the file data that fits into the active disks when they are empty.
-  uint64_t count_total_bytes() const;
+  uint64_t count_total_bytes(std::optional<DiskId> excluded_disk = std::nullopt) const;
   // Returns the file data that fits into the available sectors of `disks`.
   uint64_t count_available_bytes(const DiskMask& disks) const;
   // Returns the file data that other writers leave free for the preallocated bytes, and `added_bytes` more.
@@ -38,6 +38,8 @@ class RegionPlacement {
 
   // Returns the widest stripe on `disks`, with `size` bytes or as many as their available sectors hold.
   std::optional<RegionLayout> place_region(const DiskMask& disks, uint64_t size) const;
+  // Returns a stripe of get_stripe_width(`disks`) shards for all `size` bytes, if it fits.
+  std::optional<RegionLayout> place_whole_region(DiskMask disks, uint64_t size) const;
   // Returns another of `disks` for `row_count` rows of a shard, in a failure group without another shard of
   // `layout`.
   std::optional<Shard> place_shard(const RegionLayout& layout, size_t shard_index, uint64_t row_count,

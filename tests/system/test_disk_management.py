@@ -165,11 +165,27 @@ def test_processes_with_an_outdated_configuration_learn_the_disks(make_cluster):
     assert "gyrefs disk replace" in get_error_message("block-server", outdated_path, "block-server-0")
 
 
-def test_removal_needs_a_failure_group_for_each_shard(make_cluster):
+def test_removal_narrows_the_stripes_if_the_data_fits(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, disk_size="64MiB")
+    add_server(cluster)
+    data = write_file(cluster, "data")
+    # Three disks hold two thirds of this file system's capacity.
+    usage = os.statvfs(cluster.mounts[0])
+    with (cluster.mounts[0] / "large").open("wb") as file:
+        file.write(os.urandom(usage.f_blocks * usage.f_frsize * 7 // 10 - len(data)))
+        os.fsync(file.fileno())
+    assert "add a disk first" in get_refusal(cluster, "remove", ADDED)
+    (cluster.mounts[0] / "large").unlink()
+    wait_until(lambda: os.statvfs(cluster.mounts[0]).f_bfree > 0.9 * usage.f_bfree)
+    remove_server(cluster)
+    cluster.kill("block-server-0")
+    assert has_contents(cluster.mounts[1], "data", data)
+
+
+def test_removal_moves_the_shards_to_a_successor(make_cluster):
     cluster = make_cluster(nodes=2, block_servers=3)
     add_server(cluster)
     data = write_file(cluster, "data")
-    assert "add a disk first" in get_refusal(cluster, "remove", ADDED)
     add_server(cluster, "block-server-successor")
     remove_server(cluster)
     # The successor keeps its disk id, although its position in the file changes.

@@ -33,8 +33,7 @@ def remove_initial_server(cluster, name):
 
 @pytest.mark.sanitizer
 def test_all_initial_disks_are_replaced_by_added_ones(make_cluster):
-    # A stripe that became wider than three disks would prevent the last removal.
-    cluster = make_cluster(nodes=2, block_servers=3, lease_duration="4s", max_data_shards=2)
+    cluster = make_cluster(nodes=2, block_servers=3, lease_duration="4s")
     shutil.copytree(os.path.dirname(json.__file__), cluster.mounts[0] / "tree")
     expected_files = describe_tree(cluster.mounts[0])
     free_inode_count = os.statvfs(cluster.mounts[0]).f_ffree

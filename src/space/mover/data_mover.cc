@@ -111,7 +111,8 @@ Task<Result<uint64_t>> DataMover::estimate_unmovable_sectors(DiskId disk) {
     sampled_count += region->live_row_count;
     if (!region->is_open() && !region->is_moving &&
         !context_.placement.place_shard(region->layout, *index, region->live_row_count,
-                                        context_.get_target_disks())) {
+                                        context_.get_target_disks()) &&
+        !context_.place_narrower_layout(*region, disk)) {
       unmovable_count += region->live_row_count;
     }
   }

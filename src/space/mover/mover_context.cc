@@ -33,6 +33,57 @@ Task<bool> MoverContext::move_shard(RegionHandle region, size_t shard_index, Dis
   co_return is_moved;
 }
 
+std::optional<RegionLayout> MoverContext::place_narrower_layout(const Region& region,
+                                                                DiskId removed_disk) const {
+  DiskMask disks = get_target_disks();
+  disks[removed_disk] = false;
+  const size_t width = placement.get_full_stripe_width(removed_disk);
+  // A narrower stripe takes more sectors, so a removal that cannot finish must not start to copy.
+  if (width >= region.layout.shards.size() || placement.get_stripe_width(disks) < width ||
+      table.get_totals().live_bytes + placement.count_withheld_bytes() >
+          placement.count_total_bytes(removed_disk)) {
+    return std::nullopt;
+  }
+  std::shared_ptr<const PackedRanges> packing = pack_live_bytes(region);
+  if (packing == nullptr) return std::nullopt;
+  std::optional<RegionLayout> target = placement.place_whole_region(disks, packing->get_packed_size());
+  if (target) target->packing = std::move(packing);
+  return target;
+}
+
+std::unique_ptr<RegionMove> MoverContext::begin_packing(const RegionHandle& region,
+                                                        RegionLayout target) const {
+  target.id = region->layout.id;
+  // No sector of an earlier layout or attempt is valid with a new seed. It also tells the executor to encode.
+  target.checksum_seed = region->layout.checksum_seed;
+  while (GYREFS_GUARD(widen_seed) && target.checksum_seed == region->layout.checksum_seed)
+    target.checksum_seed = environment.runtime.get_random_number();
+  return table.begin_move(region, std::move(target));
+}
+
+Task<bool> MoverContext::execute_packing(std::unique_ptr<RegionMove> move) const {
+  const RegionHandle region = move->get_region();
+  const uint64_t change_count = disk_watcher.get_change_count();
+  const bool is_narrowed = move->get_target().shards.size() < placement.get_full_stripe_width();
+  const bool is_moved = co_await mover.execute_move(std::move(move), is_narrowed);
+  if (!is_moved && change_count == disk_watcher.get_change_count()) {
+    // If rows are lost, this records them, which ends the attempts.
+    co_await mover.repair_bytes(region, kWholeRange, region->layout.get_all_shards());
+  }
+  co_return is_moved;
+}
+
+std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region) {
+  const RegionLayout& layout = region.layout;
+  auto packing = std::make_shared<const PackedRanges>(region.live_bytes);
+  if (packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize) return packing;
+  if (layout.packing) return nullptr;
+  RangeSet bytes;
+  for (const Range& rows : region.get_live_rows().get_ranges()) bytes.insert(layout.get_bytes(rows));
+  packing = std::make_shared<const PackedRanges>(bytes);
+  return packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize ? packing : nullptr;
+}
+
 std::optional<size_t> find_shard_index(const RegionLayout& layout, DiskId disk) {
   const auto shard = std::ranges::find(layout.shards, disk, &Shard::disk);
   if (shard == layout.shards.end()) return std::nullopt;

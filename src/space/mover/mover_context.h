@@ -34,9 +34,19 @@ struct MoverContext {
   // Moves one shard of the closed `region` to the best of `disks`. Returns false if none fits or the copy
   // fails.
   Task<bool> move_shard(RegionHandle region, size_t shard_index, DiskMask disks) const;
+  // Returns a packed layout for `region` without `removed_disk`, if the other active disks have too few
+  // failure groups for its present stripe, and space for their widest one.
+  std::optional<RegionLayout> place_narrower_layout(const Region& region, DiskId removed_disk) const;
+  // Begins a move of the closed `region` to `target`, which has a packing.
+  std::unique_ptr<RegionMove> begin_packing(const RegionHandle& region, RegionLayout target) const;
+  // Executes such a move. Returns false if the copy fails.
+  Task<bool> execute_packing(std::unique_ptr<RegionMove> move) const;
   // A failure is permanent, and every later request reports it.
   Task<> commit_table() const { (co_await table.commit()).IgnoreError(); }
 };
+
+// Returns the live bytes, or their whole rows if the list of the bytes is too long. Returns null if both are.
+std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region);
 
 // Returns the index of the shard of `layout` on `disk`.
 std::optional<size_t> find_shard_index(const RegionLayout& layout, DiskId disk);

@@ -107,13 +107,25 @@ Task<> RebuildScheduler::restore_region(RegionId id) {
   if (region == nullptr || region->is_open()) co_return;
   co_await verify_restarted_shards(region);
   for (size_t index = 0; index < region->layout.shards.size(); ++index) {
-    if (!must_evacuate(region->layout.shards[index].disk)) continue;
+    const DiskId disk = region->layout.shards[index].disk;
+    if (!must_evacuate(disk)) continue;
     const TimePoint start_time = context_.get_time();
-    if (co_await context_.move_shard(region, index, context_.get_target_disks())) {
-      record_progress(region->live_row_count, start_time);
-    }
+    const uint64_t row_count = region->live_row_count;
+    bool is_moved = co_await context_.move_shard(region, index, context_.get_target_disks());
+    if (!is_moved && context_.is_draining(disk)) is_moved = co_await narrow_region(region, disk);
+    if (is_moved) record_progress(row_count, start_time);
     co_await context_.commit_table();
   }
+}
+
+Task<bool> RebuildScheduler::narrow_region(RegionHandle region, DiskId draining_disk) {
+  if (region->is_deleted || region->is_open() || region->is_moving || !region->lost_bytes.is_empty())
+    co_return false;
+  std::optional<RegionLayout> target = context_.place_narrower_layout(*region, draining_disk);
+  if (!target) co_return false;
+  const bool is_moved = co_await context_.execute_packing(context_.begin_packing(region, *std::move(target)));
+  if (is_moved) context_.environment.count_event("probe_space_region_narrowed_by_drain");
+  co_return is_moved;
 }
 
 Task<> RebuildScheduler::verify_restarted_shards(RegionHandle region) {

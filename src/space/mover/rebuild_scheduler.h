@@ -29,6 +29,8 @@ class RebuildScheduler {
   Task<bool> visit_regions(const std::vector<DiskId>& disks, Range ids, Range shard_counts,
                            uint64_t change_count);
   Task<> restore_region(RegionId id);
+  // Copies `region` to a narrower stripe if no failure group is left for its shard on `draining_disk`.
+  Task<bool> narrow_region(RegionHandle region, DiskId draining_disk);
   Task<> verify_restarted_shards(RegionHandle region);
 
   // Returns the disks that have degraded shards, or shards that must move.

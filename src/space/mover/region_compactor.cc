@@ -15,18 +15,6 @@ constexpr size_t kMaxCandidateCount = 4096;
 // The candidates that one turn of the event loop places.
 constexpr size_t kCandidatesPerTurn = 32;
 
-// Returns the live bytes, or their whole rows if the list of the bytes is too long. Returns null if both are.
-std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region) {
-  const RegionLayout& layout = region.layout;
-  auto packing = std::make_shared<const PackedRanges>(region.live_bytes);
-  if (packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize) return packing;
-  if (layout.packing) return nullptr;
-  RangeSet bytes;
-  for (const Range& rows : region.get_live_rows().get_ranges()) bytes.insert(layout.get_bytes(rows));
-  packing = std::make_shared<const PackedRanges>(bytes);
-  return packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize ? packing : nullptr;
-}
-
 // On disks that the widest stripe fills evenly, a narrower row displaces one of that stripe.
 bool saves_rows(const Region& region, const RegionLayout& target) {
   return target.row_count < region.live_row_count;
@@ -161,13 +149,9 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
     target = packing ? place_target(region, packing->get_packed_size()) : std::nullopt;
     candidate.has_failed = !target || !saves_rows(region, *target);
     if (candidate.has_failed) return has_room;
-    target->id = region.layout.id;
     target->packing = packing;
-    // No sector of an earlier layout or attempt is valid with a new seed.
-    do {
-      target->checksum_seed = context_.environment.runtime.get_random_number();
-    } while (target->checksum_seed == region.layout.checksum_seed);
-    jobs_.spawn(target->id, compact_region(target->id, context_.table.begin_move(candidate.region, *target)));
+    jobs_.spawn(region.layout.id,
+                compact_region(region.layout.id, context_.begin_packing(candidate.region, *target)));
   } else if (target->shards.size() >= context_.placement.get_full_stripe_width()) {
     context_.table.set_narrowed(candidate.region, false);
   }
@@ -175,20 +159,12 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
 }
 
 Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> move) {
-  const uint64_t change_count = context_.disk_watcher.get_change_count();
-  const size_t width = move->get_target().shards.size();
-  const bool is_wider = width > move->get_region()->layout.shards.size();
-  const bool is_moved = co_await context_.mover.execute_move(
-      std::move(move), width < context_.placement.get_full_stripe_width());
+  const bool is_wider = move->get_target().shards.size() > move->get_region()->layout.shards.size();
+  const bool is_moved = co_await context_.execute_packing(std::move(move));
   if (is_moved)
     context_.environment.count_event(is_wider ? "probe_space_region_widened"
                                               : "probe_space_region_compacted");
   Candidate& candidate = candidates_.at(id);
-  if (!is_moved && change_count == context_.disk_watcher.get_change_count()) {
-    // If rows are lost, this records them, which ends the attempts.
-    co_await context_.mover.repair_bytes(candidate.region, kWholeRange,
-                                         candidate.region->layout.get_all_shards());
-  }
   candidate.has_failed = !is_moved;
   postpone_candidate(candidate);
   // The freed space goes to the next target before a writer can take it.
@@ -204,18 +180,11 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
 }
 
 std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, uint64_t size) const {
-  const RegionPlacement& placement = context_.placement;
-  DiskMask disks = context_.get_target_disks();
-  const size_t width = placement.get_stripe_width(disks);
-  if (size == 0 || !region.lost_bytes.is_empty() || width < region.layout.shards.size()) return std::nullopt;
-  const uint64_t row_size = (width - context_.environment.config.fault_tolerance) * kSectorPayloadSize;
-  for (DiskId disk = 0; disk < disks.size(); ++disk) {
-    if (disks[disk])
-      disks[disk] = context_.table.get_available_sectors(disk) >= divide_rounding_up(size, row_size);
-  }
-  if (placement.get_stripe_width(disks) < width) return std::nullopt;
-  std::optional<RegionLayout> target = placement.place_region(disks, size);
-  return target && target->get_size() >= size ? target : std::nullopt;
+  const DiskMask disks = context_.get_target_disks();
+  if (!region.lost_bytes.is_empty() ||
+      context_.placement.get_stripe_width(disks) < region.layout.shards.size())
+    return std::nullopt;
+  return context_.placement.place_whole_region(disks, size);
 }
 
 bool RegionCompactor::hold_target_space(Candidate& candidate) {

@@ -1,0 +1,90 @@
+// Drains after which too few failure groups remain for the present stripes.
+#include "cluster/cluster_admin.h"
+#include "cluster/view_codec.h"
+#include "space_cluster.h"
+
+namespace gyrefs::space {
+namespace {
+
+// Regions have 4 + 2 shards on six disks, and need 3 + 2 without kDrainedDisk.
+class DrainTest : public testing::Test {
+ protected:
+  static constexpr DiskId kDrainedDisk = 5;
+
+  void start_drain() {
+    proto::ChangeDiskRequest change;
+    change.set_action(proto::ChangeDiskRequest::DRAIN);
+    *change.mutable_disk() =
+        cluster::encode_disk_entry(make_disk_entry(simulator_.get_config().block_servers[kDrainedDisk]));
+    rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+    ASSERT_OK(simulator_.run(cluster::change_disk(simulator_.get_environment(), rpc, change, 10s)));
+  }
+
+  proto::SpaceInspectDiskReply inspect_disk() {
+    proto::SpaceInspectDiskRequest request;
+    request.set_disk(kDrainedDisk);
+    request.set_closes_regions(true);
+    return cluster_.call<proto::SpaceInspectDiskReply>(request);
+  }
+
+  void expect_drained(const std::vector<StoredData>& writes) {
+    simulator_.run_for(60s);
+    ASSERT_TRUE(inspect_disk().is_drained());
+    for (const auto& [id, region] : cluster_.load_table().regions) EXPECT_EQ(region.layout.shards.size(), 5);
+    cluster_.expect_consistent(writes);
+    for (const DiskId disk : {DiskId{0}, DiskId{1}, kDrainedDisk})
+      cluster_.get_fixture().get_block_server(disk).crash();
+    cluster_.expect_readable(1, writes);
+  }
+
+  SpaceCluster cluster_{
+      {.disk_size = 16 * kMiB, .configure_block_server = [](DiskId disk, BlockServerConfig& server) {
+         server.is_data_only = disk == kDrainedDisk;
+       }}};
+  Simulator& simulator_ = cluster_.get_simulator();
+};
+
+TEST_F(DrainTest, NarrowsTheStripesAndKeepsTheirParity) {
+  const std::vector<StoredData> writes = cluster_.write_many(0, 10, 2 * kMiB);
+  // Node 1 caches the wide layouts.
+  cluster_.expect_readable(1, writes);
+  EXPECT_EQ(inspect_disk().unmovable_bytes(), 0);
+  start_drain();
+  expect_drained(writes);
+}
+
+TEST_F(DrainTest, NarrowsTheStripesOfADeadDiskUnderANewLeader) {
+  const std::vector<StoredData> writes = cluster_.write_many(0, 10, 2 * kMiB);
+  cluster_.release_all_regions();
+  cluster_.get_fixture().get_block_server(kDrainedDisk).crash();
+  cluster_.get_fixture().get_disk(2).get_options() = {.minimum_latency = 50ms, .maximum_latency = 50ms};
+  start_drain();
+  ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_count("probe_space_move_started") > 0; }, 60s));
+  cluster_.get_fixture().find_leader()->get_process().crash();
+  cluster_.get_fixture().get_disk(2).get_options() = {};
+  expect_drained(writes);
+}
+
+TEST_F(DrainTest, CopiesNothingUntilAllDataFitsTheNarrowerStripe) {
+  std::vector<StoredData> writes;
+  const uint64_t total_bytes = cluster_.get_usage().total_bytes;
+  // The other disks hold 75% of total_bytes, and have space for the copy of any single region.
+  while (sum_sizes(writes) < total_bytes * 80 / 100) {
+    writes.push_back(cluster_.write(0, kMiB));
+    cluster_.release_all_regions();
+  }
+  const proto::SpaceInspectDiskReply contents = inspect_disk();
+  EXPECT_EQ(contents.unmovable_bytes(), contents.used_bytes());
+  start_drain();
+  simulator_.run_for(60s);
+  EXPECT_EQ(cluster_.get_count("probe_space_move_started"), 0);
+  cluster_.expect_readable(1, writes);
+
+  const size_t kept_count = writes.size() * 3 / 4;
+  cluster_.free(0, {writes.begin() + kept_count, writes.end()});
+  writes.resize(kept_count);
+  expect_drained(writes);
+}
+
+}  // namespace
+}  // namespace gyrefs::space
