@@ -77,6 +77,28 @@ at once would return old metadata with only a line in `status`. A command of its
 An outdated root block would use page ids again, and a second write of a page with the same version is ignored. Skipping ids at every open while a
 loss is unacknowledged would depend on when the administrator acknowledges it. Each root block stores the set's loss count instead, and skips once.
 
+## The disk table of a lost cluster record
+
+The restoration predates moving groups. It took the stored table of a few random block servers, but surveyed those of the configuration file.
+Wrong guess: that one removal after splits and moves would give wrong ids. That test passed on the old code. Three others failed:
+
+| Scenario | Old result |
+|---|---|
+| Two initial disks removed | They counted as unreachable, so the record was never restored |
+| Data-only disks added and removed | No group had moved, so no table was stored, and the disks came from the file |
+| Two added disks of one group down | Restored without a survey of that group's logs |
+
+| Option | Consequence |
+|---|---|
+| Rebuild the groups from the slots and terms of the replica states | They lack the ids of added disks, which the region table uses, and the state of a move |
+| Store even the initial table | One rule less, but existing disks lack it, so the case remains |
+| **Take the newest stored table, and use the replica states only to detect a lost one** | Refuses if every copy is lost |
+
+The survey needs a majority of each group, and no longer all but `f` failure groups, because a log is confined to one group.
+
+Wiping the record's replicas first stalled the new code too: the files listed only the initial servers, and none of those still had the table.
+Tables are pulled and never pushed, so the files must list a server that has one.
+
 ## The repair
 
 | Option | Consequence |

@@ -130,26 +130,21 @@ Task<> Election::wait_for_longer_leases(const RecordValue& record, const DiskTab
 Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   // These votes keep other candidates from outbidding the reserve.
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
+  const Epoch table_epoch = environment_.disk_directory.get_table().epoch;
   std::optional<Result<RecordValue>> record =
       co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
   if (!record) co_return nullptr;
-  if (record->ok() && (*record)->may_be_outdated && GYREFS_GUARD(record_restoration)) {
-    co_await block::fetch_disk_table(environment_, rpc_);
-    if (const Status status = co_await restore_cluster_record(environment_, rpc_, **record); !status.ok())
+  // Only committed tables are published, so a record with an older one has been lost.
+  if (record->ok() && ((*record)->may_be_outdated || (*record)->view.disk_table.epoch < table_epoch) &&
+      GYREFS_GUARD(record_restoration)) {
+    if (const Status status = co_await restore_cluster_record(environment_, rpc_, table_epoch, **record);
+        !status.ok())
       record = status;
   }
   if (!record->ok()) {
     environment_.logger.warn("cannot reserve the cluster record: {}",
                              std::string(record->status().message()));
     co_return nullptr;
-  }
-  // A record that was restored after a loss may be older than the table that the block servers obey.
-  if (const DiskTable& known_disks = environment_.disk_directory.get_table();
-      known_disks.epoch > (*record)->view.disk_table.epoch) {
-    ClusterView& view = (*record)->view;
-    view.disk_table = known_disks;
-    view.disks.resize(known_disks.entries.size());
-    view.epoch = std::max(view.epoch, known_disks.epoch);
   }
   const CandidateId owner = (*record)->owner;
   is_record_owner_ = owner == candidate_.id;

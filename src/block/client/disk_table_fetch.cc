@@ -14,17 +14,18 @@ namespace {
 // From each of the table and the configuration.
 constexpr size_t kRandomServerCount = 6;
 
-Task<> ask_for_disk_table(const Environment& environment, rpc::RpcClient& rpc, Address address) {
+}  // namespace
+
+Task<Status> fetch_disk_table_from(const Environment& environment, rpc::RpcClient& rpc, Address address) {
   proto::FetchDiskTableRequest request;
   request.set_known_epoch(environment.disk_directory.get_table().epoch);
   const auto reply = co_await rpc.call<proto::FetchDiskTableReply>(
       rpc::Peer{address}, request, {.timeout = LeaseTiming(environment.config).disk_table_poll_interval});
-  if (!reply.ok() || !reply->has_table()) co_return;
-  if (const Result<DiskTable> table = decode_disk_table(reply->table()); table.ok())
-    environment.disk_directory.adopt_table(*table);
+  if (!reply.ok() || !reply->has_table()) co_return reply.status();
+  CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(reply->table()));
+  environment.disk_directory.adopt_table(table);
+  co_return Status();
 }
-
-}  // namespace
 
 Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc) {
   const DiskTable& table = environment.disk_directory.get_table();
@@ -42,10 +43,10 @@ Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc) {
   add_random_servers(table.entries);
   add_random_servers(environment.config.block_servers);
   addresses.erase(Address());
-  std::vector<Task<>> calls;
+  std::vector<Task<Status>> calls;
   calls.reserve(addresses.size());
-  for (const Address& address : addresses) calls.push_back(ask_for_disk_table(environment, rpc, address));
-  co_await run_all(environment.runtime, std::move(calls));
+  for (const Address& address : addresses) calls.push_back(fetch_disk_table_from(environment, rpc, address));
+  co_await collect_all(environment.runtime, std::move(calls));
 }
 
 }  // namespace gyrefs::block

@@ -4,6 +4,10 @@
 
 namespace gyrefs::block {
 
+// Adopts the DiskTable of the block server at `address` if it is newer. Fails with ENODATA if that server has
+// lost the table that its replicas follow.
+Task<Status> fetch_disk_table_from(const Environment& environment, rpc::RpcClient& rpc, Address address);
+
 // For a process that cannot ask a leader: asks some block servers for a newer DiskTable, and adopts the
 // newest. They include the replicas of the cluster record, as far as the process knows them.
 Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc);

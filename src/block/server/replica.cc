@@ -44,13 +44,17 @@ Task<> Replica::load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t 
   state_.mutable_boot_numbers()->Resize(group_.slots.size(), 0);
 }
 
+bool Replica::is_newer_than(const PlacementGroup& group, uint32_t set_count) const {
+  return state_.role() != proto::ReplicaState::DROPPED &&
+         (set_count < state_.set_count() ||
+          (state_.slot() < group.slots.size() &&
+           group.slots[state_.slot()].term + (is_learner() ? 1 : 0) < state_.term()));
+}
+
 void Replica::assign_role(const PlacementGroup& group, std::optional<DiskId> disk, uint32_t set_count) {
   const bool has_entries = state_.role() != proto::ReplicaState::DROPPED;
   // The table is older than the replica if the disk has lost the newer one.
-  if (group.slots.size() != group_.slots.size() ||
-      (has_entries && (set_count < state_.set_count() ||
-                       group.slots[state_.slot()].term + (is_learner() ? 1 : 0) < state_.term())))
-    return;
+  if (group.slots.size() != group_.slots.size() || is_newer_than(group, set_count)) return;
   group_ = group;
   std::optional<uint32_t> slot = disk ? group.find_slot(*disk) : std::nullopt;
   const bool becomes_learner = !slot && group.move && group.move->target == disk;

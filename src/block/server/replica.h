@@ -25,6 +25,8 @@ class Replica {
   // `cluster_id` is from the superblock, and the other two are of the initial placement. Changes nothing on
   // the disk.
   Task<> load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t initial_set_count);
+  // True if the state results from a later split or move than `group`, which is one of `set_count`.
+  bool is_newer_than(const PlacementGroup& group, uint32_t set_count) const;
   // Takes the role that `group` gives to `disk`. The entries are discarded unless its slot and term stay.
   void assign_role(const PlacementGroup& group, std::optional<DiskId> disk, uint32_t set_count);
   // Gives a copy of the state and their entries to `parts`, the other sets that this one becomes.

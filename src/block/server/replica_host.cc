@@ -26,6 +26,12 @@ std::optional<DiskId> ReplicaHost::find_own_disk() const {
   return server.is_initial() ? std::optional<DiskId>(config_index_) : table_.find_disk(server.name);
 }
 
+bool ReplicaHost::is_initial_table(const DiskTable& table) const {
+  return placement_.is_initial(table) && std::ranges::all_of(table.entries, [](const DiskEntry& entry) {
+           return entry.is_initial() && entry.phase == DiskPhase::kActive;
+         });
+}
+
 Task<> ReplicaHost::load_replicas(uint64_t cluster_id) {
   const std::optional<proto::StoreEntry> entry = co_await store_.read(kDiskTableKey);
   if (proto::ClusterDiskTable message; entry && message.ParseFromString(entry->value())) {
@@ -96,7 +102,7 @@ void ReplicaHost::store_table() {
 Task<> ReplicaHost::run_table_changes() {
   const DiskTable& table = environment_.disk_directory.get_table();
   while (true) {
-    while (table.epoch <= table_.epoch || (table_.groups.empty() && placement_.is_initial(table)))
+    while (table.epoch <= table_.epoch || (table_.groups.empty() && is_initial_table(table)))
       co_await table_changed_.wait();
     co_await store_.wait_for_space();
     table_ = table;
@@ -114,6 +120,13 @@ bool ReplicaHost::is_caught_up() const {
 
 Task<Result<proto::FetchDiskTableReply>> ReplicaHost::fetch_table(const proto::FetchDiskTableRequest& request,
                                                                   rpc::CallContext&) {
+  const std::vector<PlacementGroup>& groups = placement_.get_groups(table_);
+  for (const auto& [replica_set, replica] : replicas_) {
+    if (!replica.is_newer_than(groups[replica_set % groups.size()], groups.size())) continue;
+    co_return make_error(
+        ENODATA, fmt::format("replica set {} is newer than the stored disk table of epoch {}", replica_set,
+                             table_.epoch));
+  }
   proto::FetchDiskTableReply reply;
   if (request.known_epoch() < table_.epoch) *reply.mutable_table() = encode_disk_table(table_);
   co_return reply;

@@ -7,7 +7,7 @@
 namespace gyrefs::block {
 
 // Keeps the replicas of a block server equal to what the newest DiskTable of its process assigns to it. Once
-// that table differs from the placement of the configuration, it stores the table, and serves it to processes
+// that table differs from the initial disks and groups, it stores the table, and serves it to processes
 // that cannot reach a leader.
 class ReplicaHost {
  public:
@@ -33,11 +33,14 @@ class ReplicaHost {
  private:
   Replica& get_replica(ReplicaSetId replica_set);
   std::optional<DiskId> find_own_disk() const;
+  // True if `table` has only the initial groups and the initial disks, all active.
+  bool is_initial_table(const DiskTable& table) const;
   // Gives each replica its role in `table_`.
   void assign_replicas();
   void start_replica_tasks();
   Task<> run_table_changes();
 
+  // Fails with ENODATA if a replica is newer than the stored table, because the disk has lost a later one.
   Task<Result<proto::FetchDiskTableReply>> fetch_table(const proto::FetchDiskTableRequest& request,
                                                        rpc::CallContext& context);
   Task<Result<proto::ReplicaStatusReply>> report_replica(const proto::ReplicaStatusRequest& request,

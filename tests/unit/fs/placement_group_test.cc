@@ -1,7 +1,10 @@
 // Moves and splits of placement groups, in a whole cluster whose managers keep the initial configuration.
+#include "block/client/disk_table_fetch.h"
 #include "block/placement.h"
+#include "cluster/cluster_record.h"
 #include "cluster/vote_client.h"
 #include "file_system_fixture.h"
+#include "fsck/fsck.h"
 #include "manager/disk_operations.h"
 #include "runtime/combinators.h"
 
@@ -22,6 +25,7 @@ class PlacementGroupTest : public testing::Test {
   void start_cluster(uint32_t fault_tolerance, size_t server_count) {
     simulator_.get_config().fault_tolerance = fault_tolerance;
     servers_ = cluster_.emplace(simulator_, server_count, kDiskSize, 2).block_servers;
+    disks_ = cluster_->disks;
     start_node();
     for (size_t index = 0; index < kFileCount; ++index) add_file();
   }
@@ -41,15 +45,16 @@ class PlacementGroupTest : public testing::Test {
     for (const InodeId inode : inodes_) EXPECT_EQ(nodes_.back().read_file(inode), std::to_string(inode));
   }
 
-  void add_disk() {
+  void add_disk(bool is_data_only = false) {
     const std::string name = fmt::format("block-server-{}", servers_.size());
     Config config = simulator_.get_config();
-    config.block_servers.push_back({name, {name, 7000}, name, name, kDiskSize, false, true});
+    config.block_servers.push_back({name, {name, 7000}, name, name, kDiskSize, is_data_only, !is_data_only});
     ASSERT_OK(simulator_.run(operations_.add_disk(make_disk_entry(config.block_servers.back()), false)));
     SimulatedProcess* process = servers_.emplace_back(&simulator_.add_process(name));
-    process->start([process, config, disk = &simulator_.add_disk(kDiskSize)](Environment) {
-      return run_simulated_block_server(*process, config, *disk, config.block_servers.size() - 1);
-    });
+    process->start(
+        [process, config, disk = disks_.emplace_back(&simulator_.add_disk(kDiskSize))](Environment) {
+          return run_simulated_block_server(*process, config, *disk, config.block_servers.size() - 1);
+        });
   }
 
   Status remove_disk(DiskId disk) {
@@ -90,6 +95,7 @@ class PlacementGroupTest : public testing::Test {
   manager::DiskOperations operations_{simulator_.get_environment(), [](const manager::DiskProgress&) {}};
   // By DiskId.
   std::vector<SimulatedProcess*> servers_;
+  std::vector<SimulatedDisk*> disks_;
   std::deque<TestNode> nodes_;
   std::vector<InodeId> inodes_;
 };
@@ -209,6 +215,205 @@ TEST_F(PlacementGroupTest, ClientThatHasMissedASplitGetsNoAnswerFromTheOldSet) {
   process.get_environment().disk_directory.adopt_table(get_table());
   simulator_.run_for(10s);
   EXPECT_EQ(result.value_or(block::VersionedValue()).value, "value");
+}
+
+class RecordLossTest : public PlacementGroupTest {
+ protected:
+  void remove_and_stop_disk(DiskId disk) {
+    ASSERT_OK(remove_disk(disk));
+    servers_[disk]->crash();
+  }
+
+  // Overwrites the record on all its replicas, and stops every process. Returns the last disk table.
+  DiskTable corrupt_record() {
+    const DiskTable table = get_table();
+    for (SimulatedProcess* manager : cluster_->managers) manager->crash();
+    nodes_.back().exchange_block(cluster::kClusterRecordKey, "\xff");
+    nodes_.back().get_process().crash();
+    simulator_.run_for(1s);
+    for (SimulatedProcess* server : servers_) {
+      if (!server->is_crashed()) server->crash();
+    }
+    return table;
+  }
+
+  void start_processes(const DiskTable& table) {
+    for (DiskId disk = 0; disk < servers_.size(); ++disk) {
+      if (table.entries[disk].has_address()) servers_[disk]->restart();
+    }
+    for (SimulatedProcess* manager : cluster_->managers) manager->restart();
+  }
+
+  // A wiped block server finds the table only through its configuration.
+  void configure_added_disks(const DiskTable& table) {
+    for (const DiskEntry& entry : table.entries) {
+      if (entry.is_initial()) continue;
+      simulator_.get_config().block_servers.push_back({entry.name, entry.address, entry.failure_group,
+                                                       entry.name, entry.size, entry.is_data_only,
+                                                       entry.is_added});
+    }
+  }
+
+  void expect_repair_succeeds() {
+    nodes_.back().shut_down();
+    const auto server = create_server(simulator_.get_driver());
+    const Result<fsck::FsckReport> report = simulator_.run(
+        fsck::repair_file_system(simulator_.get_environment(), *server, [](const std::string&) {}));
+    ASSERT_OK(report);
+    EXPECT_THAT(report->problems, testing::IsEmpty());
+    start_node();
+  }
+
+  // Wipes `disks` and the record. Each file with a replica on another disk must be intact after a repair.
+  void check_wipe(const std::set<DiskId>& disks) {
+    // Writes the root block of each file.
+    nodes_.back().shut_down();
+    start_node();
+    simulator_.run_for(30s);
+    const DiskTable table = corrupt_record();
+    for (const DiskId disk : disks) disks_[disk]->wipe();
+    configure_added_disks(table);
+    // The wiped servers and the managers first run without any stored table.
+    for (const DiskId disk : disks) servers_[disk]->restart();
+    restart_cluster({});
+    simulator_.run_for(1min);
+    ASSERT_EQ(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
+    for (DiskId disk = 0; disk < servers_.size(); ++disk) {
+      if (table.entries[disk].has_address() && !disks.contains(disk)) servers_[disk]->restart();
+    }
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return simulator_.get_counter_total("probe_cluster_record_restored") > 0; }, 5min));
+    start_node();
+    EXPECT_EQ(get_table().entries, table.entries);
+    expect_repair_succeeds();
+    std::erase_if(inodes_, [&](InodeId inode) {
+      const auto replica_set = block::get_replica_set(block::KeySpace::kObject, inode, table.groups.size());
+      return std::ranges::all_of(table.groups[replica_set].slots,
+                                 [&](const ReplicaSlot& slot) { return disks.contains(slot.disk); });
+    });
+    ASSERT_GE(inodes_.size(), kFileCount);
+    expect_files();
+  }
+
+  void expect_restoration(const DiskTable& table) {
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return simulator_.get_counter_total("probe_cluster_record_restored") > 0; }, 5min));
+    start_node();
+    EXPECT_EQ(get_table().entries, table.entries);
+    EXPECT_EQ(get_table().groups, table.groups);
+    expect_files();
+    expect_repair_succeeds();
+    expect_files();
+  }
+};
+
+TEST_F(RecordLossTest, MovedGroupsAreRestoredAfterTheRemovalOfAnInitialDisk) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 5; ++count) add_disk();
+  remove_and_stop_disk(0);
+  wait_for_moves();
+  const DiskTable table = corrupt_record();
+  start_processes(table);
+  expect_restoration(table);
+}
+
+TEST_F(RecordLossTest, RemovedDisksDoNotCountAsUnreachable) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 4; ++count) add_disk();
+  remove_and_stop_disk(0);
+  remove_and_stop_disk(1);
+  wait_for_moves();
+  const DiskTable table = corrupt_record();
+  start_processes(table);
+  expect_restoration(table);
+}
+
+TEST_F(RecordLossTest, DataOnlyDisksKeepTheirIds) {
+  start_cluster(1, 3);
+  add_disk(true);
+  add_disk(true);
+  remove_and_stop_disk(3);
+  wait_for_moves();
+  const DiskTable table = corrupt_record();
+  start_processes(table);
+  expect_restoration(table);
+}
+
+TEST_F(RecordLossTest, RestorationWaitsForAMajorityOfEachGroup) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 5; ++count) add_disk();
+  wait_for_moves();
+  // Two added disks of one group, of which at most one has a replica of the record.
+  std::vector<DiskId> stopped_disks;
+  for (const PlacementGroup& group : get_table().groups) {
+    std::vector<DiskId> disks;
+    for (const ReplicaSlot& slot : group.slots) {
+      if (slot.disk >= 3 && disks.size() < 2) disks.push_back(slot.disk);
+    }
+    if (disks.size() == 2 &&
+        !(get_record_group().has_disk(disks[0]) && get_record_group().has_disk(disks[1])))
+      stopped_disks = disks;
+  }
+  ASSERT_EQ(stopped_disks.size(), 2);
+  const DiskTable table = corrupt_record();
+  start_processes(table);
+  for (const DiskId disk : stopped_disks) servers_[disk]->crash();
+  simulator_.run_for(2min);
+  ASSERT_EQ(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
+  for (const DiskId disk : stopped_disks) servers_[disk]->restart();
+  expect_restoration(table);
+}
+
+TEST_F(RecordLossTest, GroupsAreRestoredAfterAWipeOfEveryReplicaOfTheRecord) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 5; ++count) add_disk();
+  remove_and_stop_disk(0);
+  wait_for_moves();
+  std::set<DiskId> disks;
+  for (const ReplicaSlot& slot : get_record_group().slots) disks.insert(slot.disk);
+  check_wipe(disks);
+}
+
+TEST_F(RecordLossTest, GroupsAreRestoredAfterAWipeOfEveryInitialDisk) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 5; ++count) add_disk();
+  wait_for_moves();
+  check_wipe({0, 1, 2});
+}
+
+TEST_F(RecordLossTest, DiskIdsAreNotTakenFromTheConfiguration) {
+  start_cluster(1, 3);
+  const DiskTable table = corrupt_record();
+  start_processes(table);
+  std::vector<BlockServerConfig>& servers = simulator_.get_config().block_servers;
+  servers.push_back({"unknown", {"unknown", 7000}, "unknown", "unknown", kDiskSize, true});
+  restart_cluster({});
+  simulator_.run_for(2min);
+  ASSERT_EQ(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
+  servers.pop_back();
+  restart_cluster({});
+  expect_restoration(table);
+}
+
+TEST_F(RecordLossTest, BlockServerReportsItsLostDiskTableUntilItHasFetchedIt) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 3; ++count) add_disk();
+  wait_for_moves();
+  const DiskTable table = corrupt_record();
+  for (const auto& [sector, bytes] : disks_[2]->take_snapshot()) {
+    if (bytes.get_view().find("block-server-") != std::string_view::npos)
+      disks_[2]->write_now(sector * kSectorSize, std::string(kSectorSize, 'x'));
+  }
+  rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+  const Environment environment = simulator_.get_environment();
+  const auto fetch_table = [&] {
+    simulator_.run_for(30s);
+    return simulator_.run(block::fetch_disk_table_from(environment, rpc, table.entries[2].address));
+  };
+  servers_[2]->restart();
+  EXPECT_ERROR(ENODATA, fetch_table());
+  servers_[1]->restart();
+  EXPECT_OK(fetch_table());
 }
 
 }  // namespace
