@@ -112,6 +112,9 @@ The price is that other file systems of the machine lose their leases too, with 
 remember the old value after a kill, and any user could hold it, so the state is a file in `/run`. Containers with their own `/run` do not see each
 other: one can restore the setting while another still has a mount.
 
+At first a killed daemon left the setting at 0 until another mount ended. Its supervisor now makes the same check as it exits. The test gives two
+nodes a private `/run` and a regular file in place of the sysctl, because the mounts of parallel tests keep the real setting at 0.
+
 ## The cached owner
 
 `fuse_do_setattr` calls `setattr_prepare`, which compares the caller with the cached owner. After a remote `chown`, the new

@@ -15,6 +15,14 @@ bool write_lease_setting(const std::string& path, int value) {
   return static_cast<bool>(std::ofstream(path) << value << std::flush);
 }
 
+void restore_setting_and_close(const std::string& setting_path, int state_descriptor) {
+  // A conversion that fails drops the shared lock, so one of several simultaneous calls succeeds.
+  const bool is_last = flock(state_descriptor, LOCK_EX | LOCK_NB) == 0;
+  if (is_last && lseek(state_descriptor, 0, SEEK_END) > 0 && write_lease_setting(setting_path, 1))
+    std::ignore = ftruncate(state_descriptor, 0);
+  close(state_descriptor);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FileLeaseSwitch>> FileLeaseSwitch::create(Paths paths) {
@@ -30,12 +38,11 @@ Result<std::unique_ptr<FileLeaseSwitch>> FileLeaseSwitch::create(Paths paths) {
   return instance;
 }
 
-FileLeaseSwitch::~FileLeaseSwitch() {
-  // A conversion that fails drops the shared lock, so one of several simultaneous calls succeeds.
-  const bool is_last = flock(state_descriptor_, LOCK_EX | LOCK_NB) == 0;
-  if (is_last && lseek(state_descriptor_, 0, SEEK_END) > 0 && write_lease_setting(paths_.setting, 1))
-    std::ignore = ftruncate(state_descriptor_, 0);
-  close(state_descriptor_);
+void FileLeaseSwitch::restore_if_unused(const Paths& paths) {
+  const int descriptor = open(paths.state.c_str(), O_RDWR | O_CLOEXEC);
+  if (descriptor >= 0) restore_setting_and_close(paths.setting, descriptor);
 }
+
+FileLeaseSwitch::~FileLeaseSwitch() { restore_setting_and_close(paths_.setting, state_descriptor_); }
 
 }  // namespace gyrefs::fuse

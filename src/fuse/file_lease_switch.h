@@ -9,7 +9,7 @@ namespace gyrefs::fuse {
 
 // Makes F_SETLEASE fail with EINVAL on a kernel that refuses LocalLockFilter, by clearing the sysctl
 // fs.leases-enable. That affects all file systems of the machine, so the last instance on the machine
-// restores the setting. If its process is killed, the next instance to end does.
+// restores the setting. If its process is killed, the supervisor calls restore_if_unused.
 class FileLeaseSwitch {
  public:
   struct Paths {
@@ -20,6 +20,8 @@ class FileLeaseSwitch {
 
   // Fails if file leases are enabled and the process may not disable them. Blocks.
   static Result<std::unique_ptr<FileLeaseSwitch>> create(Paths paths);
+  // Restores the setting if an instance has cleared it and no instance exists any more.
+  static void restore_if_unused(const Paths& paths);
 
   FileLeaseSwitch(const FileLeaseSwitch&) = delete;
   FileLeaseSwitch& operator=(const FileLeaseSwitch&) = delete;

@@ -59,6 +59,15 @@ def wait_until(predicate, timeout=60):
         time.sleep(0.01)
 
 
+def find_supervisor_of(pid):
+    """Returns the pid of the supervisor of the daemon `pid`, or None."""
+    for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if Path(f"/proc/{child}/cmdline").read_text().startswith("gyrefs-supervisor"):
+                return int(child)
+    return None
+
+
 def run_concurrently(functions, background=()):
     """Calls each of `functions` once in its own thread, and returns their results in order.
 
@@ -225,12 +234,7 @@ class Cluster:
 
     def find_supervisor(self, name):
         """Returns the pid of the supervisor of a running node, or None."""
-        pid = self.pids[name]
-        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if Path(f"/proc/{child}/cmdline").read_text().startswith("gyrefs-supervisor"):
-                    return int(child)
-        return None
+        return find_supervisor_of(self.pids[name])
 
     def get_paths(self, name):
         """Returns the path of one file through each mount."""

@@ -8,6 +8,8 @@ import errno
 import fcntl
 import os
 import re
+import select
+import signal
 import stat
 import struct
 import subprocess
@@ -16,7 +18,7 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
-from harness import list_mount_points, make_command, open_descriptor
+from harness import find_supervisor_of, list_mount_points, make_command, open_descriptor
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
@@ -26,6 +28,7 @@ FUSE_NOTIFY_INVAL_ENTRY = 3
 FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
 MNT_DETACH = 2
 USER_ID = 1001
+LEASE_SETTING = Path("/proc/sys/fs/leases-enable")
 # The errors that come from the kernel's configuration. A faulty program gives EACCES or EINVAL.
 FILTER_REFUSAL = re.compile(
     "directories may be local to this node: .*(Operation not permitted|lacks bpf|btf/vmlinux.*)")
@@ -40,6 +43,13 @@ def cluster(make_cluster):
 def filtered_cluster(cluster):
     if refusal := FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
         pytest.skip(f"the kernel refuses LocalLockFilter: {refusal[1]}")
+    return cluster
+
+
+@pytest.fixture
+def unfiltered_cluster(cluster):
+    if not FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
+        pytest.skip("the kernel accepts LocalLockFilter")
     return cluster
 
 
@@ -180,13 +190,64 @@ def test_mounts_share_one_program_for_each_hook(filtered_cluster):
     assert link_ids[0] == link_ids[1]
 
 
-def test_directory_locks_are_local_to_a_node_if_the_kernel_refuses_the_filter(cluster):
-    if not FILTER_REFUSAL.search(cluster.read_logs()["node-0"]):
-        pytest.skip("the kernel accepts LocalLockFilter")
-    with (open_descriptor(cluster.mounts[0], os.O_RDONLY) as first,
-          open_descriptor(cluster.mounts[1], os.O_RDONLY) as second):
+def test_directory_locks_are_local_to_a_node_if_the_kernel_refuses_the_filter(unfiltered_cluster):
+    with (open_descriptor(unfiltered_cluster.mounts[0], os.O_RDONLY) as first,
+          open_descriptor(unfiltered_cluster.mounts[1], os.O_RDONLY) as second):
         acquire_local_locks(first)
         acquire_local_locks(second)
+
+
+@pytest.mark.usefixtures("cluster")
+def test_local_file_systems_keep_their_directory_locks_on_every_kernel(tmp_path):
+    with open_descriptor(tmp_path, os.O_RDONLY) as first, open_descriptor(tmp_path, os.O_RDONLY) as second:
+        acquire_local_locks(first)
+        with expect_error(errno.EWOULDBLOCK):
+            fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.usefixtures("unfiltered_cluster")
+def test_mount_disables_leases_on_local_file_systems_if_the_kernel_refuses_the_filter(tmp_path):
+    assert int(LEASE_SETTING.read_text()) == 0
+    (tmp_path / "file").touch()
+    with open_descriptor(tmp_path / "file", os.O_RDONLY) as file:
+        assert_leases_are_refused(file)
+
+
+@contextlib.contextmanager
+def start_isolated_node(cluster, directory):
+    """Yields the process of a node whose /run is `directory`, and whose LEASE_SETTING is the file "setting"
+    in it, so that the mounts of other tests have no effect. The user namespace makes the filter fail."""
+    script = f'mount --bind "$0/setting" {LEASE_SETTING} && mount --bind "$0" /run && exec "$@"'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory,
+               *make_command("mount", cluster.config_path, directory / "mount")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
+        try:
+            assert any("Mounted at" in line for line in node.stderr)
+            yield node
+        finally:
+            node.kill()
+
+
+def stop_node(node, signal_number):
+    """Signals only the daemon, and returns when its supervisor has exited too."""
+    with open(os.pidfd_open(find_supervisor_of(node.pid)), "rb") as supervisor:
+        node.send_signal(signal_number)
+        _, log = node.communicate()
+        assert node.returncode == (0 if signal_number == signal.SIGTERM else -signal_number), log
+        select.select([supervisor], [], [])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
+def test_last_mount_restores_the_lease_setting(cluster, tmp_path, signal_number):
+    directory = tmp_path / "isolated"
+    (directory / "mount").mkdir(parents=True)
+    setting = directory / "setting"
+    setting.write_text("1")
+    with start_isolated_node(cluster, directory) as first, start_isolated_node(cluster, directory) as second:
+        stop_node(first, signal_number)
+        assert setting.read_text() == "0"
+        stop_node(second, signal_number)
+        assert setting.read_text() == "1"
 
 
 @pytest.mark.usefixtures("filtered_cluster")

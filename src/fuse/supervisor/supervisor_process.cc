@@ -13,6 +13,7 @@
 #include "base/timeouts.h"
 #include "fuse/child_process.h"
 #include "fuse/device.h"
+#include "fuse/file_lease_switch.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/clocks.h"
 
@@ -64,6 +65,7 @@ class SupervisorProcess {
       });
     }
     invalidate_after_exit();
+    FileLeaseSwitch::restore_if_unused({});
   }
 
  private:
