@@ -50,6 +50,11 @@ class CachedSize {
     if (!predates_truncation_) size_ = std::max(size_, end);
     raise_upper_bound(end);
   }
+  // The kernel's size is or will be `size`, which the file may not have.
+  void record_excessive_size(uint64_t size) {
+    predates_truncation_ = true;
+    raise_upper_bound(size);
+  }
   // The kernel's size is at least `size`.
   void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
   // The kernel's size is at least `size` when the current holder of its inode lock releases it.

@@ -35,14 +35,14 @@ Task<Status> DirectWriter::write_file(Request& request) {
   if (!committed) {
     CO_ASSIGN_OR_RETURN(committed, co_await begin_call(request, std::move(transfer)));
   }
-  co_await context_.session.cache.finish_extension(request, request.node, generation, end);
-  request.node->size.record_locked_size(generation, end);
   if (committed->corrected_position && !committed->has_further_requests) {
     co_await positions_.correct_position(request, {.file_number = input.fh,
                                                    .descriptor = committed->call->position_descriptor.value(),
                                                    .kernel_position = end,
                                                    .position = *committed->corrected_position});
   }
+  co_await context_.session.cache.finish_extension(request, request.node, generation, end);
+  request.node->size.record_locked_size(generation, end);
   co_return Status();
 }
 

@@ -136,7 +136,7 @@ void KernelCache::start_size_correction(NodeReference node) {
 }
 
 void KernelCache::remove_size_marker(NodeReference node) {
-  node->size.record_extension(node->size.get_generation(), kSizeMarker);
+  node->size.record_excessive_size(kSizeMarker);
   tasks_.spawn(synchronize_size(std::move(node)));
 }
 
@@ -236,9 +236,20 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
   const bool has_remote_growth = node->size.get_size() > end;
   co_await synchronize_readers(node->attributes.inode, has_remote_growth ? 0 : node->id);
   node->size.record_extension(generation, end);
+  if (end > node->size.get_size()) co_await invalidate_short_pages(node, end);
   threads_.get_state(request).add_unapplied_reply(request, *node, false);
   // The change may precede a truncation that has overtaken its reply.
   start_size_correction(node);
+}
+
+// The kernel is about to raise its size to `end`, beyond the end of the file, and would then take the zeros
+// of short READs for data. The lock keeps the upper bound at `end`, which delays further short READs.
+Task<> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
+  const Mutex::Permit lock = co_await node->update_mutex.acquire();
+  node->size.record_excessive_size(end);
+  if (end <= node->size.get_size()) co_return;
+  co_await pages_.invalidate_pages(node->attributes.inode, {node->size.get_size(), end});
+  co_await wait_for_unapplied_replies(*node, false);
 }
 
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {

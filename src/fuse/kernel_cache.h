@@ -36,7 +36,8 @@ class KernelCache : public fs::KernelCacheListener {
   // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`.
   Task<> synchronize_readers(InodeId inode, NodeId excluded_id = 0);
   // Precedes the reply to a successful `request` after which the kernel raises its size of request.node to
-  // `end`: a WRITE, FALLOCATE or COPY_FILE_RANGE. The change began in `generation`.
+  // `end`: a WRITE, FALLOCATE or COPY_FILE_RANGE. The change began in `generation`. The caller replies
+  // without a suspension.
   Task<> finish_extension(const Request& request, NodeReference node, uint64_t generation, uint64_t end);
   // Returns the attributes for a reply that the kernel applies unconditionally: that to SETATTR, or to a
   // request that adds an entry. The caller replies without a suspension.
@@ -59,6 +60,7 @@ class KernelCache : public fs::KernelCacheListener {
   Task<> raise_size(NodeReference node);
   Task<> repeat_correction(NodeReference node, uint64_t generation, uint64_t size,
                            std::shared_ptr<Event> raised);
+  Task<> invalidate_short_pages(NodeReference node, uint64_t end);
   Task<> refresh_attributes(NodeReference node);
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);

@@ -1,0 +1,49 @@
+"""Page-cache reads that overlap an append whose offset is the supervisor's size marker."""
+
+import mmap
+import os
+import threading
+
+from harness import open_descriptor, run_concurrently, wait_until
+from page_readers import PageReader
+from process_control import get_system_call
+
+READER_COUNT = 4
+
+
+def read_with_sendfile(descriptor):
+    with open(os.memfd_create("output"), "rb", buffering=0) as output:
+        return os.pread(output.fileno(), os.sendfile(output.fileno(), descriptor, 0, 16), 0)
+
+
+def test_append_at_the_size_marker_exposes_no_zeros(make_cluster):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration="3s")
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"a")
+    (cluster.mounts[1] / "source").write_bytes(b"b")
+    with (open_descriptor(path, os.O_WRONLY | os.O_APPEND) as target,
+          open_descriptor(path, os.O_RDONLY) as descriptor,
+          open_descriptor(cluster.mounts[1] / "source", os.O_RDONLY) as source,
+          mmap.mmap(source, 1, mmap.MAP_PRIVATE) as source_mapping,
+          PageReader(path) as reader):
+        cluster.pause(*cluster.pids)
+        # This call sends a request, and blocks, once the cached size is the marker.
+        wait_until(lambda: reader.start("sendfile", mmap.PAGESIZE) or not reader.has_result()
+                   or reader.get_result() != "EOF")
+        # The append takes its offset, and then blocks in a page fault on node-1 before it sends its WRITE.
+        appender = threading.Thread(target=os.write, args=(target, source_mapping))
+        appender.start()
+        wait_until(lambda: get_system_call(appender.native_id)[1:2] == [hex(target)])
+        cluster.resume(*(name for name in reversed(cluster.pids) if name != "node-1"))
+        assert reader.get_result() == "EOF"
+        results = set()
+
+        def finish_append():
+            wait_until(lambda: results)
+            cluster.resume("node-1")
+            appender.join()
+            assert read_with_sendfile(descriptor) == b"ab"
+
+        run_concurrently([finish_append],
+                         background=[lambda: results.add(read_with_sendfile(descriptor))] * READER_COUNT)
+        assert results <= {b"a", b"ab"}
