@@ -39,6 +39,17 @@ These were rejected by reading the source.
 
 The marker is set only on node ids that are open for reading. An append can take its offset from it, which the correction of the file position repairs.
 
+That append also puts the marker back, because the kernel raises its size to the append's end after the reply. On a loaded machine, `sendfile` beyond the end
+once returned three zeros. The first guess was a READ answered short under the marker. In fact it can be answered correctly, between the correction and the append's
+reply, and its zeros become data afterwards. The append now records the raised size, drops the pages beyond the end and waits for their readers before it replies.
+The correction of the file position now precedes that, because it suspended the reply while the size correction ran; no test showed that second race.
+
+| Experiment | Failures before | After |
+|---|---|---|
+| `test_size_is_exact_after_a_late_renewal` on two cores with three busy loops | 0 of 18 | 0 of 30 |
+| The same, with the reader in `SCHED_IDLE` | 2 of 12 | 0 of 30 |
+| `test_size_marker.py`, which holds the append in a page fault until the size is corrected | 9 of 9 | 0 of 24 |
+
 A first version armed the timer once with a lease that had not begun. The supervisor sometimes woke for it, and the daemon then took every size for marked: a program
 that was started right after the mount died on its last page in 2 of 300 mounts, and in 0 of 300 after the fix.
 
