@@ -8,15 +8,17 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, Call, Fault
+from audit_history import CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, SHORT_COUNT, Call, Fault
 
 STALL_LIMIT = 60
+# A call fails with EIO after 55 s, less a margin.
+MINIMUM_TIMEOUT = 50
 # A node may learn of its expulsion, and rejoin, this long after its fault has ended.
 REJOIN_TIME = 30
 # A node that has rejoined needs this long to correct the kernel's directory entries.
 PATH_UPDATE_TIME = 1
 # The errors of a node that is dead, is unmounting or has been expelled.
-FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
+FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED", SHORT_COUNT}
 # By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
 EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
@@ -264,8 +266,7 @@ def check_permissions(file: str, calls: list[Call], faults: list[Fault]) -> Iter
     for probe in select_acknowledged(calls, "probe"):
         latest_end = latest_ends[probe.value].get_before(probe.end)
         # A descriptor that predates an expulsion learns of no new owner, so it can fail with EPERM for EIO.
-        if probe.method == "fchmod" and not probe.value and any(
-                probe.node in fault.nodes and fault.start < probe.end for fault in faults):
+        if probe.method == "fchmod" and not probe.value and list_node_faults(probe, faults):
             continue
         if latest_end < replacements.get_before(probe.start) or (probe.value and latest_end == -math.inf):
             yield f"B6 {file}: no current permission explains {probe}"
@@ -301,11 +302,18 @@ def explains_page_error(change: Call, read: Call) -> bool:
             and (change.method == "ftruncate" or (read.method == "mapping" and change.first <= read.first)))
 
 
-def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bool) -> Iterator[str]:
-    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT")}
+def must_survive_expulsion(call: Call, faults: list[Fault]) -> bool:
+    """A read on a read-only descriptor may fail only by a timeout, or because its daemon has stopped."""
+    return (call.is_read_only and call.kind in ("get", "tail", "stat") and call.method != "copy_file_range"
+            and call.end - call.start < MINIMUM_TIMEOUT
+            and not any(fault.description.split()[0] in ("kill", "terminate", "misconfigure")
+                        for fault in list_node_faults(call, faults)))
+
+
+def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable[str]) -> Iterator[str]:
+    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT"),
+                       *((kind, "ENOSPC") for kind in enospc_kinds)}
     changes = select_calls(calls, "set")
-    if allows_enospc:
-        expected_errors |= {("write", "ENOSPC"), ("prepare", "ENOSPC")}
     for call in calls:
         has_error = call.error is not None and (call.kind, call.error) not in expected_errors
         error = "EIO" if (call.method, call.error) in EQUIVALENTS_OF_EIO else call.error
@@ -321,13 +329,15 @@ def check_availability(calls: list[Call], faults: list[Fault], allows_enospc: bo
             yield f"A6 {call} failed on a node without a fault"
         elif has_error and error not in FAULT_ERRORS and call.kind != "attach":
             yield f"P5 {call} failed with an error that is a wrong answer"
+        elif has_error and must_survive_expulsion(call, faults):
+            yield f"C1 {call} failed although its daemon has kept running"
     last_change = max((call.start for call in select_calls(calls, "write", "append", "set")), default=0)
     final_nodes = {call.node for call in select_calls(calls, "final_pass") if call.start > last_change}
     for node in sorted({call.node for call in calls} - final_nodes):
         yield f"P1 {node} could not read all files after the last change"
 
 
-def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = False) -> list[str]:
+def check_history(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable[str] = ()) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
     for call in backdate_unleased_paths(calls, faults):
@@ -338,4 +348,4 @@ def check_history(calls: list[Call], faults: list[Fault], allows_enospc: bool = 
         violations += check_log(file, file_calls) if file.startswith("log") else []
         violations += [*check_state_file(file, file_calls), *check_times(file, file_calls),
                        *check_permissions(file, file_calls, faults)]
-    return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, allows_enospc)]
+    return [*violations, *check_removed_directories(calls), *check_availability(calls, faults, enospc_kinds)]

@@ -52,7 +52,8 @@ def list_files() -> list[str]:
 
 class Client:
     def __init__(self, index: int, node: str, directory: Path, output_directory: Path, schedule: Schedule):
-        self._record = Recorder(output_directory / f"{index}.calls", node).record_call
+        self._recorder = Recorder(output_directory / f"{index}.calls", node)
+        self._record = self._recorder.record_call
         self._directory = directory
         self._schedule = schedule
         self._random = random.Random(f"{schedule.seed} {index}")
@@ -218,6 +219,23 @@ class Client:
                     os.close(self._open_path(f"entries/{name}", os.O_CREAT | os.O_EXCL))
                 self._created_entries.append(name)
 
+    def fill_metadata(self) -> None:
+        """Adds extended attributes until the metadata area is full, and removes their file later."""
+        directory, path = self._open_file("."), f"temporary/attributes-{self._node_index}"
+        with self._open_temporarily(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+            try:
+                with self._record("setxattr", path):
+                    os.setxattr(descriptor, f"user.{self._create_id()}",
+                                self._random.randbytes(draw_size(self._random, 60_000)))
+                return
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+        time.sleep(self._random.uniform(0, 4))
+        if self._random.random() < 0.3:
+            with self._record("unlink", path):
+                os.unlink(path, dir_fd=directory)
+
     def increment_counter(self) -> None:
         descriptor = self._open_file("counter")
         with self._record("lock", "counter"):
@@ -254,6 +272,9 @@ class Client:
 
         with self._open_temporarily(path, CREATION_FLAGS) as descriptor:
             offsets = [0, *itertools.accumulate(map(len, pieces))]
+            if self._random.random() < 0.5:
+                with self._record("prepare", file, method="fallocate"):
+                    os.posix_fallocate(descriptor, 0, self._random.randint(1, 2 * offsets[-1]))
             for piece, offset in zip([pieces[0][::-1], *pieces[1:], pieces[1]], offsets):
                 write_piece(piece, offset)
             with self._record("truncate", path):
@@ -359,8 +380,9 @@ class Client:
             with self._record("attach", "."):
                 self._descriptors["."] = os.open(self._directory, os.O_DIRECTORY)
         if file not in self._descriptors:
+            mode = os.O_RDONLY if self._recorder.is_read_only and file != self._copy_file else os.O_RDWR
             with self._record("open", file):
-                self._descriptors[file] = self._open_path(file, os.O_RDWR | flags)
+                self._descriptors[file] = self._open_path(file, mode | flags)
         return self._descriptors[file]
 
     def _open_path(self, path: str, flags: int) -> int:

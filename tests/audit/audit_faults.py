@@ -11,8 +11,9 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from audit_disk_changes import DiskChanger
 from audit_history import Fault
-from audit_system import harness
+from audit_system import faulty_disk, harness
 
 FAULT_TOLERANCE = 2
 SECTOR_SIZE = 4096
@@ -21,6 +22,14 @@ DURATIONS = [0.1, 1, 4, 9, 11, 14, 25]
 PROCESS_FAULTS = ["kill", "pause", "terminate"]
 NETWORK_FAULTS = ["isolate", "partition"]
 DISK_FAULTS = ["wipe", "roll_back", "corrupt"]
+# These need a FUSE file over the disk, which cannot be wiped or exchanged.
+DEVICE_FAULTS = ["unreadable_sectors", "read_errors", "disk_latency"]
+BLOCK_SERVER_FAULTS = [*DISK_FAULTS, *DEVICE_FAULTS, "crash_loop"]
+# Healthy, slow, hung, and without any completion.
+DISK_LATENCIES_MS = [200, 1500, 12_000, 3_600_000]
+# The superblocks and the anchors precede it.
+FIRST_LOG_SECTOR = 4
+CRASH_INTERVAL = 2
 REPAIR_TIMEOUT = 120
 COMMAND_TIMEOUT = 20
 REFUSAL_TIMEOUT = 60
@@ -38,6 +47,8 @@ MIXES = {
     "outages": (["block-server"], ["kill_role"]),
     "rotation": (["block-server"], ["slow", "slow", "wipe", "wipe", "kill", "kill_leader", "scrub"]),
     "all": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS]),
+    "devices": (ROLES, [*DEVICE_FAULTS, "disk_latency", "crash_loop", "kill", "pause"]),
+    "disk-changes": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS, "crash_loop", "kill_leader"]),
 }
 
 
@@ -55,16 +66,43 @@ class FaultInjector:
         self._faulty_names: set[str] = set()
         self._paused_supervisors: list[int] = []
         # These disks count as failed for the whole run, or in the mix "rotation" until their repair ends.
-        self._damaged_names = self._draw_damaged_names() if "wipe" in self._kinds else []
+        self._damaged_names = self._draw_damaged_names() if {"wipe", "crash_loop"} & {*self._kinds} else []
+        self._crashing_names: list[str] = []
+        self._device_faults: dict[str, Any] = {}
+        self._disk_descriptors: dict[str, int] = {}
+        self._disk_changer = (DiskChanger(cluster, self._random, self.faults) if mix == "disk-changes"
+                              else None)
+
+    @contextlib.contextmanager
+    def attach_devices(self) -> Iterator[None]:
+        """Encloses all rounds. Unreadable sectors stay so until they are written, or until its end."""
+        with contextlib.ExitStack() as stack:
+            if self._disk_changer:
+                stack.callback(self._disk_changer.stop_command)
+            if "disk_latency" in self._kinds:
+                program = faulty_disk.compile_faulty_disk(self._cluster.directory)
+                for name in self._damaged_names:
+                    disk = stack.enter_context(self._cluster.get_disk_path(name).open("rb"))
+                    self._disk_descriptors[name] = disk.fileno()
+                    self._device_faults[name] = stack.enter_context(
+                        faulty_disk.attach_faulty_disk(self._cluster, name, program))
+            yield
 
     def run_round(self, deadline: float) -> None:
         def wait(duration: float) -> None:
-            time.sleep(max(0, min(duration * self._time_scale, deadline - time.monotonic())))
+            end_time = min(time.monotonic() + duration * self._time_scale, deadline)
+            while self._crashing_names and time.monotonic() + CRASH_INTERVAL < end_time:
+                time.sleep(CRASH_INTERVAL)
+                for name in self._crashing_names:
+                    self._cluster.restart(name)
+            time.sleep(max(0, end_time - time.monotonic()))
 
         wait(self._random.uniform(1, 6))
+        if self._disk_changer:
+            self._disk_changer.advance_change(self._damaged_names)
         for _ in range(self._random.choice([1, 1, 2, 3])):
             kind = self._random.choice(self._kinds)
-            names = self._list_candidates("block-server" if kind in DISK_FAULTS else
+            names = self._list_candidates("block-server" if kind in BLOCK_SERVER_FAULTS else
                                           self._random.choice(self._roles))
             if names:
                 inject: Callable[[str], None] = getattr(self, f"_inject_{kind}")
@@ -101,12 +139,17 @@ class FaultInjector:
                 yield f"B10 status reports {size} lost bytes after a leader change, and {lost_size} before"
 
     def restart_all_processes(self) -> None:
+        if self._disk_changer:
+            self._disk_changer.finish_change()
         self._add_fault("kill", list(self._cluster.pids))
         self._cluster.kill_all()
         self.end_faults()
 
     def end_faults(self) -> None:
         self._cluster.heal()
+        self._crashing_names.clear()
+        for device_faults in self._device_faults.values():
+            device_faults.latency_ms = device_faults.fails_all_reads = 0
         while self._paused_supervisors:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self._paused_supervisors.pop(), signal.SIGCONT)
@@ -221,6 +264,32 @@ class FaultInjector:
             time.sleep(0.2)
             self._cluster.resume(name)
             time.sleep(0.05)
+
+    def _inject_crash_loop(self, name: str) -> None:
+        self._add_fault("crash_loop", [name])
+        self._cluster.restart(name)
+        self._crashing_names.append(name)
+
+    def _inject_disk_latency(self, name: str) -> None:
+        latency_ms = self._random.choice(DISK_LATENCIES_MS)
+        self._add_fault(f"disk_latency {latency_ms} ms", [name])
+        self._device_faults[name].latency_ms = latency_ms
+
+    def _inject_read_errors(self, name: str) -> None:
+        self._add_fault("read_errors", [name])
+        self._device_faults[name].fails_all_reads = 1
+
+    def _inject_unreadable_sectors(self, name: str) -> None:
+        """Selects sectors that have been written: half in the metadata area, and half anywhere."""
+        self._add_fault("unreadable_sectors", [name])
+        descriptor, generator = self._disk_descriptors[name], random.Random(self._random.random())
+        sector_count = os.fstat(descriptor).st_size // SECTOR_SIZE
+        sectors = []
+        for end in (sector_count // 8, sector_count):
+            written_sectors = [sector for sector in generator.sample(range(FIRST_LOG_SECTOR, end), 1000)
+                               if any(os.pread(descriptor, 64, sector * SECTOR_SIZE))]
+            sectors += written_sectors[:faulty_disk.MAX_UNREADABLE_SECTOR_COUNT // 2]
+        self._device_faults[name].set_unreadable_sectors(sectors)
 
     def _inject_terminate(self, name: str) -> None:
         self._add_fault("terminate", [name])

@@ -16,6 +16,12 @@ INITIAL_VALUE = 0
 CORRUPT_VALUE = -1
 # The method of a record that spans system calls which have their own records.
 SEVERAL_CALLS = "several"
+# The error of a split write that returned a short count. Such a write must have taken effect as a whole.
+SHORT_COUNT = "short count"
+
+
+class ShortCountError(OSError):
+    pass
 
 
 @dataclass
@@ -44,13 +50,15 @@ class Call:
     mtime: int | None = None
     # The file position after an append.
     position: int | None = None
+    # Whether the client opens its files with O_RDONLY.
+    is_read_only: bool = False
 
     def __repr__(self) -> str:
         return f"Call({', '.join(f'{name}={value}' for name, value in vars(self).items() if value)})"
 
     @property
     def is_acknowledged(self) -> bool:
-        return self.error is None and self.end < math.inf
+        return self.error in (None, SHORT_COUNT) and self.end < math.inf
 
 
 @dataclass
@@ -69,13 +77,17 @@ class Recorder:
     def __init__(self, path: Path, node: str) -> None:
         self._output = path.open("a", buffering=1)
         self._node = node
+        self.is_read_only = False
 
     @contextmanager
     def record_call(self, kind: str, file: str, **fields: Any) -> Iterator[Call]:
-        call = Call(self._node, kind, file, time.monotonic(), **fields)
+        call = Call(self._node, kind, file, time.monotonic(), is_read_only=self.is_read_only, **fields)
         print(json.dumps(vars(call)), file=self._output)
         try:
             yield call
+        except ShortCountError:
+            call.error = SHORT_COUNT
+            raise
         except OSError as error:
             call.error = errno.errorcode.get(error.errno or 0, f"errno {error.errno}")
             raise

@@ -104,6 +104,14 @@ class KernelClient(Client):
     def observe_idle_file(self) -> None:
         self._observe_resized_file("idle", OBSERVATION_TIME)
 
+    def observe_read_only(self) -> None:
+        """Its descriptors outlive the expulsions of their node."""
+        self._recorder.is_read_only = True
+        if self._random.random() < 0.7:
+            self._observe_resized_file(self._random.choice(["busy", "idle"]), OBSERVATION_TIME)
+        else:
+            self.follow_idle_log()
+
     def append_slowly(self) -> None:
         time.sleep(self._random.uniform(0, 3))
         self._append_to_log("log-idle", draw_size(self._random, 10_000))

@@ -14,8 +14,8 @@ class Scenario:
     node_count: int = 4
     disk_size: str = "256MiB"
     settings: dict[str, int | str] = field(default_factory=dict)
-    # Whether the workloads may need more than the capacity, so that a write may fail with ENOSPC.
-    allows_enospc: bool = False
+    # The kinds of calls that may fail with ENOSPC, because the workloads exceed a capacity.
+    enospc_kinds: tuple[str, ...] = ()
 
 
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
@@ -44,7 +44,12 @@ SCENARIOS = {
                          settings={"lease_duration": "3s", "operation_timeout": "12s"}),
     "long-lived": Scenario(LONG_LIVED_DATA_WORKLOADS, disk_size="384MiB", settings=SMALL_DATA_CACHE),
     "full": Scenario(LONG_LIVED_DATA_WORKLOADS, disk_size="88MiB", settings=SMALL_DATA_CACHE,
-                     allows_enospc=True),
+                     enospc_kinds=("write", "prepare")),
+    "metadata-full": Scenario([Client.fill_metadata, Client.overwrite_segments, Client.append_record,
+                               Client.truncate_file, Client.change_entries], disk_size="64MiB",
+                              enospc_kinds=("setxattr", "open", "create", "write", "append")),
+    "read-only": Scenario([KernelClient.resize_file, KernelClient.append_slowly,
+                           *[KernelClient.observe_read_only] * 4]),
     "relays": Scenario([Client.append_record] * 2, node_count=7,
                        settings={"append_relay_threshold": 1, "append_group_size": 3}),
     "hot-reads": Scenario([Client.read_hot_segments] * 2, node_count=6,

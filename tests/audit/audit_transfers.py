@@ -8,6 +8,7 @@ import mmap
 import os
 from collections.abc import Callable
 
+from audit_history import ShortCountError
 from audit_system import system_calls
 
 PIPE_SIZE = 64 << 10
@@ -26,9 +27,10 @@ def get_count(result: int) -> int:
 
 
 def check_count(count: int, data: bytes) -> None:
-    """The kernel hides the error of a split write's later request. The audit treats the call as failed."""
+    """The kernel hides the error of a split write's later request. No other count may be short."""
+    assert count == len(data) or count >= MINIMUM_REQUEST_SIZE, f"wrote {count} of {len(data)} bytes"
     if count != len(data):
-        raise OSError(errno.EIO, f"wrote {count} of {len(data)} bytes")
+        raise ShortCountError()
 
 
 def read_directly(read: Callable[[int, int, int], bytes], descriptor: int, length: int, offset: int) -> bytes:

@@ -83,6 +83,27 @@ def check_fsck(cluster: Any) -> Iterator[str]:
         yield f"A7 fsck failed: {result.stdout}{result.stderr}"
 
 
+def check_repair(cluster: Any, injector: FaultInjector, contents: bytes) -> Iterator[str]:
+    """The file "lost" has `contents`, and has lost rows."""
+    cluster.fsck()
+    result = subprocess.run(cluster.make_administration_command("fsck", "--repair"), capture_output=True,
+                            text=True)
+    if result.returncode != 0 or "/lost: lost bytes" not in result.stdout:
+        yield f"C7 fsck --repair exited with {result.returncode}: {result.stdout}{result.stderr}"
+    yield from check_fsck(cluster)
+    injector.end_faults()
+    try:
+        if (cluster.mounts[1] / "lost").read_bytes() != contents:
+            yield "C7 the file with lost rows has wrong contents after the repair"
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+    (cluster.mounts[0] / "lost").write_bytes(contents)
+    if (cluster.mounts[1] / "lost").read_bytes() != contents:
+        yield "C7 the file with lost rows has wrong contents after it was written again"
+    injector.wait_for_repair()
+
+
 @contextlib.contextmanager
 def collect_counters(cluster: Any, output_path: Path) -> Iterator[None]:
     with subprocess.Popen(cluster.make_switch_command(sys.executable, audit_counters.__file__,
@@ -93,14 +114,13 @@ def collect_counters(cluster: Any, output_path: Path) -> Iterator[None]:
             process.kill()
 
 
-def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
+def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Namespace) -> list[str]:
     """Returns the violations that the history does not show."""
     workloads = SCENARIOS[arguments.scenario].workloads
     directory = cluster.mounts[0] / "audit"
     schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts))
     KernelClient(0, "node-0", directory, arguments.output_directory, schedule).create_files()
     schedule.start = time.monotonic()
-    injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
     try:
         clients = start_clients(cluster, arguments.output_directory, schedule, 0,
                                 [partial(KernelClient.run_workload, workload=workload)
@@ -126,9 +146,11 @@ def record_history(cluster: Any, arguments: argparse.Namespace) -> list[str]:
     violations += [*check_capacity(cluster.mounts[0]), *check_fsck(cluster)]
     if arguments.lose_data:
         injector.end_faults()
-        (cluster.mounts[0] / "lost").write_bytes(os.urandom(LOST_FILE_SIZE))
+        contents = os.urandom(LOST_FILE_SIZE)
+        (cluster.mounts[0] / "lost").write_bytes(contents)
         cluster.terminate("node-0")
         violations += injector.check_loss_report()
+        violations += check_repair(cluster, injector, contents)
     return violations
 
 
@@ -139,9 +161,11 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
     try:
         cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
                    metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
-        with collect_counters(cluster, arguments.output_directory / "counters.json"):
-            violations = record_history(cluster, arguments)
-    except (AssertionError, OSError, RuntimeError):
+        injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
+        with (collect_counters(cluster, arguments.output_directory / "counters.json"),
+              injector.attach_devices()):
+            violations = record_history(cluster, injector, arguments)
+    except (AssertionError, OSError, RuntimeError, subprocess.CalledProcessError):
         violations = [f"A8 the run did not finish: {traceback.format_exc()}"]
     finally:
         cluster.down()
@@ -177,7 +201,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="multiplies the duration of the faults and of the intervals between them")
     parser.add_argument("--scenario", choices=SCENARIOS, default="default")
     parser.add_argument("--lose-data", action="store_true",
-                        help="finally exceed the fault tolerance, and check the report of the loss")
+                        help="finally exceed the fault tolerance, and check the loss report and its repair")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
     return parser.parse_args()
 
@@ -186,7 +210,7 @@ def main() -> int:
     arguments = parse_arguments()
     violations = [] if arguments.check_only else run_cluster(arguments)
     calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
-    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].allows_enospc)
+    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].enospc_kinds)
     (arguments.output_directory / "violations.txt").write_text("".join(f"{text}\n" for text in violations))
     print_summary(calls, faults)
     for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):

@@ -51,6 +51,26 @@ class NamespaceCluster(Cluster):
         run_gyrefs("format", self.config_path)
         self._start_processes(names)
 
+    def prepare_added_block_server(self):
+        """Creates its namespace, entry and formatted disk, which is like the first. Returns its name."""
+        name, host = f"block-server-{len(self._namespaces)}", f"192.168.213.{len(self._namespaces)}"
+        self.addresses[name] = host
+        self._connect_namespaces([name])
+        entry = self._format_block_server_entry(name, self.load_config()["block_server"][0]["disk_size"])
+        self.config_path.write_text(f"{self.config_path.read_text()}\n{entry}\nadded = true")
+        subprocess.run(self.make_administration_command("format", name), check=True, capture_output=True)
+        return name
+
+    def delete_removed_block_server(self, name):
+        """Waits for its exit after `gyrefs disk remove`, deletes its disk, and updates the configuration."""
+        self._reap_process(name)
+        self.get_disk_path(name).unlink()
+        server = next(server for server in self.load_config()["block_server"] if server["name"] == name)
+        entry, text = self._format_block_server_entry(name, server["disk_size"]), self.config_path.read_text()
+        self.config_path.write_text(text.replace(f"\n{entry}\nadded = true", "") if "added" in server
+                                    else text.replace(entry, f"{entry}\nremoved = true"))
+        del self.addresses[name]
+
     def get_names(self, role):
         return [name for name in self.addresses if name.startswith(role)]
 
@@ -90,7 +110,7 @@ class NamespaceCluster(Cluster):
         return self._make_namespace_command(SWITCH, *command)
 
     def make_administration_command(self, subcommand, *options):
-        return self.make_switch_command(*make_command(subcommand, self.config_path, *options))
+        return self.make_switch_command(*make_command(*subcommand.split(), self.config_path, *options))
 
     def make_daemon_command(self, name, config_path):
         role, index = name.rsplit("-", 1)
@@ -106,14 +126,21 @@ class NamespaceCluster(Cluster):
 
     def _create_network(self):
         self._add_namespace(SWITCH)
-        commands = ["link add bridge0 up type bridge", "address add 192.168.213.254/24 dev bridge0"]
-        for name in self.addresses:
+        commands = ["link add bridge0 up type bridge", "address add 192.168.213.254/24 dev bridge0",
+                    "link set lo up"]
+        self._run_in_namespace(SWITCH, "ip", "-batch", "-", input="\n".join(commands))
+        self._connect_namespaces(self.addresses)
+
+    def _connect_namespaces(self, names):
+        commands = []
+        for name in names:
             self._add_namespace(name)
             commands.append(f"link add {name} up master bridge0 type veth "
                             f"peer name eth0 netns {self._prefix}-{name}")
-        self._run_in_namespace(SWITCH, "ip", "-batch", "-", input="\n".join([*commands, "link set lo up"]))
-        for name, address in self.addresses.items():
-            commands = [f"address add {address}/24 dev eth0", "link set eth0 up", "link set lo up"]
+        self._run_in_namespace(SWITCH, "ip", "-batch", "-", input="\n".join(commands))
+        for name in names:
+            commands = [f"address add {self.addresses[name]}/24 dev eth0", "link set eth0 up",
+                        "link set lo up"]
             self._run_in_namespace(name, "ip", "-batch", "-", input="\n".join(commands))
             self._run_in_namespace(name, "nft", "-f", "-", input=FIREWALL)
 
@@ -134,9 +161,12 @@ class NamespaceCluster(Cluster):
         for name in self.get_names("manager"):
             lines += ["[[manager]]", f'name = "{name}"', f'address = "{self.addresses[name]}:{PORT}"']
         for name, size in zip(self.get_names("block-server"), disk_sizes, strict=True):
-            lines += ["[[block_server]]", f'name = "{name}"', f'address = "{self.addresses[name]}:{PORT}"',
-                      f'disk = "{self.get_disk_path(name)}"', f'disk_size = "{size}"']
+            lines.append(self._format_block_server_entry(name, size))
         self.config_path.write_text("\n".join(lines))
+
+    def _format_block_server_entry(self, name, size):
+        return (f'[[block_server]]\nname = "{name}"\naddress = "{self.addresses[name]}:{PORT}"\n'
+                f'disk = "{self.get_disk_path(name)}"\ndisk_size = "{size}"')
 
     def _start_processes(self, names):
         """Returns when the nodes among `names` are mounted."""

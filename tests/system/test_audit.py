@@ -12,9 +12,9 @@ sys.path.append(str(AUDIT_DIRECTORY))
 
 from audit_checker import check_history  # noqa: E402
 from audit_content import decode_archive, decode_log, decode_record, make_archive, make_record  # noqa: E402
-from audit_history import CORRUPT_VALUE, Call, Fault  # noqa: E402
+from audit_history import CORRUPT_VALUE, SHORT_COUNT, Call, Fault  # noqa: E402
 
-FAULTS = [Fault("kill b", 20, 25, ["b"])]
+FAULTS = [Fault("kill b", 20, 25, ["b"]), Fault("pause b", 60, 65, ["b"], is_pause=True)]
 VALID_HISTORY = {
     "first_write": Call("a", "write", "small", 1, 4, value=1, values=[1, 1], size=20),
     "second_write": Call("b", "write", "small", 2, 4, value=2, values=[2, 2], size=20),
@@ -68,6 +68,8 @@ VALID_HISTORY = {
     "granted_probe": Call("b", "probe", "mode", 3, 4, value=True),
     "denial": Call("a", "permit", "mode", 5, 6),
     "denied_probe": Call("b", "probe", "mode", 7, 8),
+    "read_during_expulsion": Call("b", "get", "resized", 60, 66, "EIO", method="pread"),
+    "read_only_read": Call("b", "get", "resized", 20, 21, "EIO", method="pread", is_read_only=True),
     "final_pass_a": Call("a", "final_pass", "", 100, 100),
     "final_pass_b": Call("b", "final_pass", "", 100, 100),
 }
@@ -135,6 +137,9 @@ def test_checker_accepts_valid_history():
     ("granted_probe", {"value": False}, "B6"),
     ("granted_probe", {"value": False, "method": "fchmod"}, "B6"),
     ("second_append", {"position": 20}, "B7"),
+    ("failed_append", {"error": SHORT_COUNT}, "P1/P2"),
+    ("third_write", {"error": SHORT_COUNT}, "A6"),
+    ("read_during_expulsion", {"is_read_only": True}, "C1"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):
     history = copy.deepcopy(VALID_HISTORY)
