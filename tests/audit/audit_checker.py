@@ -18,7 +18,7 @@ REJOIN_TIME = 30
 # A node that has rejoined needs this long to correct the kernel's directory entries.
 PATH_UPDATE_TIME = 1
 # The errors of a node that is dead, is unmounting or has been expelled.
-FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED", SHORT_COUNT}
+FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 # By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
 EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
@@ -296,18 +296,27 @@ def backdate_unleased_paths(calls: list[Call], faults: list[Fault]) -> list[Call
     return [backdate_call(call) if call.method == "getcwd" else call for call in calls]
 
 
-def explains_page_error(change: Call, read: Call) -> bool:
-    """A page may be gone during a truncation, or not exist yet during an extension, as on a local disk."""
-    return (change.file == read.file and change.start < read.end and read.start < change.end
-            and (change.method == "ftruncate" or (read.method == "mapping" and change.first <= read.first)))
+def allows_page_error(read: Call, changes: list[Call]) -> bool:
+    """As on a local disk, a mapped page may be gone during a truncation, or absent during an extension.
+
+    Another read may fail only if the file is truncated and written again meanwhile.
+    """
+    changes = [change for change in changes
+               if change.file == read.file and change.start < read.end and read.start < change.end]
+    if read.method == "mapping":
+        return any(change.method == "ftruncate" or change.first <= read.first for change in changes)
+    return {"ftruncate", "pwrite"} <= {change.method for change in changes}
+
+
+def has_node_fault(call: Call, faults: list[Fault], *kinds: str) -> bool:
+    return any(fault.description.split()[0] in kinds for fault in list_node_faults(call, faults))
 
 
 def must_survive_expulsion(call: Call, faults: list[Fault]) -> bool:
     """A read on a read-only descriptor may fail only by a timeout, or because its daemon has stopped."""
     return (call.is_read_only and call.kind in ("get", "tail", "stat") and call.method != "copy_file_range"
             and call.end - call.start < MINIMUM_TIMEOUT
-            and not any(fault.description.split()[0] in ("kill", "terminate", "misconfigure")
-                        for fault in list_node_faults(call, faults)))
+            and not has_node_fault(call, faults, "kill", "misconfigure", "terminate"))
 
 
 def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable[str]) -> Iterator[str]:
@@ -318,7 +327,9 @@ def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Ite
         has_error = call.error is not None and (call.kind, call.error) not in expected_errors
         error = "EIO" if (call.method, call.error) in EQUIVALENTS_OF_EIO else call.error
         if error == "EIO" and call.method in PAGE_CACHE_METHODS:
-            has_error = not any(explains_page_error(change, call) for change in changes)
+            has_error = not allows_page_error(call, changes)
+        if error == SHORT_COUNT:
+            has_error = not has_node_fault(call, faults, "kill", "misconfigure")
         if call.end - call.start > STALL_LIMIT and call.method != SEVERAL_CALLS:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)

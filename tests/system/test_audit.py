@@ -118,6 +118,7 @@ def test_checker_accepts_valid_history():
     ("mapping", {"value": 99}, "P3"),
     ("racing_copy", {"value": CORRUPT_VALUE}, "P3"),
     ("racing_page_fault", {"start": 9, "end": 10}, "A6"),
+    ("racing_page_fault", {"error": "EIO", "method": "splice"}, "A6"),
     ("early_page_fault", {"first": 4096}, "A6"),
     ("racing_copy", {"value": 1}, "B1"),
     ("mapping", {"value": 2}, "B1"),
