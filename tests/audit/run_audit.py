@@ -83,8 +83,13 @@ def check_fsck(cluster: Any) -> Iterator[str]:
         yield f"A7 fsck failed: {result.stdout}{result.stderr}"
 
 
-def check_repair(cluster: Any, injector: FaultInjector, contents: bytes) -> Iterator[str]:
-    """The file "lost" has `contents`, and has lost rows."""
+def check_data_loss(cluster: Any, injector: FaultInjector) -> Iterator[str]:
+    """Damages a file beyond the fault tolerance, and repairs the file system."""
+    injector.end_faults()
+    contents = os.urandom(LOST_FILE_SIZE)
+    (cluster.mounts[0] / "lost").write_bytes(contents)
+    cluster.terminate("node-0")
+    yield from injector.check_loss_report()
     cluster.fsck()
     result = subprocess.run(cluster.make_administration_command("fsck", "--repair"), capture_output=True,
                             text=True)
@@ -144,13 +149,6 @@ def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Na
     if used_size > LEAK_LIMIT:
         violations.append(f"A7 {used_size} bytes are in use after the removal of all files")
     violations += [*check_capacity(cluster.mounts[0]), *check_fsck(cluster)]
-    if arguments.lose_data:
-        injector.end_faults()
-        contents = os.urandom(LOST_FILE_SIZE)
-        (cluster.mounts[0] / "lost").write_bytes(contents)
-        cluster.terminate("node-0")
-        violations += injector.check_loss_report()
-        violations += check_repair(cluster, injector, contents)
     return violations
 
 
@@ -158,6 +156,7 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
     arguments.output_directory.mkdir(parents=True)
     cluster = namespace_cluster.NamespaceCluster(arguments.output_directory / "cluster")
     scenario = SCENARIOS[arguments.scenario]
+    violations = []
     try:
         cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
                    metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
@@ -165,8 +164,10 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
         with (collect_counters(cluster, arguments.output_directory / "counters.json"),
               injector.attach_devices()):
             violations = record_history(cluster, injector, arguments)
+        if arguments.lose_data:
+            violations += check_data_loss(cluster, injector)
     except (AssertionError, OSError, RuntimeError, subprocess.CalledProcessError):
-        violations = [f"A8 the run did not finish: {traceback.format_exc()}"]
+        violations.append(f"A8 the run did not finish: {traceback.format_exc()}")
     finally:
         cluster.down()
         for disk in cluster.directory.glob("block-server-*"):
