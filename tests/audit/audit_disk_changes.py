@@ -34,9 +34,10 @@ class DiskChanger:
         if len(names) < self._random.randint(MINIMUM_DISK_COUNT + 1, MAXIMUM_DISK_COUNT):
             self._add_disk()
         else:
-            self.draining_name = self._random.choice([name for name in names if name not in protected_names])
-            self._faults.append(Fault(f"remove_disk {self.draining_name}", time.monotonic()))
-            self._poll_removal(self.draining_name)
+            name = self._random.choice([name for name in names if name not in protected_names])
+            self.draining_name = name
+            self._faults.append(Fault(f"remove_disk {name}", time.monotonic()))
+            self._poll_removal(name)
 
     def finish_change(self) -> None:
         deadline = time.monotonic() + CHANGE_TIMEOUT
