@@ -16,6 +16,7 @@ class Scenario:
     settings: dict[str, int | str] = field(default_factory=dict)
     # The kinds of calls that may fail with ENOSPC, because the workloads exceed a capacity.
     enospc_kinds: tuple[str, ...] = ()
+    disks_have_io_uring: bool = True
 
 
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
@@ -35,6 +36,7 @@ KERNEL_NAME_WORKLOADS = [KernelClient.claim_task, KernelClient.move_directory,
 
 SCENARIOS = {
     "default": Scenario(DEFAULT_WORKLOADS),
+    "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],

@@ -7,6 +7,7 @@ import errno
 import itertools
 import multiprocessing
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -26,7 +27,7 @@ from audit_faults import MIXES, FaultInjector
 from audit_history import Call, Fault, load_calls, load_faults, save_faults
 from audit_kernel_client import KernelClient
 from audit_scenarios import SCENARIOS
-from audit_system import namespace_cluster
+from audit_system import namespace_cluster, old_kernel
 
 PRINTED_VIOLATION_COUNT = 5
 # Open regions of the nodes count as used space.
@@ -34,6 +35,9 @@ LEAK_LIMIT = 64 << 20
 # Writes of 1 MiB occupy 1.01 times their size, and the manager may refuse the last 1/256 of the capacity.
 MINIMUM_FILL_FRACTION = 0.97
 LOST_FILE_SIZE = 16 << 20
+INVALID_ROWS = re.compile(r"region \d+, rows \[(\d+), (\d+)\): shard \d+ on disk (\d+) has a wrong checksum")
+# The faults damage single sectors at random. A longer range shows writes that the disk has missed.
+MAXIMUM_INVALID_ROW_COUNT = 4
 
 
 def start_clients(cluster: Any, output_directory: Path, schedule: Schedule, first_index: int,
@@ -81,6 +85,23 @@ def check_fsck(cluster: Any) -> Iterator[str]:
     result = cluster.fsck()
     if result.returncode != 0:
         yield f"A7 fsck failed: {result.stdout}{result.stderr}"
+
+
+def check_fsck_and_scrub(cluster: Any, faults: list[Fault]) -> Iterator[str]:
+    """A restart verifies only recent data, so the sectors that `faults` have damaged may need a scrub."""
+    damaged_disks = {fault.description.rsplit("-", 1)[1] for fault in faults
+                     if fault.description.split()[0] in ("corrupt", "unreadable_sectors")}
+    result = cluster.fsck()
+    if result.returncode == 0:
+        return
+    matches = [INVALID_ROWS.match(line) for line in result.stdout.splitlines()[:-1]]
+    if not matches or not all(match and match[3] in damaged_disks
+                              and int(match[2]) - int(match[1]) <= MAXIMUM_INVALID_ROW_COUNT
+                              for match in matches):
+        yield f"A7 fsck failed before a scrub: {result.stdout}{result.stderr}"
+    subprocess.run(cluster.make_administration_command("scrub"), check=True, capture_output=True,
+                   timeout=2 * STALL_LIMIT)
+    yield from check_fsck(cluster)
 
 
 def check_data_loss(cluster: Any, injector: FaultInjector) -> Iterator[str]:
@@ -140,7 +161,7 @@ def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Na
         save_faults(arguments.output_directory, injector.faults)
 
     injector.wait_for_repair()
-    violations = list(check_fsck(cluster))
+    violations = list(check_fsck_and_scrub(cluster, injector.faults))
     injector.end_faults()
     shutil.rmtree(directory)
     deadline = time.monotonic() + STALL_LIMIT
@@ -157,6 +178,9 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
     cluster = namespace_cluster.NamespaceCluster(arguments.output_directory / "cluster")
     scenario = SCENARIOS[arguments.scenario]
     violations = []
+    if not scenario.disks_have_io_uring:
+        library_path = old_kernel.compile_library(arguments.output_directory / "old_kernel.so")
+        cluster.command_prefixes["block-server"] = ["env", f"LD_PRELOAD={library_path}"]
     try:
         cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
                    metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
@@ -166,7 +190,7 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
             violations = record_history(cluster, injector, arguments)
         if arguments.lose_data:
             violations += check_data_loss(cluster, injector)
-    except (AssertionError, OSError, RuntimeError, subprocess.CalledProcessError):
+    except (AssertionError, OSError, RuntimeError, subprocess.SubprocessError):
         violations.append(f"A8 the run did not finish: {traceback.format_exc()}")
     finally:
         cluster.down()

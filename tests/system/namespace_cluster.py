@@ -33,6 +33,8 @@ class NamespaceCluster(Cluster):
     def __init__(self, directory):
         super().__init__(directory)
         self.addresses = {}
+        # By role, the arguments that precede the command line of a daemon.
+        self.command_prefixes = {}
         self._prefix = f"gyrefs-{secrets.token_hex(4)}"
         self._namespaces = []
         self._receivers_with_faults = set()
@@ -116,7 +118,8 @@ class NamespaceCluster(Cluster):
         role, index = name.rsplit("-", 1)
         arguments = (["mount", config_path, self.mounts[int(index)], "--name", name]
                      if role == "node" else [role, config_path, name])
-        return self._make_namespace_command(name, *make_command(*arguments))
+        return self._make_namespace_command(name, *self.command_prefixes.get(role, []),
+                                            *make_command(*arguments))
 
     def run_command(self, subcommand, *arguments, check=True):
         """Does what `gyrefs cluster SUBCOMMAND` does for a local cluster. `down` is final."""

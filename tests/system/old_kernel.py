@@ -11,11 +11,15 @@ from harness import Cluster
 LIBRARY_SOURCE = Path(__file__).parent / "programs/old_kernel.c"
 
 
+def compile_library(output_path):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", output_path, LIBRARY_SOURCE], check=True)
+    return output_path
+
+
 class OldKernelCluster(Cluster):
     def __init__(self, directory):
         super().__init__(directory)
-        self.library_path = directory.with_name("old_kernel.so")
-        subprocess.run(["gcc", "-shared", "-fPIC", "-o", self.library_path, LIBRARY_SOURCE], check=True)
+        self.library_path = compile_library(directory.with_name("old_kernel.so"))
 
     def restart_without_tracing(self, name):
         with self._preload_library():
