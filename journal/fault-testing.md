@@ -244,3 +244,36 @@ processes exited.
 
 `8dff602` then changed two kinds of lookup. `kernel-names`, `kernel-data` and `default` ran again on it with the mix `all` (seeds 601 to 603,
 time scale 0.6, 150 s each): 65 faults, 549,714 calls, and no violation.
+
+## The audit of disk faults, disk changes and full metadata areas
+
+A model that wrote none of the product added the promises C1 to C7 to [the audit](../tests/audit/promises.md). With six disks and 4 + 2
+stripes no shard can move, so the mix `disk-changes` varies the count between six and eight. The existing mixes keep their faults, so
+their seeds keep their meaning.
+
+Three allowances of the checker were wider than the documents:
+
+| Allowed before | Allowed now |
+|---|---|
+| A write with a short count, after any fault of its node, might never appear. | Only after a kill, and it must have taken effect. |
+| `sendfile` and `splice` might give EIO during any truncation. | Only if a write overlaps the call too |
+| `fchmod` might be refused at any time after a fault of its node. | For 30 s |
+
+These runs used `6525c03`, 150 s of load, the time scale 0.6, and disks on tmpfs, at a load average of 40 to 120.
+
+| Scenario | Mix and seed | Faults | Calls | Result |
+|---|---|---|---|---|
+| `default` | `devices` 701 | 30 | 101,326 | The history was right. The audit then failed to map a faulty disk, which hid the results of fsck. |
+| `long-lived` | `disk-changes` 702 | 32 | 45,788 | Passed: 3 disks added and 3 removed, 392 shards and 51 replicas moved |
+| `metadata-full` | `all` 703 | 25 | 54,355 | Passed, with 1,749 calls that got `ENOSPC` |
+| `read-only` | `nodes` 704 | 21 | 117,383 | Passed |
+| `default` | `all` 705 | 26 | 146,444 | Passed, with B10 and C7 |
+| `full` | `all` 706 | 26 | 42,835 | Passed |
+| `kernel-data` | `all` 707 | 22 | 178,842 | **Failed** A7: fsck found 45 invalid ranges. |
+| `kernel-names` | `all` 708 | 25 | 119,752 | Passed |
+| `split-calls` | `all` 709 | 21 | 83,506 | **Failed** A7: fsck found 48 invalid ranges. |
+| `timeouts` | `all` 710 | 24 | 155,289 | Passed |
+
+In both failures, every range had one or two rows, on a disk that the fault `corrupt` had hit. The check had relied on the final restart to
+repair them, but a restart now verifies only recent data. A scrub before every fsck would also hide an undetected rollback. So fsck still
+runs first, and may find only ranges of up to 4 rows on such disks; after a scrub it must be clean.
