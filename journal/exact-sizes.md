@@ -86,11 +86,13 @@ reached there.
 
 ## Comparison on an idle machine
 
+### Commit `154fcf9`
+
 `d6dd66b` against `154fcf9`, both with `O_RDWR`, so the difference includes every change between them.
 
 The first attempt had three pairs of runs with 4 GiB, and decided nothing. Its checkpoints had 1,614, 2,941 and 3,756 MB/s against
 1,881, 3,181 and 3,303 in memory, and 702, 1,293 and 1,402 against 1,134, 1,382 and 527 on disk. The second had ten shorter pairs
-([method and medians](../docs/performance.md#cost-of-exactness)). Each cell is `d6dd66b` / `154fcf9`, which ran in that order. All
+([method](../docs/performance.md#cost-of-exactness)). Each cell is `d6dd66b` / `154fcf9`, which ran in that order. All
 200 cycles were verified. The CPU time is that of the whole virtual machine, with the warm-up cycles.
 
 | Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | CPU time of both clusters, s |
@@ -106,12 +108,69 @@ The first attempt had three pairs of runs with 4 GiB, and decided nothing. Its c
 | 9 | 3.07 / 3.07 | 1,284 / 1,297 | 1.48 / 1.65 | 3,598 / 3,110 | 324 / 346 |
 | 10 | 2.94 / 3.13 | 1,376 / 1,262 | 1.58 / 1.67 | 3,394 / 3,060 | 326 / 349 |
 
+Medians, with the worst run in parentheses:
+
+| Measure | `d6dd66b` | `154fcf9` | Ratio of the medians | Paired ratios: median (second lowest to second highest) |
+|---|---|---|---|---|
+| Disk: cycle, s | 2.99 (3.13) | 3.04 (3.14) | 1.015 | 1.011 (0.980 to 1.066) |
+| Disk: checkpoint, MB/s | 1,332 (1,267) | 1,309 (1,262) | 0.982 | 0.987 (0.932 to 1.011) |
+| Memory: cycle, s | 1.52 (2.24) | 1.63 (1.82) | 1.071 | 1.060 (1.002 to 1.105) |
+| Memory: checkpoint, MB/s | 3,532 (2,241) | 3,143 (2,700) | 0.890 | 0.903 (0.873 to 0.919) |
+| CPU time of both clusters, s | 322 (398) | 332 (368) | 1.032 | 1.052 (1.005 to 1.070) |
+
 The 95% interval of the mean paired ratio of the cycle is 0.99 to 1.04 on disk. In memory it is 0.97 to 1.11, so there the miss rests on the
 medians and on the checkpoint rate.
 
 The first pair was slow in memory for both versions, and is kept. In each of the other nine, the checkpoint in memory is slower, whereas
 the terrain and the read-back take about the same time. That fits the announcements, but no run isolated them from the message checksums
 and the other changes. The same comparison with `O_WRONLY` would.
+
+### Commit `bb2f9da`
+
+Figures are medians, with the worst run in parentheses.
+The second series has disks in memory, and separates the causes. It alternated six times with `bb2f9da`. Each checkpoint figure of a run is
+the mean of three cycles. Records are one 256 MiB checkpoint without the log, and the last rows are the mean of 1,000 calls from Python
+in the root of one mount.
+
+| Measure | `d6dd66b` | `bb2f9da` | Ratio of the medians |
+|---|---|---|---|
+| Cycle, s | 1.60 (2.24) | 1.65 (1.78) | 1.03 |
+| Checkpoint, MB/s | 3,269 (2,139) | 3,013 (2,810) | 0.92 |
+| The same with `O_WRONLY` | 3,305 (2,622) | 3,076 (2,933) | 0.93 |
+| The same without the progress log and the monitor | 3,477 (2,802) | 3,372 (3,274) | 0.97 |
+| 47,008-byte records, MB/s | 371 (228) | 250 (174) | 0.67 |
+| The same with `O_WRONLY` | 346 (225) | 324 (242) | 0.94 |
+| Create, µs | 740 (910) | 791 (938) | 1.07 |
+| `stat`, µs | 180 (191) | 192 (235) | 1.07 |
+| Open and close, µs | 246 (337) | 318 (384) | 1.29 |
+| Rename, µs | 731 (783) | 776 (829) | 1.06 |
+| `mkdir`, µs | 581 (726) | 647 (727) | 1.11 |
+| `rmdir`, µs | 638 (806) | 1,147 (1,300) | 1.80 |
+
+Of the checkpoint's 8%, about 4 come from the log and the monitor: each append is announced, and its position corrected. About 1 is the
+announcement of the checkpoint's size, and the other 3 include the message checksums and the inspection of callers. Small records with `O_RDWR` wait for
+an announcement in every step. The `rmdir` figure predates a change that [removes most of its cost](directory-entries.md#messages-to-the-token-server).
+
+### Commit `2f666d2`
+
+Ten pairs, with records and metadata calls added to each run ([method and medians](../docs/performance.md#cost-of-exactness)). Each cell is
+`d6dd66b` / `2f666d2`, which ran in that order. All 200 cycles and 40 record checkpoints were verified.
+
+| Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Disk: records, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | Memory: records, MB/s | CPU time of both clusters, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 2.89 / 3.02 | 1,424 / 1,315 | 170 / 139 | 2.33 / 1.89 | 1,843 / 2,704 | 237 / 176 | 446 / 434 |
+| 2 | 2.77 / 2.85 | 1,429 / 1,423 | 175 / 159 | 1.42 / 1.64 | 3,728 / 3,310 | 352 / 251 | 356 / 404 |
+| 3 | 2.77 / 2.92 | 1,452 / 1,366 | 192 / 156 | 1.47 / 1.55 | 3,526 / 3,347 | 358 / 268 | 366 / 402 |
+| 4 | 2.91 / 3.12 | 1,407 / 1,274 | 196 / 141 | 1.47 / 1.62 | 3,603 / 3,170 | 396 / 258 | 367 / 424 |
+| 5 | 3.01 / 3.07 | 1,302 / 1,286 | 180 / 145 | 1.51 / 1.60 | 3,488 / 3,257 | 356 / 256 | 366 / 408 |
+| 6 | 2.94 / 3.02 | 1,350 / 1,335 | 166 / 133 | 1.43 / 1.65 | 3,718 / 3,142 | 364 / 219 | 357 / 420 |
+| 7 | 2.91 / 2.84 | 1,394 / 1,401 | 168 / 161 | 1.50 / 1.56 | 3,515 / 3,330 | 330 / 267 | 366 / 393 |
+| 8 | 2.70 / 2.96 | 1,504 / 1,336 | 178 / 150 | 1.44 / 1.54 | 3,653 / 3,325 | 375 / 265 | 355 / 406 |
+| 9 | 2.92 / 2.79 | 1,365 / 1,419 | 178 / 151 | 1.45 / 1.60 | 3,657 / 3,211 | 350 / 278 | 369 / 405 |
+| 10 | 2.75 / 2.88 | 1,437 / 1,392 | 183 / 152 | 1.45 / 1.58 | 3,622 / 3,317 | 390 / 273 | 361 / 405 |
+
+The first pair was again slow in memory for both versions, and is kept. In the other nine, every cycle figure of `2f666d2` in memory
+(1.54 to 1.65 s) is above every one of `d6dd66b` (1.42 to 1.51 s), so the miss is not noise. This series did not separate the causes.
 
 ## What the checks found
 
