@@ -277,3 +277,13 @@ These runs used `6525c03`, 150 s of load, the time scale 0.6, and disks on tmpfs
 In both failures, every range had one or two rows, on a disk that the fault `corrupt` had hit. The check had relied on the final restart to
 repair them, but a restart now verifies only recent data. A scrub before every fsck would also hide an undetected rollback. So fsck still
 runs first, and may find only ranges of up to 4 rows on such disks; after a scrub it must be clean.
+
+These runs used that check, and passed. Seeds 701 and 709 were not repeated.
+
+| Commit | Scenario | Mix and seed | Faults | Calls |
+|---|---|---|---|---|
+| `456f2b6` | `no-io-uring` | `disks` 715 | 21 | 228,129 |
+| `58d857e` | `huge-calls` | `all` 711 | 22 | 7,111 |
+| `58d857e` | `relays` | `devices` 712, with B10 and C7 | 24 | 79,493 |
+| `58d857e` | `hot-reads` | `disk-changes` 713 | 32 | 65,443 |
+| `58d857e` | `kernel-data` | `all` 707, whose scrub repaired the damaged sectors | 22 | 211,573 |
