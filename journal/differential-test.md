@@ -79,3 +79,20 @@ Another round gave a real fault: `splice` returned 18 zeros for bytes that anoth
 not run yet when the page was invalidated and the size raised. A test with a reader that shares a processor with a busy loop reproduced it with plain appends, in 2 of 3
 runs. An invalidation now waits until each thread with a short page READ has run. In that test an append then takes 8 ms, and 50 ms when compilers share the
 processor too. A thread that finds the page cached sends no request, so it stays exposed if it is preempted between two adjacent statements.
+
+## A READ that arrives after the reply to a truncation
+
+Round 142 of seed 1 failed in a full test run, after 4,400 clean rounds of other runs. Repeated alone on a busy machine, it failed in 15 of 65
+rounds. So a soak of new seeds says little about one particular round.
+
+A local `ftruncate` to 38 bytes, a remote write up to 40 and a local `splice` overlapped, and the splice returned the write with its last two
+bytes zeroed. After the reply to SETATTR, the kernel waits for the lock of the last page and zeroes its rest. READs that were pending at the
+reply were already refused if they had data there. This one arrived after the reply, but locked the page before the truncating thread ran.
+
+| Option | Assessment |
+|---|---|
+| Delay the READ until the truncation has finished | A deadlock: the truncation waits for the READ's page. |
+| Refuse the first READ after each truncation | It would fail reads hours later, and miss the kernel's retry. |
+| Refuse it while the thread is in an uninterruptible sleep in `ftruncate` or `truncate` | Chosen. 0 of 1,116 rounds failed. A third of them got the documented EIO. |
+
+`test_truncation_reply.py` delays the truncating thread with a low priority, and fails without the change.

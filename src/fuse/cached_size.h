@@ -20,6 +20,12 @@ struct UnappliedReply : ListHook {
   bool replaces_size = false;
 };
 
+// A reply to a truncation, after which its thread zeroes the rest of the page that contains `size`.
+struct TruncationReply {
+  fuse_in_header header{};
+  uint64_t size = 0;
+};
+
 // The newest known size of a file, and the bounds of the size that the kernel has cached for one node id.
 class CachedSize {
  public:
@@ -75,6 +81,8 @@ class CachedSize {
   }
 
   IntrusiveList<UnappliedReply> unapplied_replies;
+  // Until its thread is known to have zeroed the page.
+  std::optional<TruncationReply> truncation_reply;
   uint64_t refresh_failure_count = 0;
   // False while all readers predate an expulsion. They learn of no growth, so kSizeMarker must stay.
   bool is_watched = true;

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -23,6 +24,7 @@ bool has_permissions(const AgentResult& cached, const fs::Attributes& attributes
 }
 
 // Returns once `thread`, which has been woken by a reply, has blocked again or has used two clock ticks.
+// Returns true if it is in an uninterruptible sleep.
 Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
   // The positions in /proc/PID/stat after the command name.
   constexpr size_t kStateIndex = 0;
@@ -36,15 +38,22 @@ Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
         absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
     uint64_t user_ticks = 0;
     uint64_t system_ticks = 0;
-    if (fields.size() <= kSystemTimeIndex || fields[kStateIndex] != "R" ||
-        !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
+    if (fields.size() <= kSystemTimeIndex) return false;
+    if (fields[kStateIndex] != "R" || !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
         !absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks)) {
-      return true;
+      return fields[kStateIndex] == "D";
     }
     if (!first_tick_count) first_tick_count = user_ticks + system_ticks;
-    if (user_ticks + system_ticks >= *first_tick_count + 2) return true;
+    if (user_ticks + system_ticks >= *first_tick_count + 2) return false;
     std::this_thread::sleep_for(delay);
   }
+}
+
+Result<bool> is_blocked_in_truncation(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const bool is_blocked, wait_until_thread_has_run(thread));
+  if (!is_blocked) return false;
+  ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
+  return call.number == SYS_ftruncate || call.number == SYS_truncate;
 }
 
 }  // namespace
@@ -255,8 +264,10 @@ Task<> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
   node.size.record_reply(node.size.get_size());
   if (request.header.opcode == FUSE_SETATTR &&
-      (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0)
+      (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0) {
     pages_.record_truncation(node.attributes.inode, node.id, node.size.get_size());
+    node.size.truncation_reply = {request.header, node.size.get_size()};
+  }
   threads_.get_state(request).add_unapplied_reply(request, node, true);
   return node.get_attributes();
 }
@@ -272,6 +283,20 @@ Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range r
   co_return data;
 }
 
+// A READ that arrives after the reply to a local truncation can hold the page for which the truncating thread
+// waits. Returns true if that thread would then zero bytes of `range`, which the READ is about to return.
+Task<bool> KernelCache::is_zeroed_by_truncation(KernelNode& node, Range range) {
+  std::optional<TruncationReply>& reply = node.size.truncation_reply;
+  if (!reply || reply->size % getpagesize() == 0 || !range.contains(Range{reply->size, reply->size + 1}))
+    co_return false;
+  const Request request{.header = reply->header,
+                        .deadline = environment_.runtime.get_time() + kRefreshTimeout};
+  const Result<bool> is_blocked = co_await callers_.inspect_caller(request, is_blocked_in_truncation);
+  if (is_blocked.value_or(has_error(is_blocked, ETIMEDOUT))) co_return true;
+  if (reply && reply->header.unique == request.header.unique) reply.reset();
+  co_return false;
+}
+
 Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
                                                          PageCacheTracker::ReadFunction read) {
   Runtime& runtime = environment_.runtime;
@@ -280,6 +305,8 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
     const uint64_t previous_bound = node->size.get_upper_bound();
     CO_ASSIGN_OR_RETURN(BufferList data, co_await read());
     const uint64_t end = range.begin + get_total_size(data);
+    if (co_await is_zeroed_by_truncation(*node, {range.begin, end}))
+      co_return make_error(EIO, "the file was truncated and extended during the READ");
     // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
     if (end < range.end) co_await wait_for_unapplied_replies(*node, false);
     if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;

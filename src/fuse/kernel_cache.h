@@ -65,6 +65,7 @@ class KernelCache : public fs::KernelCacheListener {
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
   Task<> wait_for_unapplied_replies(KernelNode& node, bool includes_extensions);
+  Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);
   Task<Result<BufferList>> read_checked_pages(NodeReference node, Range range,
                                               PageCacheTracker::ReadFunction read);
 
