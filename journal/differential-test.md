@@ -96,3 +96,10 @@ reply were already refused if they had data there. This one arrived after the re
 | Refuse it while the thread is in an uninterruptible sleep in `ftruncate` or `truncate` | Chosen. 0 of 1,116 rounds failed. A third of them got the documented EIO. |
 
 `test_truncation_reply.py` delays the truncating thread with a low priority, and fails without the change.
+
+## Open: a node that blocks others
+
+In 2 of 8 runs of seed 1 that lasted over 130 s, both after the change above, a healthy node was expelled about 128 s after the start, on a busy machine. The
+one run whose logs were kept shows that another node had reported it as stalled, which takes 20 s without an answer to an announcement or a
+directory notice. Its writers then got EIO. The equal times suggest one particular round, probably between 400 and 550. Three runs before that change did
+not show it, which is too few to blame the change. The cause is not known.
