@@ -95,18 +95,26 @@ def test_moves_arrive_while_local_renames_hold_the_kernel_locks(cluster):
     names = ["0/moved", "1/moved"]
     (remote / "1").mkdir()
     (remote / names[0]).mkdir(parents=True)
+    move_counts = {"started": 0, "finished": 0}
 
     def move_and_check(descriptor):
         for index in range(100):
             source, target = names[index % 2], names[1 - index % 2]
+            move_counts["started"] += 1
             (remote / source).rename(remote / target)
+            move_counts["finished"] += 1
             assert get_cached_path(descriptor) == str(local / target)
             assert (local / target).is_dir()
 
     def look_up_both_names():
         for name in names:
-            with contextlib.suppress(FileNotFoundError):
+            earlier_move_count = move_counts["finished"]
+            try:
                 os.stat(local / name)
+            except OSError as error:
+                # The kernel repeats a path resolution only once, so a second move can fail it.
+                has_two_moves = move_counts["started"] - earlier_move_count >= 2
+                assert error.errno == errno.ENOENT or (error.errno == errno.ESTALE and has_two_moves)
 
     with open_descriptor(local / names[0], os.O_PATH) as descriptor:
         run_concurrently([lambda: move_and_check(descriptor)],
