@@ -59,10 +59,7 @@ Task<> RequestServer::serve_request(Request request) {
   };
   SharedState& shared_state = *device_->get_shared_state();
   std::optional<SharedState::TimedRequest> timed_request;
-  if (header.opcode != FUSE_SETLKW) timed_request = shared_state.begin_timed_request(start_time);
-  const absl::Cleanup end_timed_request = [&] {
-    if (timed_request) shared_state.end_timed_request(*timed_request);
-  };
+  if (header.opcode != FUSE_SETLKW) timed_request.emplace(shared_state, start_time);
   const int change_count = is_change(header.opcode) ? 1 : 0;
   shared_state.add_pending_changes(change_count);
   const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };

@@ -96,14 +96,15 @@ void SharedState::add_pending_changes(int64_t count) { layout_->pending_change_c
 
 bool SharedState::has_pending_changes() const { return layout_->pending_change_count > 0; }
 
-SharedState::TimedRequest SharedState::begin_timed_request(TimePoint now) {
-  if (request_start_times_.empty()) layout_->oldest_request_time = now;
-  return request_start_times_.insert(request_start_times_.end(), now);
+SharedState::TimedRequest::TimedRequest(SharedState& state, TimePoint now) : state_(state), start_time_(now) {
+  if (state_.timed_requests_.empty()) state_.layout_->oldest_request_time = now;
+  state_.timed_requests_.push_back(*this);
 }
 
-void SharedState::end_timed_request(TimedRequest request) {
-  request_start_times_.erase(request);
-  if (!request_start_times_.empty()) layout_->oldest_request_time = request_start_times_.front();
+SharedState::TimedRequest::~TimedRequest() {
+  unlink();
+  if (!state_.timed_requests_.empty())
+    state_.layout_->oldest_request_time = state_.timed_requests_.front().start_time_;
 }
 
 TimePoint SharedState::get_oldest_request_time() const { return layout_->oldest_request_time; }

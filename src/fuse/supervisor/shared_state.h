@@ -6,7 +6,6 @@
 
 #include <array>
 #include <atomic>
-#include <list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -14,6 +13,7 @@
 #include "base/range.h"
 #include "base/types.h"
 #include "fuse/request.h"
+#include "runtime/scheduler.h"
 
 namespace gyrefs::fuse {
 
@@ -76,10 +76,18 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   void add_pending_changes(int64_t count);
   bool has_pending_changes() const;
 
-  // Bracket a request that has a timeout. The daemon's event loop only.
-  using TimedRequest = std::list<TimePoint>::const_iterator;
-  TimedRequest begin_timed_request(TimePoint now);
-  void end_timed_request(TimedRequest request);
+  // Exists while a request that has a timeout is in progress. The daemon's event loop only.
+  class TimedRequest : public ListHook {
+   public:
+    TimedRequest(SharedState& state, TimePoint now);
+    TimedRequest(const TimedRequest&) = delete;
+    TimedRequest& operator=(const TimedRequest&) = delete;
+    ~TimedRequest();
+
+   private:
+    SharedState& state_;
+    const TimePoint start_time_;
+  };
   // Returns the start time of the oldest such request in progress. Unspecified if there is none.
   TimePoint get_oldest_request_time() const;
 
@@ -131,7 +139,7 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // The other members are private to the daemon.
   absl::flat_hash_map<uint64_t, size_t> node_indexes_;
   std::vector<size_t> free_node_indexes_;
-  std::list<TimePoint> request_start_times_;
+  IntrusiveList<TimedRequest> timed_requests_;
   uint64_t known_marker_step_count_ = 0;
   std::vector<uint64_t> unregistered_marked_nodes_;
 };
