@@ -46,6 +46,11 @@ class OpenFileTable {
     files_.at(number).minimum_cached_size = size;
   }
   bool is_open(InodeId inode) const { return inodes_.contains(inode); }
+  // For the reply to a request that accesses `inode` without a handle. An open inode is deleted only if its
+  // handles predate an expulsion, so ESTALE becomes the EIO of those handles.
+  Reply convert_stale_error(InodeId inode, Reply reply) const {
+    return has_error(reply, ESTALE) && is_open(inode) ? make_error(EIO) : std::move(reply);
+  }
   const std::map<uint64_t, OpenFile>& get_files() const { return files_; }
 
   // Records that `owner` may hold locks on the inode of file `number`.

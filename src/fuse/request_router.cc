@@ -59,6 +59,7 @@ Task<Reply> RequestRouter::route_request(Request& request) {
     if (std::optional<Reply> reply = context_.directories.answer_move_request(request))
       co_return *std::move(reply);
   }
+  const OpenFileTable& files = context_.files;
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
       co_return co_await lookups_.look_up_entry(request);
@@ -77,7 +78,7 @@ Task<Reply> RequestRouter::route_request(Request& request) {
     case FUSE_RENAME2:
       co_return co_await names_.rename_entry(request);
     case FUSE_READDIR:
-      co_return co_await names_.read_directory(request);
+      co_return files.convert_stale_error(request.inode, co_await names_.read_directory(request));
     case FUSE_READLINK:
       co_return co_await names_.read_symlink(request);
     case FUSE_FSYNCDIR:  // Namespace operations are durable on return.
@@ -85,16 +86,19 @@ Task<Reply> RequestRouter::route_request(Request& request) {
       co_return make_reply();
 
     case FUSE_GETATTR:
-      co_return co_await attributes_.get_attributes(request);
+      co_return files.convert_stale_error(request.inode, co_await attributes_.get_attributes(request));
     case FUSE_SETATTR:
-      co_return co_await attributes_.set_attributes(request);
+      co_return files.convert_stale_error(request.inode, co_await attributes_.set_attributes(request));
     case FUSE_GETXATTR:
-      co_return co_await attributes_.get_extended_attribute(request);
+      co_return files.convert_stale_error(request.inode,
+                                          co_await attributes_.get_extended_attribute(request));
     case FUSE_LISTXATTR:
-      co_return co_await attributes_.list_extended_attributes(request);
+      co_return files.convert_stale_error(request.inode,
+                                          co_await attributes_.list_extended_attributes(request));
     case FUSE_SETXATTR:
     case FUSE_REMOVEXATTR:
-      co_return co_await attributes_.set_extended_attribute(request);
+      co_return files.convert_stale_error(request.inode,
+                                          co_await attributes_.set_extended_attribute(request));
     case FUSE_STATFS:
       co_return co_await attributes_.get_space_usage(request);
 

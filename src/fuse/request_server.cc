@@ -65,13 +65,6 @@ Task<> RequestServer::serve_request(Request request) {
   const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };
   Reply reply = co_await handle_timed_request(request);
   std::move(fail_request).Cancel();
-  // These requests use no handle. An open inode is deleted only if its handles predate an expulsion.
-  const bool ignores_handle = header.opcode == FUSE_GETATTR || header.opcode == FUSE_SETATTR ||
-                              header.opcode == FUSE_READDIR || header.opcode == FUSE_GETXATTR ||
-                              header.opcode == FUSE_SETXATTR || header.opcode == FUSE_LISTXATTR ||
-                              header.opcode == FUSE_REMOVEXATTR;
-  if (ignores_handle && has_error(reply, ESTALE) && context_.files.is_open(request.inode))
-    reply = make_error(EIO);
   // A shutdown closes the files of the requests that outlast its first timeout.
   if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
   call_timer_.end_request(request, reply, context_.threads.get_state(request).call, start_time,
