@@ -90,6 +90,8 @@ struct Config {
   uint64_t log_size = 8 * kMiB;
   // Soft limit of the serialized size of a B+tree page.
   uint64_t page_size = 16 * kKiB;
+  // An object gets one more partition for this many pages. The configuration file has no key for it.
+  uint64_t pages_per_partition = 16;
 
   uint64_t data_cache_size = 256 * kMiB;
   uint64_t page_cache_size = 64 * kMiB;

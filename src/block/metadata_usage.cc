@@ -42,4 +42,12 @@ bool is_congested(const proto::MetadataUsage& usage) {
          static_cast<int64_t>(unused.get_length());
 }
 
+bool accepts_pages(const proto::MetadataUsage& usage) {
+  // The share that calls keep for the metanode's reservation is available.
+  const uint64_t committed_bytes = usage.live_bytes() - usage.log_bytes() +
+                                   usage.transaction_reserved_bytes() +
+                                   (kCallWeight - 1) * usage.call_reserved_bytes();
+  return !usage.is_nearly_full() && committed_bytes <= get_level_bytes(usage, kGrowthLevel);
+}
+
 }  // namespace gyrefs::block

@@ -36,5 +36,8 @@ int64_t get_reservable_bytes(const proto::MetadataUsage& usage, MetadataUse use)
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
 // True if logs and reservations take more than half of the space that the permanent bytes leave for growth.
 bool is_congested(const proto::MetadataUsage& usage);
+// True if the reservations of transactions, which `usage` includes, may become permanent bytes although no
+// call has reserved them in this area.
+bool accepts_pages(const proto::MetadataUsage& usage);
 
 }  // namespace gyrefs::block

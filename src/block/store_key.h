@@ -21,7 +21,8 @@ struct StoreKey {
   static StoreKey make(ReplicaSetId replica_set, uint8_t space, uint64_t owner, uint64_t index) {
     Range buckets{kFirstLogBucket, kFirstObjectBucket};
     if ((space & kTombstoneFlag) != 0) buckets = {0, kFirstLogBucket};
-    if (space == static_cast<uint8_t>(KeySpace::kObject)) buckets = {kFirstObjectBucket, kBucketCount};
+    if (KeySpace(space) == KeySpace::kObject || KeySpace(space) == KeySpace::kObjectPage)
+      buckets = {kFirstObjectBucket, kBucketCount};
     const auto bucket = static_cast<uint16_t>(buckets.begin + (mix_bits(owner) >> 32) % buckets.get_length());
     return {replica_set, bucket, space, owner, index};
   }

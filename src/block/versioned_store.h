@@ -20,6 +20,7 @@ enum class KeySpace : uint8_t {
   kObject = 4,         // owner: object id
   kReservation =
       5,  // In every replica set. owner: ReservationKind; index: incarnation; version counter: bytes
+  kObjectPage = 6,  // The further partitions of a large object. owner: object id + partition
 };
 
 // What metadata space is reserved for. Each use may fill more of an area than the one before it.
@@ -105,6 +106,9 @@ class VersionedStore {
   virtual bool is_congested() const = 0;
   // Returns a number of bytes for which the smallest metadata area has space even when it is full.
   virtual uint64_t get_step_size() const = 0;
+  virtual uint32_t get_set_count() const = 0;
+  // False if, by its last report, a replica of (space, owner) has no space for pages from other replica sets.
+  virtual bool accepts_pages(KeySpace space, uint64_t owner) const = 0;
 };
 
 }  // namespace gyrefs::block

@@ -160,6 +160,17 @@ Task<> VersionedClient::erase_reservations(ReservationKind kind, std::vector<Ran
 
 bool VersionedClient::is_congested() const { return quorum_->get_usage_monitor().is_congested(); }
 
+uint32_t VersionedClient::get_set_count() const { return quorum_->get_groups().size(); }
+
+bool VersionedClient::accepts_pages(KeySpace space, uint64_t owner) const {
+  const auto& usages = quorum_->get_usage_monitor().get_usages();
+  const PlacementGroup& group = quorum_->get_groups().at(quorum_->get_set(space, owner));
+  return std::ranges::all_of(group.slots, [&](const ReplicaSlot& slot) {
+    const auto usage = usages.find(slot.disk);
+    return usage == usages.end() || block::accepts_pages(usage->second);
+  });
+}
+
 bool VersionedClient::is_nearly_full() const {
   return quorum_->get_usage_monitor().is_out_of_space(MetadataUse::kGrowth);
 }

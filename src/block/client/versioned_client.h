@@ -31,6 +31,8 @@ class VersionedClient final : public VersionedStore {
   Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) override;
   bool is_congested() const override;
   uint64_t get_step_size() const override;
+  uint32_t get_set_count() const override;
+  bool accepts_pages(KeySpace space, uint64_t owner) const override;
 
   // True while calls that add metadata fail with ENOSPC.
   bool is_nearly_full() const;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/range_set.h"
-#include "block/versioned_store.h"
+#include "block/placement.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs::storage {
@@ -35,7 +35,14 @@ class MemoryStore final : public block::VersionedStore {
   Task<> erase_reservations(block::ReservationKind, std::vector<Range>) override { co_return; }
   bool is_congested() const override { return is_congested_; }
   uint64_t get_step_size() const override { return step_size_; }
+  uint32_t get_set_count() const override { return set_count_; }
+  bool accepts_pages(block::KeySpace space, uint64_t owner) const override {
+    return !page_filter_ || page_filter_(block::get_replica_set(space, owner, set_count_));
+  }
 
+  void set_set_count(uint32_t set_count) { set_count_ = set_count; }
+  // Decides accepts_pages for each replica set.
+  void set_page_filter(std::function<bool(block::ReplicaSetId)> filter) { page_filter_ = std::move(filter); }
   // Makes the store congested, and refuses each reservation with `refusal_probability`.
   void set_congestion(uint64_t step_size, double refusal_probability) {
     is_congested_ = true;
@@ -65,6 +72,8 @@ class MemoryStore final : public block::VersionedStore {
   Simulator& simulator_;
   std::optional<Duration> fixed_latency_;
   std::function<bool(block::BlockKey)> write_filter_;
+  std::function<bool(block::ReplicaSetId)> page_filter_;
+  uint32_t set_count_ = 1;
   double surface_probability_ = 0.3;
   bool is_congested_ = false;
   uint64_t step_size_ = kGiB;
