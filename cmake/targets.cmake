@@ -12,13 +12,17 @@ function(add_gyrefs_library name)
   target_link_libraries(gyrefs_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Defines the GoogleTest program NAME_test from the sources in the subdirectory NAME.
+# Defines the GoogleTest program NAME_test from the sources in the subdirectory NAME. CTest runs it in shards.
 # The remaining arguments are its dependencies.
 function(add_gyrefs_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
   if(sources)
     add_executable(${name}_test ${sources})
     target_link_libraries(${name}_test PRIVATE ${ARGN} gyrefs_simulator GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    foreach(shard RANGE 5)
+      add_test(NAME ${name}_test.${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}_test.${shard} PROPERTIES
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${shard}")
+    endforeach()
   endif()
 endfunction()

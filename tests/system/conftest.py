@@ -17,22 +17,25 @@ def pytest_configure():
     become_subreaper()
 
 
-def print_logs(cluster):
-    """Pytest shows this output only for a failed test."""
-    for name, log in cluster.read_logs().items():
-        lines = log.splitlines()
+def print_logs(logs, previous_logs):
+    """Prints the last lines that each process added to `previous_logs`. Pytest shows them on a failure."""
+    for name, log in logs.items():
+        lines = log.removeprefix(previous_logs.get(name, "")).splitlines()
         print(f"--- {name}", *(lines if SANITIZER_REPORT.search(log) else lines[-PRINTED_LOG_LINE_COUNT:]),
               sep="\n")
 
 
 def check_and_remove_cluster(cluster):
+    test_logs = cluster.read_logs()
+    print_logs(test_logs, {})
     try:
         if cluster.config_path.exists() and cluster.expects_clean_fsck:
             result = cluster.fsck()
             assert result.returncode == 0, f"fsck failed: {result.stdout}{result.stderr}"
     finally:
         cluster.run_command("down", check=False)
-        print_logs(cluster)
+        print("=== Teardown")
+        print_logs(cluster.read_logs(), test_logs)
         print(f"Unexpected exits: {cluster.unexpected_exits}")
         reporting_processes = [name for name, log in cluster.read_logs().items()
                                if SANITIZER_REPORT.search(log)]
