@@ -53,6 +53,20 @@ The correction of the file position now precedes that, because it suspended the 
 A first version armed the timer once with a lease that had not begun. The supervisor sometimes woke for it, and the daemon then took every size for marked: a program
 that was started right after the mount died on its last page in 2 of 300 mounts, and in 0 of 300 after the fix.
 
+### The marker in `lseek`
+
+At a load of 120 on 32 cores, `test_reads_in_progress_continue_through_an_expulsion` got 9222246136947945529 from `lseek(SEEK_END)`. `fuse_file_llseek` sends a GETATTR, and
+then reads the cached size. A marker that is written in between makes the kernel drop the reply, or replaces it.
+
+| Option | Verdict |
+|---|---|
+| A marker that `lseek` rejects | None exists: `fuse_notify_store` takes no negative size, and `vfs_setpos` accepts every other. |
+| Wait until `/proc` shows that the thread has run | `/proc/TID/stat` takes a lock that `execve` holds, so a user could block the supervisor. A thread that is preempted for long would still have to be ignored, because the marker must precede the expulsion. |
+| `NOTIFY_INVAL_ENTRY` as a barrier, since it takes the inode lock that `lseek` holds | A stalled write holds that lock too, so it needs the same timeout. |
+| Keep the reply and the marker one margin apart | Chosen. A lease that runs out is never invalidated later, because the daemon stops these replies one margin earlier. |
+
+`test_seek_end.py` stops the daemon at the `writev` of the reply, and got the marker from the old code.
+
 ## The process
 
 | Option | Verdict |

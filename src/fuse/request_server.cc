@@ -3,12 +3,15 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include "base/timeouts.h"
+
 namespace gyrefs::fuse {
 namespace {
 
 // A worker thread sends a reply of at least this size, because the kernel copies it during the call.
 constexpr size_t kLargeReplySize = 256 * kKiB;
 constexpr Duration kSplitWritePollInterval = 1ms;
+constexpr Duration kSeekRetryInterval = 20ms;
 
 bool is_change(uint32_t opcode) {
   static constexpr std::array kOpcodes{
@@ -108,6 +111,14 @@ Task<> RequestServer::refresh_cached_size(NodeReference node) {
   if (attributes.ok()) co_await context_.cache.update_size(inode, attributes->generation, attributes->size);
 }
 
+// Returns false if the caller of `request` could get kSizeMarker from lseek(SEEK_END) after a reply now.
+bool RequestServer::try_begin_reply(const Request& request) {
+  const bool is_seek = request.header.opcode == FUSE_GETATTR &&
+                       (request.get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
+  return !is_seek || device_->get_shared_state()->try_begin_seek_reply(
+                         request.header.unique, LeaseTiming(context_.config).cache_margin);
+}
+
 Task<Reply> RequestServer::handle_timed_request(Request& request) {
   if (context_.threads.get_state(request).call.sendfile) co_await sendfiles_.confirm_call(request);
   request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call,
@@ -122,6 +133,12 @@ Task<Reply> RequestServer::handle_timed_request(Request& request) {
   for (TimePoint begin = call.stall_end > call.start_time ? call.start_time : context_.runtime.get_time();;
        begin = context_.runtime.get_time()) {
     Reply reply = co_await router_.handle_request(request);
+    if (reply.ok() && !try_begin_reply(request)) {
+      context_.count_event("probe_seek_waits_for_lease");
+      if (context_.runtime.get_time() >= request.deadline) co_return make_error(EIO, "the call timed out");
+      co_await context_.runtime.sleep_for(kSeekRetryInterval);
+      continue;
+    }
     const auto lock_holders =
         call_timer_.find_later_lock_holders(request, begin, context_.runtime.get_time());
     if (lock_holders.empty() || context_.is_agent_request(request)) co_return reply;

@@ -41,7 +41,7 @@ struct CacheInvalidator::Pass {
 };
 
 void CacheInvalidator::start(TimePoint now, Duration margin) {
-  failure_time_ = now + margin / 2;
+  failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
   state_->count_marker_step();
   start_pass(state_->list_nodes());
 }
@@ -81,7 +81,7 @@ void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& 
       if (!pass->is_cancelled) write_invalidation(descriptor, node_id, range);
     }
     if (pass->is_cancelled) break;
-    write_minimum_size(descriptor, node_id, kSizeMarker);
+    if (state->try_begin_marker_write()) write_minimum_size(descriptor, node_id, kSizeMarker);
     state->count_marker_step();
     ++pass->finished_node_count;
   }
@@ -91,6 +91,11 @@ void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& 
 CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
   if (pass_ == nullptr) return Progress::kFinished;
   if (!pass_->has_thread) {
+    // This time precedes the end of the last lease, unless the node has given that up or has died.
+    if (now < state_->get_earliest_marker_time()) return Progress::kRunning;
+    // The daemon may have stopped before that reply. Otherwise the kernel refuses this one.
+    if (const uint64_t unique = state_->get_last_seek(); unique != 0)
+      write_reply(device_, unique, make_error(EIO)).IgnoreError();
     try {
       std::thread(run_pass, device_, state_, pass_).detach();
       pass_->has_thread = true;

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "runtime/linux/clocks.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
@@ -42,6 +43,9 @@ struct SharedState::Layout {
   // The newest is first. kNoIncarnation marks a free entry.
   std::array<std::atomic<Incarnation>, kMaxIncarnationCount> incarnations;
   std::atomic<uint64_t> marker_step_count;
+  std::atomic<TimePoint> marker_write_time;
+  std::atomic<TimePoint> earliest_marker_time;
+  std::atomic<uint64_t> last_seek;
   std::atomic<uint64_t> backlog_begin;
   std::atomic<uint64_t> backlog_end;
   std::atomic<size_t> used_slot_count;
@@ -149,6 +153,29 @@ std::vector<uint64_t> SharedState::list_nodes() const {
 }
 
 void SharedState::count_marker_step() { ++layout_->marker_step_count; }
+
+bool SharedState::try_begin_seek_reply(uint64_t unique, Duration margin) {
+  const auto is_permitted = [&](TimePoint now) {
+    return layout_->marker_write_time.load() + margin <= now && now + margin < get_lease_end();
+  };
+  const TimePoint now = get_boot_time();
+  // A refused reply must not delay an invalidation.
+  if (!is_permitted(now)) return false;
+  layout_->last_seek = unique;
+  layout_->earliest_marker_time = now + margin;
+  if (is_permitted(get_boot_time())) return true;
+  layout_->last_seek = 0;
+  return false;
+}
+
+TimePoint SharedState::get_earliest_marker_time() const { return layout_->earliest_marker_time; }
+
+uint64_t SharedState::get_last_seek() const { return layout_->last_seek; }
+
+bool SharedState::try_begin_marker_write() {
+  layout_->marker_write_time = get_boot_time();
+  return get_boot_time() >= get_lease_end();
+}
 
 std::vector<uint64_t> SharedState::take_marked_nodes() {
   const uint64_t count = layout_->marker_step_count;

@@ -104,6 +104,17 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
 
   // Called before the node ids are listed, and after each of them has got kSizeMarker.
   void count_marker_step();
+  // lseek(SEEK_END) returns the cached size after the reply to its GETATTR, so that reply and the write of
+  // kSizeMarker must be `margin` apart. Each side records its intent, and then checks the other's.
+  // Returns false if the reply to `unique` may not be written now. The daemon's event loop only.
+  bool try_begin_seek_reply(uint64_t unique, Duration margin);
+  // Returns the time from which kSizeMarker may be written, once the reply of get_last_seek is written or
+  // has failed.
+  TimePoint get_earliest_marker_time() const;
+  // Returns the unique id of the last successful try_begin_seek_reply call, or 0.
+  uint64_t get_last_seek() const;
+  // Returns false if the lease has been renewed.
+  bool try_begin_marker_write();
   // Returns the node ids that may have got kSizeMarker since the last call. The daemon's event loop only.
   std::vector<uint64_t> take_marked_nodes();
 

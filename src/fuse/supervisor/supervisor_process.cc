@@ -105,6 +105,7 @@ class SupervisorProcess {
     const TimePoint exit_time = get_boot_time();
     // A change must not take effect after its call has failed.
     const TimePoint earliest_end = state_->has_pending_changes() ? exit_time + timing_.request : exit_time;
+    state_->set_lease_end(TimePoint());
     invalidator_.start(exit_time, Duration::zero());
     while (true) {
       fail_requests();
