@@ -9,6 +9,7 @@
 #include "space/space_checker.h"
 #include "space/space_client.h"
 #include "space/table_checker.h"
+#include "storage/page_id.h"
 
 namespace gyrefs::fsck {
 namespace {
@@ -45,10 +46,8 @@ class Checker {
   Task<Result<Findings>> run_checks() {
     CO_RETURN_IF_ERROR(co_await wait_until_quiet());
     const Incarnation next_incarnation = view_.next_incarnation;
-    std::map<ObjectId, std::vector<uint64_t>> blocks_by_object{{kRegionTableObject, {}}};
-    for (const block::BlockKey& key : co_await context_.blocks.list_keys(block::KeySpace::kObject)) {
-      blocks_by_object[key.owner].push_back(key.index);
-    }
+    auto blocks_by_object = co_await storage::list_object_blocks(context_.blocks);
+    blocks_by_object.try_emplace(kRegionTableObject);
     co_await visit_concurrently(blocks_by_object, kConcurrentObjectCount, &Checker::check_object);
     check_namespace(findings_);
     co_await check_space();
@@ -134,15 +133,16 @@ class Checker {
     co_await tasks.join();
   }
 
-  Task<> check_object(ObjectId id, const std::vector<uint64_t>& block_indexes) {
+  Task<> check_object(ObjectId id, const std::vector<block::BlockKey>& keys) {
     const storage::ObjectInspection object =
         co_await storage::inspect_object(context_.runtime, context_.blocks, id);
     add_problems(object.errors);
-    for (const uint64_t index : block_indexes) {
-      const Range block{index, index + 1};
-      if (index == 0 || object.reachable_pages.contains(block) || object.garbage_pages.contains(block))
+    for (const block::BlockKey& key : keys) {
+      const Range page{key.index, key.index + 1};
+      if (key.index == storage::kRootBlock || object.reachable_pages.contains(page) ||
+          object.garbage_pages.contains(page))
         continue;
-      co_await check_absent({block::KeySpace::kObject, id, index}, "page of object");
+      co_await check_absent(key, "page of object", id);
     }
     if (id == kRegionTableObject) co_return load_region_table(object);
     if (object.exists || !object.lost_keys.empty()) inodes_.add_inode(id, object);
@@ -162,19 +162,20 @@ class Checker {
     }
   }
 
-  Task<> check_absent(block::BlockKey key, std::string_view description) {
+  Task<> check_absent(block::BlockKey key, std::string_view description, uint64_t owner) {
     if (!(co_await context_.blocks.read(key)).value) co_return;
     RangeSet& indexes = findings_.leaked_blocks[{key.space, key.owner}];
     if (indexes.is_empty())
       findings_.report.problems.push_back(
-          fmt::format("block {} is a leaked {} {}", key.index, description, key.owner));
+          fmt::format("block {} is a leaked {} {}", key.index, description, owner));
     indexes.insert({key.index, key.index + 1});
   }
 
   Task<> check_logs() {
     for (const block::KeySpace ring : {block::KeySpace::kWriteLog, block::KeySpace::kMetadataLog}) {
       for (const block::BlockKey& key : co_await context_.blocks.list_keys(ring)) {
-        if (!view_.members.contains(key.owner)) co_await check_absent(key, "log block of incarnation");
+        if (!view_.members.contains(key.owner))
+          co_await check_absent(key, "log block of incarnation", key.owner);
       }
     }
   }

@@ -10,6 +10,7 @@
 #include "fsck/checker.h"
 #include "proto/cluster.pb.h"
 #include "space/space_client.h"
+#include "storage/page_id.h"
 
 namespace gyrefs::fsck {
 namespace {
@@ -46,8 +47,10 @@ class Repairer {
   Task<Status> repair_objects() {
     for (const auto& [owner, indexes] : findings_.leaked_blocks) {
       const auto [space, id] = owner;
+      const bool is_log = space == block::KeySpace::kWriteLog || space == block::KeySpace::kMetadataLog;
       log_step("Deleting {} unreferenced blocks of {} {}", indexes.get_total_length(),
-               space == block::KeySpace::kObject ? "object" : "a log of incarnation", id);
+               is_log ? "a log of incarnation" : "object",
+               is_log ? id : storage::get_object_id({space, id, indexes.get_end() - 1}));
       co_await context_.blocks.erase(space, id, indexes.get_ranges());
     }
     for (const InodeId id : findings_.inconsistent_inodes) {

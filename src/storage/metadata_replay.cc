@@ -60,12 +60,9 @@ Task<Status> take_over_object(block::VersionedStore& store, ObjectId id, ObjectR
                          absl::StrCat("object ", id, " has epoch ", root.version.epoch,
                                       ", which is above the replay's epoch ", epoch));
   }
-  const Range window{root.next_page_id, root.next_page_id + kPageIdWindow};
-  root.next_page_id = window.end;
-  root.garbage.pages.insert(window);
-  root.inline_garbage.insert(window);
+  skip_page_numbers(root, kPageNumberWindow);
   root.version = {epoch, root.version.counter + 1};
-  co_await store.write({block::KeySpace::kObject, id, kRootBlock}, root.version, serialize_object_root(root));
+  co_await store.write(get_block_key(id, kRootBlock), root.version, serialize_object_root(root));
   co_return Status();
 }
 
@@ -127,7 +124,7 @@ class MetadataReplay {
     if (last_operations.ok() && !last_operations->empty() &&
         last_operations->back().type == OperationType::kRemove) {
       context_.environment.count_event("probe_replay_removal");
-      co_await context_.store.erase(block::KeySpace::kObject, id, std::vector<Range>(1, kWholeRange));
+      co_await erase_object(context_, id, std::min(last_change.last_partition(), kMaxPartition));
       co_return Status();
     }
 

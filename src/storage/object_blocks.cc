@@ -2,17 +2,19 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/guard.h"
 #include "proto/storage.pb.h"
+#include "storage/concurrency.h"
 #include "storage/object_store.h"
 
 namespace gyrefs::storage {
 namespace {
 
-// Rejects root blocks that would cost an unreasonable number of reads or overflow the page ids.
+// Rejects root blocks that would cost an unreasonable number of reads or overflow the page numbers.
 constexpr uint64_t kMaxOverflowPageCount = uint64_t{1} << 20;
-constexpr PageId kMaxPageId = uint64_t{1} << 63;
-// Bounds the page ids that the lost successors of a root block have used.
-constexpr uint64_t kLostPageIdCount = 256 * kPageIdWindow;
+constexpr PageNumber kMaxNextPageNumber = kPageNumberCount / 4 * 3;
+// Bounds the page numbers that the lost successors of a root block have used.
+constexpr uint64_t kLostPageNumberCount = 256 * kPageNumberWindow;
 
 Status make_block_error(ObjectId id, uint64_t index, const char* description) {
   return make_error(EIO, absl::StrCat("block ", index, " of object ", id, " is ", description));
@@ -29,17 +31,13 @@ proto::PageRangeList encode_ranges(std::span<const Range> ranges) {
   return list;
 }
 
-bool is_page_range(Range range, PageId end_page_id) {
-  return !range.is_empty() && Range{kFirstPageId, end_page_id}.contains(range);
-}
-
 // Adds `list` to the garbage of `root`. Returns false if it is malformed.
 bool decode_garbage(const proto::PageRangeList& list, ObjectRoot& root) {
   Range range;
   for (int index = 0; index + 1 < list.deltas_size(); index += 2) {
     range.begin = range.end + list.deltas(index);
     range.end = range.begin + list.deltas(index + 1);
-    if (!is_page_range(range, root.next_page_id)) return false;
+    if (!are_valid_pages(range, root.next_page_number)) return false;
     root.garbage.pages.insert(range);
   }
   return list.deltas_size() % 2 == 0;
@@ -48,8 +46,12 @@ bool decode_garbage(const proto::PageRangeList& list, ObjectRoot& root) {
 bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
   proto::ObjectRootBlock block;
   if (!block.ParseFromString(bytes)) return false;
-  if (block.next_page_id() < kFirstPageId || block.next_page_id() > kMaxPageId) return false;
-  std::optional<TreeNode> node = TreeNode::parse(std::move(*block.mutable_root_node()), block.next_page_id());
+  if (block.next_page_number() < kFirstPageNumber || block.next_page_number() > kMaxNextPageNumber)
+    return false;
+  if (block.last_partition() > kMaxPartition) return false;
+  root.last_partition = block.last_partition();
+  std::optional<TreeNode> node =
+      TreeNode::parse(std::move(*block.mutable_root_node()), block.next_page_number());
   if (!node) return false;
   root.node = std::move(*node);
   if (block.exists()) root.header = std::move(*block.mutable_header());
@@ -59,10 +61,10 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
     if (std::max(range.begin().size(), range.end().size()) > Object::kMaxKeySize) return false;
     root.lost_keys.push_back({range.begin(), range.end()});
   }
-  root.next_page_id = block.next_page_id();
+  root.next_page_number = block.next_page_number();
   const Range overflow_pages{block.overflow_begin_page(), block.overflow_end_page()};
   if (!overflow_pages.is_empty()) {
-    if (!is_page_range(overflow_pages, root.next_page_id)) return false;
+    if (!are_valid_pages(overflow_pages, root.next_page_number)) return false;
     if (overflow_pages.get_length() > kMaxOverflowPageCount) return false;
     root.garbage.overflow_pages = overflow_pages;
   }
@@ -71,30 +73,27 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
   return true;
 }
 
-// The page ids of the object are unknown, so the new ones are far from them, and depend on the version.
+// The page numbers of the object are unknown, so the new ones are far from them, and depend on the version.
 ObjectRoot make_lost_root(const block::VersionedValue& block) {
-  constexpr uint64_t kChoiceCount = uint64_t{1} << 20;
+  constexpr uint64_t kChoiceCount = kPageNumberCount / 4 / kLostPageNumberCount;
   const uint64_t choice = kChoiceCount + (block.version.epoch + block.version.counter) % kChoiceCount;
   return {.version = block.version,
-          .next_page_id = choice * kLostPageIdCount,
+          .next_page_number = choice * kLostPageNumberCount,
           .lost_keys = {LostKeyRange()},
           .loss_count = block.loss_count};
 }
 
-// A root block from before a loss may be outdated, and a page id must never get a second value.
-void skip_lost_page_ids(ObjectRoot& root, uint32_t loss_count) {
+// A root block from before a loss may be outdated, and a page number must never get a second value.
+void skip_lost_page_numbers(ObjectRoot& root, uint32_t loss_count) {
   if (loss_count <= root.loss_count || root.is_deleted) return;
-  const Range skipped{root.next_page_id, root.next_page_id + kLostPageIdCount};
-  root.garbage.pages.insert(skipped);
-  root.inline_garbage.insert(skipped);
-  root.next_page_id = skipped.end;
+  skip_page_numbers(root, kLostPageNumberCount);
   root.loss_count = loss_count;
 }
 
 }  // namespace
 
 Task<ObjectRoot> read_object_root(block::VersionedStore& store, ObjectId id) {
-  const block::VersionedValue block = co_await store.read({block::KeySpace::kObject, id, kRootBlock});
+  const block::VersionedValue block = co_await store.read(get_block_key(id, kRootBlock));
   ObjectRoot root;
   root.version = block.version;
   root.is_deleted = !block.value && block.version != block::Version{};
@@ -102,25 +101,59 @@ Task<ObjectRoot> read_object_root(block::VersionedStore& store, ObjectId id) {
 
   const Range overflow_pages = root.garbage.overflow_pages;
   for (PageId page_id = overflow_pages.begin; page_id < overflow_pages.end; ++page_id) {
-    const block::VersionedValue page = co_await store.read({block::KeySpace::kObject, id, page_id});
+    const block::VersionedValue page = co_await store.read(get_block_key(id, page_id));
     // An overflow page is deleted only after all garbage, so the rest of the list is obsolete too.
     if (!page.value) break;
     proto::PageRangeList list;
     if (!list.ParseFromString(*page.value) || !decode_garbage(list, root)) break;
   }
-  skip_lost_page_ids(root, block.loss_count);
+  skip_lost_page_numbers(root, block.loss_count);
   co_return root;
 }
 
 Task<Result<TreeNode>> read_tree_page(block::VersionedStore& store, ObjectId id, PageId page_id,
-                                      uint8_t level, PageId end_page_id) {
-  block::VersionedValue page = co_await store.read({block::KeySpace::kObject, id, page_id});
+                                      uint8_t level, PageNumber end_page_number) {
+  block::VersionedValue page = co_await store.read(get_block_key(id, page_id));
   if (!page.value) co_return make_block_error(id, page_id, "missing");
-  std::optional<TreeNode> node = TreeNode::parse(std::move(*page.value), end_page_id);
+  std::optional<TreeNode> node = TreeNode::parse(std::move(*page.value), end_page_number);
   if (!node || node->get_level() != level || node->get_entry_count() == 0) {
     co_return make_block_error(id, page_id, "malformed");
   }
   co_return std::move(*node);
+}
+
+void skip_page_numbers(ObjectRoot& root, uint64_t count) {
+  const Range numbers{root.next_page_number, root.next_page_number + count};
+  root.next_page_number = numbers.end;
+  const Partition last_partition = GYREFS_GUARD(partition_window) ? root.last_partition : kHomePartition;
+  for (Partition partition = 0; partition <= last_partition; ++partition) {
+    root.garbage.pages.insert(make_page_ids(partition, numbers));
+    root.inline_garbage.insert(make_page_ids(partition, numbers));
+  }
+}
+
+Task<> erase_pages(ObjectContext& context, ObjectId id, std::vector<Range> page_ids) {
+  std::vector<std::vector<Range>> requests;
+  for (const Range& range : page_ids) {
+    if (requests.empty() || requests.back().size() == kMaxRangesPerBlock ||
+        get_partition(requests.back().front().begin) != get_partition(range.begin)) {
+      requests.emplace_back();
+    }
+    requests.back().push_back(range);
+  }
+  co_await run_for_each_index(
+      context.environment.runtime, requests.size(), kMaxWritesPerObject, [&](size_t index) -> Task<> {
+        const block::BlockKey key = get_block_key(id, requests[index].front().begin);
+        const Semaphore::Permit slot = co_await context.request_slots.acquire();
+        co_await context.store.erase(key.space, key.owner, std::move(requests[index]));
+      });
+}
+
+Task<> erase_object(ObjectContext& context, ObjectId id, Partition last_partition) {
+  std::vector<Range> page_ids;
+  for (Partition partition = 0; partition <= last_partition; ++partition)
+    page_ids.push_back(make_page_ids(partition, {0, kPageNumberCount}));
+  return erase_pages(context, id, std::move(page_ids));
 }
 
 std::string serialize_object_root(const ObjectRoot& root) {
@@ -129,7 +162,8 @@ std::string serialize_object_root(const ObjectRoot& root) {
   block.set_header(root.header.value_or(""));
   block.set_change_counter(root.change_counter);
   block.set_root_node(root.node.serialize());
-  block.set_next_page_id(root.next_page_id);
+  block.set_next_page_number(root.next_page_number);
+  block.set_last_partition(root.last_partition);
   *block.mutable_garbage() = encode_ranges(root.inline_garbage.get_ranges());
   block.set_overflow_begin_page(root.garbage.overflow_pages.begin);
   block.set_overflow_end_page(root.garbage.overflow_pages.end);

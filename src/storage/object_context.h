@@ -6,6 +6,7 @@ namespace gyrefs::storage {
 
 // Upper bound of the object block writes and deletions in flight, and of the reads of one operation.
 constexpr size_t kMaxObjectRequests = 128;
+constexpr size_t kMaxWritesPerObject = 64;
 
 // What the objects of one ObjectStore or one replay share.
 struct ObjectContext {

@@ -42,7 +42,7 @@ struct TreeInspector {
     std::vector<Result<TreeNode>> children(count);
     co_await run_for_each_index(runtime, count, kMaxPageReads, [&](size_t index) -> Task<> {
       children[index] =
-          co_await read_tree_page(store, id, node.get_child(index), node.get_level() - 1, end_page_id);
+          co_await read_tree_page(store, id, node.get_child(index), node.get_level() - 1, end_page_number);
     });
     for (size_t index = 0; index < count; ++index) {
       const PageId child_id = node.get_child(index);
@@ -67,6 +67,8 @@ struct TreeInspector {
       return false;
     }
     if (inspection.garbage_pages.overlaps(page)) report_error(page_id, "is reachable but listed as garbage");
+    if (get_partition(page_id) > last_partition)
+      report_error(page_id, "is in a partition that the root block does not list");
     inspection.reachable_pages.insert(page);
     return true;
   }
@@ -74,7 +76,8 @@ struct TreeInspector {
   Runtime& runtime;
   block::VersionedStore& store;
   ObjectId id;
-  PageId end_page_id;
+  PageNumber end_page_number;
+  Partition last_partition;
   std::function<void(ObjectEntry)> visit_entry;
   ObjectInspection& inspection;
 };
@@ -95,9 +98,19 @@ Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& s
   inspection.garbage_pages.insert(root.garbage.overflow_pages);
 
   if (!visit_entry) visit_entry = [&](ObjectEntry entry) { inspection.entries.push_back(std::move(entry)); };
-  TreeInspector inspector{runtime, store, id, root.next_page_id, std::move(visit_entry), inspection};
+  TreeInspector inspector{
+      runtime, store, id, root.next_page_number, root.last_partition, std::move(visit_entry), inspection};
   co_await inspector.inspect_node(kRootBlock, root.node, "", std::nullopt);
   co_return inspection;
+}
+
+Task<std::map<ObjectId, std::vector<block::BlockKey>>> list_object_blocks(block::VersionedStore& store) {
+  std::map<ObjectId, std::vector<block::BlockKey>> keys;
+  for (const block::KeySpace space : {block::KeySpace::kObject, block::KeySpace::kObjectPage}) {
+    for (const block::BlockKey& key : co_await store.list_keys(space))
+      keys[get_object_id(key)].push_back(key);
+  }
+  co_return keys;
 }
 
 }  // namespace gyrefs::storage

@@ -18,7 +18,7 @@ struct ObjectInspection {
   LostKeys lost_keys;
   // Number of page levels below the root block.
   uint32_t depth = 0;
-  // Block indexes. Apart from the root block (index 0), a present block that is in neither set is leaked.
+  // Page ids. Apart from the root block, a present block that is in neither set is leaked.
   RangeSet reachable_pages;
   RangeSet garbage_pages;
   // One description for each damaged block or violated tree invariant.
@@ -29,5 +29,8 @@ struct ObjectInspection {
 // If `visit_entry` is given, it receives the entries in order and ObjectInspection::entries stays empty.
 Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& store, ObjectId id,
                                       std::function<void(ObjectEntry)> visit_entry = nullptr);
+
+// Returns a superset of the present blocks of each object, in all partitions.
+Task<std::map<ObjectId, std::vector<block::BlockKey>>> list_object_blocks(block::VersionedStore& store);
 
 }  // namespace gyrefs::storage

@@ -9,8 +9,6 @@
 namespace gyrefs::storage {
 namespace {
 
-constexpr size_t kMaxRangesPerBlock = 8192;
-constexpr size_t kMaxPageWritesPerObject = 64;
 // Each page is written once.
 constexpr block::Version kPageVersion{0, 1};
 
@@ -31,14 +29,15 @@ ObjectState::ObjectState(ObjectContext& context, ObjectId id, ObjectRoot root)
       exists_(root.header.has_value()),
       is_removed_(root.is_deleted),
       header_(std::move(root.header).value_or("")),
-      tree_(context, id, std::move(root.node), root.next_page_id),
+      tree_(context, id, std::move(root.node), root.next_page_number),
+      partitions_(context, id, tree_, root.last_partition),
       change_counter_(root.change_counter),
       lost_keys_(std::move(root.lost_keys)),
       loss_count_(root.loss_count),
       stored_version_(root.version),
       stored_change_counter_(root.change_counter),
       garbage_(std::move(root.garbage)),
-      stored_next_page_id_(root.next_page_id) {}
+      stored_next_page_number_(root.next_page_number) {}
 
 Task<> ObjectState::drop_unreadable_pages() {
   co_await tree_.drop_unreadable_pages(lost_keys_);
@@ -102,7 +101,7 @@ void ObjectState::defer_change(std::span<const Operation> operations) {
 
 // The root block of a step keeps the stored change counter. A replay then repeats the operations that it
 // includes, which gives the same result because none depends on the previous value.
-Task<> ObjectState::apply_deferred_operations() {
+Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
   std::vector<Operation> operations = parse_operations(deferred_operations_).value();
   // In key order, each page is written about once. The operations on one key keep their order.
   std::ranges::sort(operations, {}, [](const Operation& operation) {
@@ -114,14 +113,19 @@ Task<> ObjectState::apply_deferred_operations() {
     co_return Status();
   };
   PinnedPages pins;
+  block::MetadataReservation reservation;
   for (size_t index = 0; index < operations.size(); ++index) {
-    if (tree_.get_dirty_bytes() >= context_.store.get_step_size()) {
+    const bool is_step_complete = tree_.get_dirty_bytes() > partitions_.get_step_size();
+    if (is_step_complete) {
       context_.environment.count_event("probe_checkpoint_step");
       co_await write_snapshot(GYREFS_GUARD(step_change_counter) ? stored_change_counter_ : change_counter_,
                               nullptr, 0);
       co_await erase_garbage();
+      reservation = {};
     }
     const auto remainder = std::span(operations).subspan(index);
+    if (index == 0 || is_step_complete)
+      reservation = co_await partitions_.reserve_step(remainder.size(), deferred_operations_.size());
     if (index % kMaxObjectRequests == 0) {
       pins.clear();
       (co_await pin_paths(remainder.first(std::min(remainder.size(), kMaxObjectRequests)), pins))
@@ -134,28 +138,33 @@ Task<> ObjectState::apply_deferred_operations() {
     tree_.apply(remainder.first(1), pins);
   }
   deferred_operations_ = {};
+  co_return reservation;
 }
 
 Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {
   const uint64_t change_counter = change_counter_;
   if (is_removed_) {
     if (log != nullptr) co_await log->wait_until_durable(position);
-    if (stored_version_ != block::Version{}) co_await erase_blocks(std::vector<Range>(1, kWholeRange));
+    if (stored_version_ != block::Version{})
+      co_await erase_object(context_, id_, partitions_.get_last_partition());
     garbage_ = {};
     stored_change_counter_ = change_counter;
     co_return;
   }
+  block::MetadataReservation reservation;
   if (has_deferred_operations()) {
     if (log != nullptr) co_await log->wait_until_durable(position);
-    co_await apply_deferred_operations();
+    reservation = co_await apply_deferred_operations();
   }
   co_await write_snapshot(change_counter, log, position);
 }
 
 Task<> ObjectState::write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position) {
   TreeSnapshot snapshot = tree_.take_snapshot();
+  partitions_.add_partitions();
   ObjectRoot root{.change_counter = change_counter,
                   .node = std::move(snapshot.root),
+                  .last_partition = partitions_.get_last_partition(),
                   .lost_keys = lost_keys_,
                   .loss_count = loss_count_};
   if (exists_) root.header = header_;
@@ -172,8 +181,8 @@ Task<> ObjectState::write_snapshot(uint64_t change_counter, RecoveryLog* log, Lo
   } else {
     root.inline_garbage = root.garbage.pages;
   }
-  root.next_page_id = tree_.get_next_page_id();
-  GYREFS_CHECK(root.next_page_id - stored_next_page_id_ <= kPageIdWindow);
+  root.next_page_number = tree_.get_next_page_number();
+  GYREFS_CHECK(root.next_page_number - stored_next_page_number_ <= kPageNumberWindow);
 
   if (GYREFS_GUARD(write_ahead) && log != nullptr) co_await log->wait_until_durable(position);
   const size_t tree_page_count = snapshot.new_pages.size();
@@ -182,18 +191,19 @@ Task<> ObjectState::write_snapshot(uint64_t change_counter, RecoveryLog* log, Lo
     context_.environment.count_event("page_write_count");
     if (index < tree_page_count) {
       const auto& [page_id, node] = snapshot.new_pages[index];
-      co_await context_.store.write({block::KeySpace::kObject, id_, page_id}, kPageVersion,
-                                    node->serialize());
+      if (get_partition(page_id) != kHomePartition)
+        context_.environment.count_event("probe_partitioned_page");
+      co_await context_.store.write(get_block_key(id_, page_id), kPageVersion, node->serialize());
     } else {
       const size_t part = index - tree_page_count;
       co_await context_.store.write(
-          {block::KeySpace::kObject, id_, root.garbage.overflow_pages.begin + part}, kPageVersion,
+          get_block_key(id_, root.garbage.overflow_pages.begin + part), kPageVersion,
           serialize_overflow_page(get_part(garbage_ranges, part, ranges_per_block)));
     }
   };
   co_await run_for_each_index(context_.environment.runtime,
-                              tree_page_count + root.garbage.overflow_pages.get_length(),
-                              kMaxPageWritesPerObject, write_page);
+                              tree_page_count + root.garbage.overflow_pages.get_length(), kMaxWritesPerObject,
+                              write_page);
   // A root block that is ahead of the log would keep a part of a transaction that a crash discards.
   GYREFS_CHECK_INVARIANT(I4, log == nullptr || position <= log->get_durable_position());
   co_await write_root(root);
@@ -207,28 +217,19 @@ Task<> ObjectState::write_root(const ObjectRoot& root) {
   const Semaphore::Permit slot = co_await context_.request_slots.acquire();
   context_.environment.count_event("root_write_count");
   ++stored_version_.counter;
-  co_await context_.store.write({block::KeySpace::kObject, id_, kRootBlock}, stored_version_,
-                                serialize_object_root(root));
+  co_await context_.store.write(get_block_key(id_, kRootBlock), stored_version_, serialize_object_root(root));
   stored_change_counter_ = root.change_counter;
-  stored_next_page_id_ = root.next_page_id;
+  stored_next_page_number_ = root.next_page_number;
 }
 
 Task<> ObjectState::erase_garbage() {
   const std::vector<Range> ranges = garbage_.pages.get_ranges();
   const Range overflow_pages = garbage_.overflow_pages;
-  co_await erase_blocks(ranges);
+  co_await erase_pages(context_, id_, ranges);
   for (const Range& range : ranges) garbage_.pages.erase(range);
   if (overflow_pages.is_empty()) co_return;
-  co_await erase_blocks(std::vector<Range>(1, overflow_pages));
+  co_await erase_pages(context_, id_, std::vector<Range>(1, overflow_pages));
   if (garbage_.overflow_pages == overflow_pages) garbage_.overflow_pages = {};
-}
-
-Task<> ObjectState::erase_blocks(std::vector<Range> ranges) {
-  for (size_t index = 0; index * kMaxRangesPerBlock < ranges.size(); ++index) {
-    const std::span<const Range> part = get_part(ranges, index, kMaxRangesPerBlock);
-    const Semaphore::Permit slot = co_await context_.request_slots.acquire();
-    co_await context_.store.erase(block::KeySpace::kObject, id_, {part.begin(), part.end()});
-  }
 }
 
 }  // namespace gyrefs::storage

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "storage/object_blocks.h"
+#include "storage/partition_selector.h"
 #include "storage/recovery_log.h"
-#include "storage/tree.h"
 
 namespace gyrefs::storage {
 
@@ -16,6 +16,7 @@ class ObjectState {
   bool is_removed() const { return is_removed_; }
   const std::string& get_header() const { return header_; }
   Tree& get_tree() { return tree_; }
+  const PartitionSelector& get_partitions() const { return partitions_; }
   uint64_t get_change_counter() const { return change_counter_; }
   uint64_t get_stored_change_counter() const { return stored_change_counter_; }
   bool is_dirty() const { return stored_change_counter_ != change_counter_; }
@@ -34,7 +35,8 @@ class ObjectState {
   void apply_change(std::span<const Operation> operations, const PinnedPages& pins);
 
   // Like apply_change, but leaves the puts and erases to write_checkpoint, which applies them in steps that
-  // each need little more than VersionedStore::get_step_size() bytes. Until then the tree must not be used.
+  // each need little more than PartitionSelector::get_step_size() bytes. Until then the tree must not be
+  // used.
   void defer_change(std::span<const Operation> operations);
   bool has_deferred_operations() const { return !deferred_operations_.empty(); }
 
@@ -50,11 +52,11 @@ class ObjectState {
 
  private:
   void apply_header_operations(std::span<const Operation> operations);
-  Task<> apply_deferred_operations();
+  // Leaves the pages of the last step to the caller, and returns their reservation.
+  Task<block::MetadataReservation> apply_deferred_operations();
   // Writes the changed pages and a root block with `change_counter`, once `position` is durable in `log`.
   Task<> write_snapshot(uint64_t change_counter, RecoveryLog* log, LogPosition position);
   Task<> write_root(const ObjectRoot& root);
-  Task<> erase_blocks(std::vector<Range> ranges);
 
   ObjectContext& context_;
   ObjectId id_;
@@ -62,6 +64,7 @@ class ObjectState {
   bool is_removed_;
   std::string header_;
   Tree tree_;
+  PartitionSelector partitions_;
   uint64_t change_counter_;
   // Encoded as in the log.
   std::string deferred_operations_;
@@ -74,7 +77,7 @@ class ObjectState {
   uint64_t stored_change_counter_;
   // The part of its garbage that is not known to be deleted.
   Garbage garbage_;
-  PageId stored_next_page_id_;
+  PageNumber stored_next_page_number_;
 };
 
 }  // namespace gyrefs::storage

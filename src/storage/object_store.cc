@@ -26,7 +26,12 @@ struct PreparedChange {
   std::vector<Operation> operations;
   uint64_t operation_bytes;
   PinnedPages pins;
-  bool is_deferred = false;
+  // It changes the tree of an object with several partitions, so no call has reserved the space of its pages.
+  bool needs_partition = false;
+  // The partition of the pages that it changes, unless it is deferred.
+  std::optional<Partition> partition = kHomePartition;
+
+  bool is_deferred() const { return !partition; }
 };
 
 // Returns once every path is pinned. The caller has not suspended since.
@@ -46,22 +51,49 @@ Task<Status> pin_all_paths(std::vector<PreparedChange>& changes) {
 
 using SpaceDemands = absl::InlinedVector<block::SpaceDemand, 6>;
 
-// Returns the space for the pinned `changes` in their objects and in the ring of `owner`. A checkpoint writes
-// a copy of each pinned page before it deletes the page. A change whose copies exceed `max_copied_bytes` is
-// marked as deferred, which limits them to that.
+// Adds the space for the pinned `change` in its object. A checkpoint writes a copy of each pinned page before
+// it deletes the page. The change is deferred if its partition accepts no pages, or if `is_space_short` and
+// the copies are larger than those of a step.
+void add_space_demands(PreparedChange& change, bool is_space_short, SpaceDemands& demands) {
+  const PartitionSelector& partitions = change.state->get_partitions();
+  const auto add_demand = [&](Partition partition, uint64_t copied_bytes) {
+    demands.push_back(
+        make_space_demand(change.state->get_id(), partition,
+                          kBlockOverhead + estimate_stored_size(change.operation_bytes) + copied_bytes));
+  };
+  const auto get_copy_size = [](const TreeNode& page) { return kBlockOverhead + page.get_serialized_size(); };
+  uint64_t copied_bytes = 0;
+  for (const auto& [page_id, page] : change.pins) copied_bytes += get_copy_size(*page);
+  // A step ends with the operation that exceeds its size.
+  const uint64_t max_step_bytes = 2 * partitions.get_step_size();
+  if ((is_space_short && copied_bytes > max_step_bytes) ||
+      (change.needs_partition && change.partition && !partitions.accepts_pages(*change.partition))) {
+    change.partition.reset();
+  }
+  if (change.partition) {
+    add_demand(*change.partition, copied_bytes);
+    // The root block, and its list of garbage.
+    if (change.partition != kHomePartition) add_demand(kHomePartition, sizeof(Range) * change.pins.size());
+    return;
+  }
+  // If no partition accepts the pages of a step, they stay in their own.
+  std::map<Partition, uint64_t> bytes_by_partition{{kHomePartition, 0}};
+  const Tree& tree = change.state->get_tree();
+  if (tree.has_mutable_pages()) bytes_by_partition[tree.get_target_partition().value_or(kHomePartition)] = 0;
+  for (const auto& [page_id, page] : change.pins)
+    bytes_by_partition[get_partition(page_id)] += get_copy_size(*page);
+  for (const auto& [partition, byte_count] : bytes_by_partition)
+    add_demand(partition, std::min(byte_count, max_step_bytes));
+}
+
+// Returns the space for the pinned `changes` in their objects and in the ring of `owner`.
 SpaceDemands list_space_demands(std::vector<PreparedChange>& changes, Incarnation owner,
-                                size_t cleanup_id_count, uint64_t max_copied_bytes) {
+                                size_t cleanup_id_count, bool is_space_short) {
   SpaceDemands demands;
   // An id is in the record, and then in the snapshot.
   uint64_t logged_bytes = kBlockOverhead + 3 * sizeof(ObjectId) * cleanup_id_count;
   for (PreparedChange& change : changes) {
-    uint64_t copied_bytes = 0;
-    for (const auto& [page_id, page] : change.pins)
-      copied_bytes += kBlockOverhead + page->get_serialized_size();
-    change.is_deferred = copied_bytes > max_copied_bytes;
-    demands.push_back({block::KeySpace::kObject, change.state->get_id(),
-                       kBlockOverhead + estimate_stored_size(change.operation_bytes) +
-                           std::min(copied_bytes, max_copied_bytes)});
+    add_space_demands(change, is_space_short, demands);
     logged_bytes += kBlockOverhead + change.operation_bytes;
   }
   demands.push_back({block::KeySpace::kMetadataLog, owner, logged_bytes});
@@ -194,29 +226,33 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
     if (change.object->state_->has_deferred_operations()) co_await change.object->wait_for_tree();
     CO_ASSIGN_OR_RETURN(std::vector<Operation> operations, parse_operations(change.operations));
     CO_RETURN_IF_ERROR(change.object->state_->validate_change(operations));
-    prepared_changes.push_back(
-        {change.object->state_.get(), std::move(operations), change.operations.size(), {}});
+    PreparedChange& prepared = prepared_changes.emplace_back(
+        PreparedChange{change.object->state_.get(), std::move(operations), change.operations.size(), {}});
+    const PartitionSelector& partitions = prepared.state->get_partitions();
+    prepared.needs_partition = partitions.is_partitioned() &&
+                               std::ranges::any_of(prepared.operations, &Operation::is_tree_operation);
+    if (prepared.needs_partition) prepared.partition = partitions.select_partition();
   }
   block::VersionedStore& store = context_->store;
   Backoff backoff(context_->environment.runtime, kPeerRetry);
-  for (uint64_t max_copied_bytes = kInfinity;;) {
+  for (bool is_space_short = false;;) {
     CO_RETURN_IF_ERROR(co_await pin_all_paths(prepared_changes));
     const SpaceDemands demands =
-        list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(), max_copied_bytes);
+        list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(), is_space_short);
     if (auto reservation = store.try_reserve_space(block::MetadataUse::kTransaction, demands)) {
       reservation_.merge(*std::move(reservation));
       break;
     }
     if ((co_await store.request_credit(block::MetadataUse::kTransaction, demands)).ok()) continue;
-    // A step ends with the operation that exceeds its size.
-    max_copied_bytes = 2 * store.get_step_size();
+    is_space_short = true;
     request_checkpoints();
     co_await backoff.wait_for_retry();
   }
   for (const PreparedChange& change : prepared_changes) {
-    if (change.is_deferred) {
+    if (change.is_deferred()) {
       change.state->defer_change(change.operations);
     } else {
+      if (change.needs_partition) change.state->get_tree().set_target_partition(change.partition);
       change.state->apply_change(change.operations, change.pins);
     }
   }
@@ -226,6 +262,8 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
     proto::MetadataChange& logged_change = *record.add_changes();
     logged_change.set_object_id(id);
     logged_change.set_change_counter(change.object->state_->get_change_counter());
+    if (change.object->state_->is_removed() && GYREFS_GUARD(partition_removal))
+      logged_change.set_last_partition(change.object->state_->get_partitions().get_last_partition());
     logged_change.set_operations(std::move(change.operations));
     change.object->last_change_position_ = change.object->last_position_ = log_.get_last_position() + 1;
     change.object->needs_close_marker_ = true;

@@ -31,7 +31,8 @@ struct ObjectEntry {
 };
 
 // A metadata object: a header and an ordered map, stored as a copy-on-write B+tree whose root is in the
-// object's first versioned block. A small object is that one block.
+// object's first versioned block. A small object is that one block, and the pages of a large one are
+// spread over the placement groups.
 //
 // Its state includes transactions that are not durable yet: call wait_until_durable before any result that
 // depends on it leaves the process. Callers hold lock() around reads and ObjectStore::apply.

@@ -38,12 +38,12 @@ void Tree::KeyRange::restrict_to_child(const TreeNode& parent, size_t index) {
   if (index + 1 < parent.get_entry_count()) end = parent.get_entry(index + 1).key;
 }
 
-Tree::Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id)
+Tree::Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageNumber next_page_number)
     : context_(context),
       object_id_(object_id),
       root_(std::move(root)),
-      next_page_id_(next_page_id),
-      first_mutable_page_id_(next_page_id) {}
+      next_page_number_(next_page_number),
+      first_mutable_page_number_(next_page_number) {}
 
 std::shared_ptr<const TreeNode> Tree::find_page(PageId page_id) {
   const auto found = unstored_pages_.find(page_id);
@@ -91,7 +91,7 @@ Task<Status> Tree::read_pages(MissingPages missing, PinnedPages& pins) {
         const auto [page_id, level] = pages[index];
         context_.environment.count_event("page_read_count");
         Result<TreeNode> node =
-            co_await read_tree_page(context_.store, object_id_, page_id, level, first_mutable_page_id_);
+            co_await read_tree_page(context_.store, object_id_, page_id, level, first_mutable_page_number_);
         status.Update(node.status());
         if (!node.ok()) co_return;
         pins[page_id] = std::make_shared<const TreeNode>(*std::move(node));
@@ -223,7 +223,7 @@ void Tree::apply(std::span<const Operation> operations, const PinnedPages& pins)
     if (update_subtree(root_, operation, pins, cursor)) empty_leaf_keys.push_back(operation.entry.key);
     if (!is_oversized(root_)) continue;
     cursor = {};
-    const PageId child = add_page(std::exchange(root_, TreeNode(root_.get_level() + 1)));
+    const PageId child = add_page(std::exchange(root_, TreeNode(root_.get_level() + 1)), kRootBlock);
     root_.insert_child(0, "", child);
     split_child(root_, 0);
   }
@@ -271,7 +271,7 @@ TreeNode& Tree::get_mutable_child(TreeNode& parent, size_t index, const PinnedPa
   PageId page_id = parent.get_child(index);
   if (!is_mutable(page_id)) {
     drop_page(page_id);
-    page_id = add_page(pins.at(page_id)->copy_for_update());
+    page_id = add_page(pins.at(page_id)->copy_for_update(), page_id);
     parent.set_child(index, page_id);
   }
   return *unstored_pages_.at(page_id);
@@ -285,7 +285,7 @@ void Tree::split_child(TreeNode& parent, size_t index) {
   TreeNode& child = *unstored_pages_.at(parent.get_child(index));
   const size_t previous_size = child.get_memory_size();
   std::string separator;
-  const PageId sibling = add_page(child.split(separator));
+  const PageId sibling = add_page(child.split(separator), parent.get_child(index));
   adjust_dirty_bytes(child.get_memory_size() - previous_size);
   parent.insert_child(index + 1, separator, sibling);
 }
@@ -315,10 +315,13 @@ void Tree::shrink_root() {
   }
 }
 
-PageId Tree::add_page(TreeNode node) {
+PageId Tree::add_page(TreeNode node, PageId source_id) {
+  GYREFS_CHECK(next_page_number_ + 1 < kPageNumberCount);
+  const PageId page_id =
+      make_page_id(target_partition_.value_or(get_partition(source_id)), next_page_number_++);
   adjust_dirty_bytes(node.get_memory_size());
-  unstored_pages_[next_page_id_] = std::make_shared<TreeNode>(std::move(node));
-  return next_page_id_++;
+  unstored_pages_[page_id] = std::make_shared<TreeNode>(std::move(node));
+  return page_id;
 }
 
 void Tree::drop_page(PageId page_id) {
@@ -342,10 +345,9 @@ void Tree::discard() {
 
 TreeSnapshot Tree::take_snapshot() {
   TreeSnapshot snapshot{root_, {}, std::exchange(replaced_pages_, {}), std::exchange(dirty_bytes_, 0)};
-  for (; first_mutable_page_id_ < next_page_id_; ++first_mutable_page_id_) {
-    const auto found = unstored_pages_.find(first_mutable_page_id_);
-    if (found != unstored_pages_.end()) snapshot.new_pages.emplace_back(*found);
-  }
+  snapshot.new_pages.assign(unstored_pages_.begin(), unstored_pages_.end());
+  std::ranges::sort(snapshot.new_pages, {}, [](const auto& page) { return page.first; });
+  first_mutable_page_number_ = next_page_number_;
   return snapshot;
 }
 
@@ -356,10 +358,20 @@ void Tree::finish_snapshot(const TreeSnapshot& snapshot) {
   }
 }
 
+uint64_t Tree::estimate_leaf_count() const {
+  // An entry of a block map's interior node has 23 bytes, and such a node is about 70% full.
+  constexpr uint64_t kBytesPerChild = 32;
+  constexpr uint64_t kMaxCount = uint64_t{1} << 40;
+  uint64_t count = has_pages() ? root_.get_entry_count() : 0;
+  for (uint32_t level = 1; level < get_depth(); ++level)
+    count = std::min(count * (context_.get_page_size() / kBytesPerChild), kMaxCount);
+  return count;
+}
+
 Range Tree::reserve_page_ids(uint64_t count) {
-  GYREFS_CHECK(first_mutable_page_id_ == next_page_id_);
-  first_mutable_page_id_ = next_page_id_ += count;
-  return {next_page_id_ - count, next_page_id_};
+  GYREFS_CHECK(first_mutable_page_number_ == next_page_number_);
+  first_mutable_page_number_ = next_page_number_ += count;
+  return {next_page_number_ - count, next_page_number_};
 }
 
 }  // namespace gyrefs::storage

@@ -25,7 +25,7 @@ struct TreeSnapshot {
 // Changes never suspend: the caller first brings their paths into memory.
 class Tree {
  public:
-  Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageId next_page_id);
+  Tree(ObjectContext& context, ObjectId object_id, TreeNode root, PageNumber next_page_number);
 
   Task<Result<std::optional<std::string>>> get(std::string key);
   Task<Result<std::vector<ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
@@ -43,16 +43,28 @@ class Tree {
   bool has_unreadable_page() const { return has_unreadable_page_; }
   Task<> drop_unreadable_pages(LostKeys& lost_keys);
 
-  // Makes the changed pages immutable. They stay in memory until finish_snapshot.
+  // Makes the changed pages immutable. They stay in memory until finish_snapshot, which precedes the next
+  // call.
   TreeSnapshot take_snapshot();
   // Called once the pages of `snapshot` are stored.
   void finish_snapshot(const TreeSnapshot& snapshot);
-  // Returns ids for pages outside the tree. Called only while no page has changed since the last snapshot.
+  // Returns ids in the home partition for pages outside the tree. Called only while no page has changed since
+  // the last snapshot.
   Range reserve_page_ids(uint64_t count);
   bool has_pages() const { return !root_.is_leaf(); }
   // Returns the memory size of the pages that have changed since the last snapshot.
   uint64_t get_dirty_bytes() const { return dirty_bytes_; }
-  PageId get_next_page_id() const { return next_page_id_; }
+  bool has_mutable_pages() const { return first_mutable_page_number_ < next_page_number_; }
+  PageNumber get_next_page_number() const { return next_page_number_; }
+  // Returns the number of page levels below the root.
+  uint32_t get_depth() const { return root_.get_level(); }
+  // Needs only the root, and is exact if the depth is 1.
+  uint64_t estimate_leaf_count() const;
+
+  // The partition of the pages that are copied or added. With nullopt, a copy stays in the partition of its
+  // original, and so do both halves of a split.
+  std::optional<Partition> get_target_partition() const { return target_partition_; }
+  void set_target_partition(std::optional<Partition> partition) { target_partition_ = partition; }
 
  private:
   // The keys that belong to a page. The views refer to its ancestors.
@@ -76,7 +88,7 @@ class Tree {
     KeyRange keys;
   };
 
-  bool is_mutable(PageId page_id) const { return page_id >= first_mutable_page_id_; }
+  bool is_mutable(PageId page_id) const { return get_page_number(page_id) >= first_mutable_page_number_; }
   std::shared_ptr<const TreeNode> find_page(PageId page_id);
   Leaf find_leaf(std::string_view key, PinnedPages& pins, MissingPages& missing);
   // If the leaf of `begin` is not in memory, returns the leaves of its parent to read with it: up to
@@ -104,15 +116,17 @@ class Tree {
   void remove_empty_pages(TreeNode& node, std::string_view key);
   void shrink_root();
 
-  PageId add_page(TreeNode node);
+  // `node` has entries of the page `source_id`.
+  PageId add_page(TreeNode node, PageId source_id);
   void drop_page(PageId page_id);
   void adjust_dirty_bytes(int64_t difference);
 
   ObjectContext& context_;
   ObjectId object_id_;
   TreeNode root_;
-  PageId next_page_id_;
-  PageId first_mutable_page_id_;
+  PageNumber next_page_number_;
+  PageNumber first_mutable_page_number_;
+  std::optional<Partition> target_partition_;
   // The mutable pages, and those of an unfinished snapshot.
   absl::flat_hash_map<PageId, std::shared_ptr<TreeNode>> unstored_pages_;
   RangeSet replaced_pages_;

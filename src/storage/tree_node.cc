@@ -20,7 +20,7 @@ bool is_key_less(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-std::optional<TreeNode> TreeNode::parse(std::string bytes, PageId end_page_id) {
+std::optional<TreeNode> TreeNode::parse(std::string bytes, PageNumber end_page_number) {
   if (bytes.empty()) return std::nullopt;
   TreeNode node(static_cast<uint8_t>(bytes.front()));
   node.heap_ = std::move(bytes);
@@ -32,7 +32,8 @@ std::optional<TreeNode> TreeNode::parse(std::string bytes, PageId end_page_id) {
     if (!entry || (index > 0 && entry->key <= node.get_entry(index - 1).key)) return std::nullopt;
     if (node.is_leaf()) continue;
     if (entry->value.size() != sizeof(PageId)) return std::nullopt;
-    if (node.get_child(index) == 0 || node.get_child(index) >= end_page_id) return std::nullopt;
+    const PageId child = node.get_child(index);
+    if (!are_valid_pages({child, child + 1}, end_page_number)) return std::nullopt;
   }
   if (!node.is_leaf() && !node.has_key_at(0, "")) return std::nullopt;
   return node;

@@ -3,11 +3,9 @@
 #include <vector>
 
 #include "storage/entry_encoding.h"
+#include "storage/page_id.h"
 
 namespace gyrefs::storage {
-
-// The index of a page among the blocks of its object. Never reused.
-using PageId = uint64_t;
 
 // A B+tree node: entries in ascending key order. In an interior node (level > 0) a value is the id of a
 // child, a key is the lower bound of that child's keys, and the first key is empty.
@@ -15,8 +13,8 @@ class TreeNode {
  public:
   explicit TreeNode(uint8_t level = 0) : level_(level) {}
 
-  // Returns nullopt if `bytes` is malformed, or names a child outside [1, end_page_id).
-  static std::optional<TreeNode> parse(std::string bytes, PageId end_page_id);
+  // Returns nullopt if `bytes` is malformed, or names a child whose number is outside [1, end_page_number).
+  static std::optional<TreeNode> parse(std::string bytes, PageNumber end_page_number);
   std::string serialize() const;
   // Returns a copy with spare capacity for insertions.
   TreeNode copy_for_update() const { return copy_entries(0, get_entry_count(), live_size_); }

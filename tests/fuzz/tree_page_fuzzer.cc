@@ -22,7 +22,7 @@ void check_page(const std::string& bytes) {
 void store_object(FuzzInput& input, storage::MemoryStore& store) {
   proto::ObjectRootBlock root;
   root.set_exists(true);
-  root.set_next_page_id(16 - input.consume_number());
+  root.set_next_page_number(16 - input.consume_number());
   root.set_root_node(input.consume_tree_page());
   for (size_t count = input.consume_count(4); count > 0; --count) {
     root.mutable_garbage()->add_deltas(input.consume_number());

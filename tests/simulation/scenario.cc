@@ -67,6 +67,7 @@ class Scenario {
     config.logged_shard_limit = pick({uint64_t{0}, 4 * kKiB, 4 * kKiB, 32 * kKiB});
     config.log_size = pick({4 * kKiB, 32 * kKiB, 256 * kKiB});
     config.page_size = pick({uint64_t{256}, 2 * kKiB, 16 * kKiB});
+    config.pages_per_partition = options_.seed % 3 == 0 ? 2 : 1;
     config.page_cache_size = pick({8 * kKiB, 4 * kMiB});
     config.data_cache_size = pick({64 * kKiB, 8 * kMiB});
     config.block_server_cache_size = pick({64 * kKiB, 8 * kMiB});

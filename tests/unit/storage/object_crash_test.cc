@@ -35,6 +35,10 @@ class ObjectCrashScenario : public StorageFixture {
     config.page_cache_size = 256 << simulator.get_random_below(12);
     config.log_size = 1024 << simulator.get_random_below(8);
     if (simulator.get_random_bool(0.3)) store.set_congestion(256 << simulator.get_random_below(4), 0.3);
+    store.set_set_count(1 + simulator.get_random_below(6));
+    config.pages_per_partition = 1 << simulator.get_random_below(3);
+    store.set_page_filter([this, probability = 0.25 * static_cast<double>(simulator.get_random_below(4))](
+                              block::ReplicaSetId) { return !simulator.get_random_bool(probability); });
     key_count_ = 10 << simulator.get_random_below(7);
     for (Slot& slot : slots_) slot.id = next_object_id_++;
     for (Node& node : nodes_) start_node(node);
@@ -224,10 +228,11 @@ class ObjectCrashScenario : public StorageFixture {
     ModelObject object;
     if (inspection.exists) object.header = inspection.header;
     for (const ObjectEntry& entry : inspection.entries) object.entries[entry.key] = entry.value;
-    for (const block::BlockKey& key : co_await store.list_keys(block::KeySpace::kObject)) {
+    auto blocks_by_object = co_await list_object_blocks(store);
+    for (const block::BlockKey& key : blocks_by_object[id]) {
       const bool is_listed =
           inspection.reachable_pages.find_range(key.index) || inspection.garbage_pages.find_range(key.index);
-      check(key.owner != id || (key.index == 0 ? inspection.exists : is_listed), "a block is leaked");
+      check(key.index == 0 ? inspection.exists : is_listed, "a block is leaked");
     }
     co_return object;
   }
@@ -283,10 +288,16 @@ class ObjectCrashScenario : public StorageFixture {
 };
 
 TEST(ObjectCrashTest, MatchesTheModelAndLeaksNoBlock) {
-  std::map<std::string, uint64_t> probe_counts{
-      {"probe_checkpoint_step", 0},       {"probe_garbage_overflow", 0},      {"probe_log_resealed", 0},
-      {"probe_replay_change_applied", 0}, {"probe_replay_change_skipped", 0}, {"probe_replay_removal", 0},
-      {"probe_sealed_log_trimmed", 0}};
+  std::map<std::string, uint64_t> probe_counts{{"probe_checkpoint_step", 0},
+                                               {"probe_garbage_overflow", 0},
+                                               {"probe_log_resealed", 0},
+                                               {"probe_replay_change_applied", 0},
+                                               {"probe_replay_change_skipped", 0},
+                                               {"probe_replay_removal", 0},
+                                               {"probe_sealed_log_trimmed", 0},
+                                               {"probe_partitioned_page", 0},
+                                               {"probe_step_in_target_partition", 0},
+                                               {"probe_step_without_target_partition", 0}};
   for (const uint64_t seed : list_seeds(1, 150)) {
     ObjectCrashScenario scenario(seed);
     ASSERT_EQ(scenario.simulator.run(scenario.run()), "") << "seed " << seed;

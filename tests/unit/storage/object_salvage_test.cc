@@ -139,7 +139,7 @@ TEST_F(ObjectSalvageTest, OutdatedRootReusesNoPageId) {
   const RangeSet used_pages = inspect_stored_object().reachable_pages;
   store.get_blocks()[root_key] = old_blocks.at(root_key);
   store.get_blocks()[root_key].loss_count = 1;
-  EXPECT_GE(simulator.run(read_object_root(store, kObjectId)).next_page_id, used_pages.get_end());
+  EXPECT_GE(simulator.run(read_object_root(store, kObjectId)).next_page_number, used_pages.get_end());
 }
 
 }  // namespace

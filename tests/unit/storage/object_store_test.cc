@@ -286,7 +286,7 @@ TEST_F(ObjectStoreTest, InspectionReportsViolatedTreeInvariants) {
   EXPECT_THAT(inspect_damaged_root(
                   [&](ObjectRoot& root) { root.inline_garbage.insert({first_child, first_child + 1}); }),
               ElementsAre(HasSubstr("listed as garbage")));
-  EXPECT_THAT(inspect_damaged_root([&](ObjectRoot& root) { root.next_page_id = first_child; }),
+  EXPECT_THAT(inspect_damaged_root([&](ObjectRoot& root) { root.next_page_number = first_child; }),
               ElementsAre(HasSubstr("malformed")));
 }
 
