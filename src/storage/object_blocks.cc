@@ -46,22 +46,21 @@ bool decode_garbage(const proto::PageRangeList& list, ObjectRoot& root) {
 bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
   proto::ObjectRootBlock block;
   if (!block.ParseFromString(bytes)) return false;
-  if (block.next_page_number() < kFirstPageNumber || block.next_page_number() > kMaxNextPageNumber)
-    return false;
+  root.next_page_number = std::max(block.next_page_number(), kFirstPageNumber);
+  if (root.next_page_number > kMaxNextPageNumber) return false;
   if (block.last_partition() > kMaxPartition) return false;
   root.last_partition = block.last_partition();
   std::optional<TreeNode> node =
-      TreeNode::parse(std::move(*block.mutable_root_node()), block.next_page_number());
+      TreeNode::parse(std::move(*block.mutable_root_node()), root.next_page_number);
   if (!node) return false;
   root.node = std::move(*node);
-  if (block.exists()) root.header = std::move(*block.mutable_header());
+  if (block.exists() || !block.header().empty()) root.header = std::move(*block.mutable_header());
   root.change_counter = block.change_counter();
   root.loss_count = block.loss_count();
   for (const auto& range : block.lost_keys()) {
     if (std::max(range.begin().size(), range.end().size()) > Object::kMaxKeySize) return false;
     root.lost_keys.push_back({range.begin(), range.end()});
   }
-  root.next_page_number = block.next_page_number();
   const Range overflow_pages{block.overflow_begin_page(), block.overflow_end_page()};
   if (!overflow_pages.is_empty()) {
     if (!are_valid_pages(overflow_pages, root.next_page_number)) return false;
@@ -158,13 +157,14 @@ Task<> erase_object(ObjectContext& context, ObjectId id, Partition last_partitio
 
 std::string serialize_object_root(const ObjectRoot& root) {
   proto::ObjectRootBlock block;
-  block.set_exists(root.header.has_value());
+  block.set_exists(root.header == "");
   block.set_header(root.header.value_or(""));
   block.set_change_counter(root.change_counter);
   block.set_root_node(root.node.serialize());
-  block.set_next_page_number(root.next_page_number);
+  if (root.next_page_number != kFirstPageNumber) block.set_next_page_number(root.next_page_number);
   block.set_last_partition(root.last_partition);
-  *block.mutable_garbage() = encode_ranges(root.inline_garbage.get_ranges());
+  if (!root.inline_garbage.is_empty())
+    *block.mutable_garbage() = encode_ranges(root.inline_garbage.get_ranges());
   block.set_overflow_begin_page(root.garbage.overflow_pages.begin);
   block.set_overflow_end_page(root.garbage.overflow_pages.end);
   for (const LostKeyRange& range : root.lost_keys) {

@@ -3,9 +3,14 @@
 #include <algorithm>
 
 #include "base/key_encoding.h"
+#include "storage/node_encoding.h"
 
 namespace gyrefs::storage {
 namespace {
+
+// In the first byte of a stored node, beside its level. Disk format 1 stores the entries as they are in
+// memory.
+constexpr uint8_t kDeltaEncodingFlag = 0x80;
 
 // An ascending search tries this many entries after the previous result before the rest of the node.
 constexpr size_t kNearSearchCount = 16;
@@ -22,8 +27,14 @@ bool is_key_less(std::string_view left, std::string_view right) {
 
 std::optional<TreeNode> TreeNode::parse(std::string bytes, PageNumber end_page_number) {
   if (bytes.empty()) return std::nullopt;
-  TreeNode node(static_cast<uint8_t>(bytes.front()));
-  node.heap_ = std::move(bytes);
+  TreeNode node(bytes.front() & ~kDeltaEncodingFlag);
+  if ((bytes.front() & kDeltaEncodingFlag) == 0) {
+    node.heap_ = std::move(bytes);
+  } else {
+    node.heap_.push_back(bytes.front());
+    if (!expand_delta_entries(std::string_view(bytes).substr(1), node.heap_)) return std::nullopt;
+    node.heap_.shrink_to_fit();
+  }
   node.live_size_ = node.heap_.size() - 1;
   for (std::string_view rest = std::string_view(node.heap_).substr(1); !rest.empty();) {
     const size_t index = node.get_entry_count();
@@ -42,13 +53,14 @@ std::optional<TreeNode> TreeNode::parse(std::string bytes, PageNumber end_page_n
 std::string TreeNode::serialize() const {
   std::string bytes;
   bytes.reserve(get_serialized_size());
-  bytes.push_back(static_cast<char>(level_));
-  append_entries(0, get_entry_count(), bytes, nullptr);
+  bytes.push_back(static_cast<char>(level_ | kDeltaEncodingFlag));
+  for (size_t index = 0; index < get_entry_count(); ++index)
+    append_delta_entry(bytes, get_entry(index), index == 0 ? EntryView() : get_entry(index - 1));
   return bytes;
 }
 
 void TreeNode::append_entries(size_t begin, size_t end, std::string& bytes,
-                              std::vector<uint32_t>* offsets) const {
+                              std::vector<uint32_t>& offsets) const {
   // Copies each run of adjacent entries at once.
   size_t run_begin = 0;
   size_t run_end = 0;
@@ -57,7 +69,7 @@ void TreeNode::append_entries(size_t begin, size_t end, std::string& bytes,
       bytes.append(heap_, run_begin, run_end - run_begin);
       run_begin = offsets_[index];
     }
-    if (offsets != nullptr) offsets->push_back(bytes.size() + offsets_[index] - run_begin);
+    offsets.push_back(bytes.size() + offsets_[index] - run_begin);
     run_end = offsets_[index] + get_entry(index).get_encoded_size();
   }
   bytes.append(heap_, run_begin, run_end - run_begin);
@@ -68,7 +80,7 @@ TreeNode TreeNode::copy_entries(size_t begin, size_t end, size_t capacity) const
   copy.previous_search_result_ = previous_search_result_ - std::min<size_t>(begin, previous_search_result_);
   copy.heap_.reserve(capacity + capacity / 4);
   copy.offsets_.reserve((end - begin) + (end - begin) / 4);
-  append_entries(begin, end, copy.heap_, &copy.offsets_);
+  append_entries(begin, end, copy.heap_, copy.offsets_);
   copy.live_size_ = copy.heap_.size();
   return copy;
 }

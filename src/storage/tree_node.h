@@ -22,6 +22,7 @@ class TreeNode {
   uint8_t get_level() const { return level_; }
   bool is_leaf() const { return level_ == 0; }
   size_t get_entry_count() const { return offsets_.size(); }
+  // Without the delta encoding, and so an upper bound of the size of serialize().
   size_t get_serialized_size() const { return 1 + live_size_; }
   size_t get_memory_size() const {
     return sizeof *this + heap_.capacity() + offsets_.capacity() * sizeof(uint32_t);
@@ -52,8 +53,8 @@ class TreeNode {
 
  private:
   size_t get_min_entry_count() const { return is_leaf() ? 1 : 2; }
-  // Appends the entries [begin, end) to `bytes`, and their new offsets to `offsets` (optional).
-  void append_entries(size_t begin, size_t end, std::string& bytes, std::vector<uint32_t>* offsets) const;
+  // Appends the entries [begin, end) to `bytes`, and their new offsets to `offsets`.
+  void append_entries(size_t begin, size_t end, std::string& bytes, std::vector<uint32_t>& offsets) const;
   // Returns a node of the entries [begin, end), whose heap has room for more than `capacity` bytes.
   TreeNode copy_entries(size_t begin, size_t end, size_t capacity) const;
   void clear_first_key();

@@ -13,8 +13,11 @@ constexpr ObjectId kObjectId = 5;
 void check_page(const std::string& bytes) {
   const std::optional<storage::TreeNode> node = storage::TreeNode::parse(bytes, 16);
   if (!node) return;
-  GYREFS_CHECK(node->serialize() == bytes);
+  const storage::TreeNode copy = storage::TreeNode::parse(node->serialize(), 16).value();
+  GYREFS_CHECK(copy.get_level() == node->get_level() && copy.get_entry_count() == node->get_entry_count());
   for (size_t index = 0; index < node->get_entry_count(); ++index) {
+    GYREFS_CHECK(copy.get_entry(index).key == node->get_entry(index).key &&
+                 copy.get_entry(index).value == node->get_entry(index).value);
     GYREFS_CHECK(node->find_lower_bound(node->get_entry(index).key) == index);
   }
 }

@@ -5,6 +5,7 @@
 #include "cluster/damage_reporting.h"
 #include "file_system_fixture.h"
 #include "fsck/fsck.h"
+#include "storage/tree_node.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -239,8 +240,14 @@ class PageDamageTest : public DamageTest {
   void erase_leaves_with(const std::string& text) {
     for (const block::BlockKey key : observer_.list_blocks(block::KeySpace::kObject, file_)) {
       const auto page = observer_.get_process().run(observer_.get_instance().get_context().blocks.read(key));
-      if (key.index != 0 && page.value->front() == 0 && page.value->find(text) != std::string::npos)
-        observer_.erase_block(key);
+      if (key.index == 0) continue;
+      const storage::TreeNode node = storage::TreeNode::parse(*page.value, storage::kPageNumberCount).value();
+      bool has_text = false;
+      for (size_t index = 0; node.is_leaf() && index < node.get_entry_count(); ++index) {
+        const storage::EntryView entry = node.get_entry(index);
+        has_text |= std::string(entry.key).append(entry.value).find(text) != std::string::npos;
+      }
+      if (has_text) observer_.erase_block(key);
     }
   }
 };
