@@ -5,6 +5,71 @@
 #include "base/range.h"
 
 namespace gyrefs::fs {
+namespace {
+
+// The order of Inode.packed_fields. The allocated bytes are stored as their exclusive or with the size, and
+// the access and change times as theirs with the modification time, which clears the high bits that they
+// share.
+enum PackedField : uint8_t {
+  kMode,
+  kUserId,
+  kGroupId,
+  kLinkCount,
+  kSize,
+  kAllocatedBytes,
+  kModificationTime,
+  kAccessTime,
+  kChangeTime,
+  kContentEpoch,
+  kPackedFieldCount,
+};
+
+}  // namespace
+
+std::string serialize_inode(proto::Inode record) {
+  auto& fields = *record.mutable_packed_fields();
+  fields.Resize(kPackedFieldCount, 0);
+  fields[kMode] = record.mode();
+  fields[kUserId] = record.user_id();
+  fields[kGroupId] = record.group_id();
+  fields[kLinkCount] = record.link_count();
+  fields[kSize] = record.size();
+  fields[kAllocatedBytes] = record.allocated_bytes() ^ record.size();
+  fields[kModificationTime] = record.modification_time();
+  fields[kAccessTime] = record.access_time() ^ record.modification_time();
+  fields[kChangeTime] = record.change_time() ^ record.modification_time();
+  fields[kContentEpoch] = record.content_epoch();
+  set_permissions(record, {.mode = 0, .user_id = 0, .group_id = 0});
+  record.clear_link_count();
+  record.clear_size();
+  record.clear_allocated_bytes();
+  record.clear_modification_time();
+  record.clear_access_time();
+  record.clear_change_time();
+  record.clear_content_epoch();
+  return record.SerializeAsString();
+}
+
+Result<proto::Inode> parse_inode(std::string_view header) {
+  ASSIGN_OR_RETURN(auto record, parse_stored<proto::Inode>(header));
+  const auto& fields = record.packed_fields();
+  // Disk format 1 packs no field.
+  if (fields.empty()) return record;
+  if (fields.size() != kPackedFieldCount)
+    return make_error(EIO, "a stored inode has " + std::to_string(fields.size()) + " packed fields");
+  record.set_mode(fields[kMode]);
+  record.set_user_id(fields[kUserId]);
+  record.set_group_id(fields[kGroupId]);
+  record.set_link_count(fields[kLinkCount]);
+  record.set_size(fields[kSize]);
+  record.set_allocated_bytes(fields[kAllocatedBytes] ^ fields[kSize]);
+  record.set_modification_time(static_cast<WallTime>(fields[kModificationTime]));
+  record.set_access_time(static_cast<WallTime>(fields[kAccessTime] ^ fields[kModificationTime]));
+  record.set_change_time(static_cast<WallTime>(fields[kChangeTime] ^ fields[kModificationTime]));
+  record.set_content_epoch(fields[kContentEpoch]);
+  record.clear_packed_fields();
+  return record;
+}
 
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {
   ASSIGN_OR_RETURN(auto mapping, parse_stored<proto::FileMapping>(value));

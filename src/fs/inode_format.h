@@ -44,6 +44,10 @@ Result<Message> parse_stored(std::string_view bytes) {
   return message;
 }
 
+// The header of an inode's object. parse_inode fails with EIO if it is malformed.
+std::string serialize_inode(proto::Inode record);
+Result<proto::Inode> parse_inode(std::string_view header);
+
 // Fails with EIO unless `value` is a non-empty extent or inline range that ends at the offset in `key`.
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value);
 

@@ -51,8 +51,7 @@ RegionBytes subtract_bytes(RegionBytes minuend, const RegionBytes& subtrahend) {
 
 void InodeChecker::add_inode(InodeId id, const storage::ObjectInspection& object) {
   std::optional<proto::Inode> record;
-  if (auto parsed = fs::parse_stored<proto::Inode>(object.header); parsed.ok() && object.exists)
-    record = *std::move(parsed);
+  if (auto parsed = fs::parse_inode(object.header); parsed.ok() && object.exists) record = *std::move(parsed);
   fs::SalvagePlanner planner(id, record, object.lost_keys);
   for (const storage::ObjectEntry& entry : object.entries) planner.add_entry(entry.key, entry.value);
   fs::SalvagePlan plan = std::move(planner).finish_plan();

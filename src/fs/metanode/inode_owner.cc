@@ -97,7 +97,7 @@ Task<Status> InodeOwner::apply(InodeChange change) {
     GYREFS_CHECK_INVARIANT(
         I9, !context_.tokens.get_held_range({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite, 0)
                  .is_empty());
-    change.transaction.set_header(*inode->object, inode->record.SerializeAsString());
+    change.transaction.set_header(*inode->object, serialize_inode(inode->record));
     inode->activity->last_change = context_.runtime.get_time();
   }
   for (const InodeId id : change.cleanup_inodes) {
@@ -142,8 +142,7 @@ Task<Status> InodeOwner::open(LockedInode& inode) {
 Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   inode.lock = co_await inode.object->lock();
   inode.locked_position = inode.object->get_last_position();
-  CO_ASSIGN_OR_RETURN(inode.record,
-                      parse_stored<proto::Inode>(inode.object->exists() ? inode.object->get_header() : ""));
+  CO_ASSIGN_OR_RETURN(inode.record, parse_inode(inode.object->exists() ? inode.object->get_header() : ""));
   co_return Status();
 }
 

@@ -12,7 +12,7 @@ namespace {
 Task<Result<SalvagePlan>> plan_salvage(storage::Object& object) {
   constexpr size_t kScanEntryCount = 4096;
   std::optional<proto::Inode> record;
-  if (auto parsed = parse_stored<proto::Inode>(object.get_header()); parsed.ok() && object.exists())
+  if (auto parsed = parse_inode(object.get_header()); parsed.ok() && object.exists())
     record = *std::move(parsed);
   SalvagePlanner planner(object.get_id(), std::move(record), object.get_lost_keys());
   const std::string end_key(storage::Object::kMaxKeySize + 1, '\xff');

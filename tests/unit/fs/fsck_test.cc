@@ -38,7 +38,7 @@ class FsckTest : public FileSystemFixture {
       storage::Object* object = (co_await store.open(id)).value();
       {
         const Mutex::Permit lock = co_await object->lock();
-        Contents contents{parse_stored<proto::Inode>(object->get_header()).value(), {}};
+        Contents contents{parse_inode(object->get_header()).value(), {}};
         storage::Transaction transaction;
         const auto entries = co_await object->scan("", "\xff", 100);
         for (const storage::ObjectEntry& entry : entries.value()) {
@@ -46,7 +46,7 @@ class FsckTest : public FileSystemFixture {
           transaction.erase(*object, entry.key);
         }
         edit(contents);
-        transaction.set_header(*object, contents.record.SerializeAsString());
+        transaction.set_header(*object, serialize_inode(contents.record));
         for (const auto& [key, value] : contents.entries) transaction.put(*object, key, value);
         EXPECT_OK(co_await store.apply(std::move(transaction)));
       }
