@@ -12,6 +12,8 @@ namespace gyrefs::fuse {
 namespace {
 
 constexpr size_t kMaxBlockedThreadCount = 32;
+// Covers reading the kernel's queue, and the passes that omit its READs. Each takes one kPollInterval.
+constexpr int64_t kGuaranteedOmissionCount = 16;
 
 }  // namespace
 
@@ -42,6 +44,7 @@ struct CacheInvalidator::Pass {
 
 void CacheInvalidator::start(TimePoint now, Duration margin) {
   failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
+  guaranteed_omission_count_ = std::min(kGuaranteedOmissionCount, margin / 4 / kPollInterval);
   state_->count_marker_step();
   start_pass(state_->list_nodes());
 }
@@ -113,7 +116,8 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
 
   const uint64_t node_id = pass_->node_ids[index];
   const auto omitted = pass_->omitted_ranges.find(node_id);
-  const bool may_omit_reads = now < failure_time_ && cancelled_passes_.size() < kMaxBlockedThreadCount;
+  const bool is_late = --guaranteed_omission_count_ < 0 && now >= failure_time_;
+  const bool may_omit_reads = !is_late && cancelled_passes_.size() < kMaxBlockedThreadCount;
   bool has_new_read = false;
   for (const PageRead& read : state_->list_page_reads()) {
     if (read.node_id != node_id) continue;

@@ -26,7 +26,8 @@ class CacheInvalidator {
       : device_(device), state_(std::move(state)) {}
 
   // Starts an invalidation, which replaces the previous one. It should finish within `margin`, so after
-  // half of that it fails every READ in its way, which can end a program with SIGBUS.
+  // half of that it fails every READ in its way, which can end a program with SIGBUS. An owner that has
+  // not run meanwhile first gets a few calls of advance to omit them.
   void start(TimePoint now, Duration margin);
   // After kBlocked, the owner sees to it that the requests in the kernel's queue are read.
   Progress advance(TimePoint now);
@@ -45,6 +46,8 @@ class CacheInvalidator {
   const int device_;
   const std::shared_ptr<SharedState> state_;
   TimePoint failure_time_;
+  // This many further results of kBlocked omit READs even after failure_time_.
+  int64_t guaranteed_omission_count_ = 0;
   std::shared_ptr<Pass> pass_;
   std::vector<std::shared_ptr<Pass>> cancelled_passes_;
 };
