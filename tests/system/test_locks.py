@@ -116,12 +116,14 @@ def test_overlapping_readers_do_not_starve_a_writer(open_on_each_mount, executor
     # Each reader releases its lock only after the next one holds its own, or waits behind the writer.
     for index in range(100):
         read_request = executor.submit(set_lock, family, readers[(index + 1) % 3], fcntl.F_RDLCK, True)
-        is_reader_blocked = is_blocked(read_request)
+        concurrent.futures.wait([read_request], BLOCKING_TIMEOUT)
         assert not write_request.done()
         set_lock(family, readers[index % 3], fcntl.F_UNLCK)
-        if is_reader_blocked and not is_blocked(write_request):
+        concurrent.futures.wait([read_request, write_request], RECOVERY_TIMEOUT,
+                                concurrent.futures.FIRST_COMPLETED)
+        if write_request.done():
             break
-        read_request.result(RECOVERY_TIMEOUT)
+        read_request.result(0)
     write_request.result(0)
     assert not read_request.done()
     set_lock(family, writer, fcntl.F_UNLCK)

@@ -8,6 +8,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <sys/mman.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { kSectorSize = 4096, kMaxUnreadableSectorCount = 64, kPollIntervalMs = 10 };
@@ -24,9 +25,15 @@ static struct Faults {
 
 static int disk_file;
 
+static int64_t get_time_ms(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1000000;
+}
+
 static void wait_for_latency(void) {
-  for (int64_t waited_ms = 0; waited_ms < faults->latency_ms; waited_ms += kPollIntervalMs)
-    usleep(kPollIntervalMs * 1000);
+  const int64_t start_time_ms = get_time_ms();
+  while (get_time_ms() - start_time_ms < faults->latency_ms) usleep(kPollIntervalMs * 1000);
 }
 
 static bool contains_sector(off_t offset, size_t size, int64_t sector) {
