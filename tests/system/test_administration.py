@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
+from file_layout import DIRECT_SHARD_WRITES, list_disks, list_regions, read_sectors, write_full_stripes
 from harness import (KIB, MIB, corrupt_data_area, get_error_message, make_command, open_descriptor,
                      run_gyrefs, wait_until, zero_file)
 
@@ -16,6 +17,7 @@ pytestmark = pytest.mark.sanitizer
 
 EXIT_CODES = {"healthy": 0, "degraded": 3, "critical": 4}
 SMALL_CLUSTER = {"nodes": 2, "block_servers": 3, "managers": 2, "disk_size": "64MiB"}
+ENTRY_NAME = "distinctive-name"
 
 
 @pytest.fixture
@@ -69,7 +71,7 @@ def start_script(script, *arguments):
 
 
 def test_status_follows_failures_and_repair(cluster):
-    (cluster.mounts[0] / "file").write_bytes(os.urandom(MIB))
+    write_full_stripes(cluster, "file", os.urandom(MIB))
     status = wait_for_health(cluster, "healthy")
     assert status["problems"] == []
     assert set(get_states(status["members"])) == {"node-0", "node-1", "manager-0", "manager-1"}
@@ -147,7 +149,8 @@ def test_status_reports_lost_inodes_after_a_failed_fsck(make_cluster):
     cluster.terminate("node-0")
     wait_until(lambda: "node-0" not in get_states(get_status(cluster)["members"]))
     wipe_disks(cluster, 3, 4, 5)
-    assert reports_metadata_loss(cluster)
+    # The mount does not wait for the catch-up of the wiped replica set, at whose end the loss is known.
+    wait_until(lambda: reports_metadata_loss(cluster))
     assert "missing inode" in cluster.fsck().stdout
     cluster.up()
     assert reports_metadata_loss(cluster)
@@ -246,10 +249,11 @@ def test_expel_of_a_paused_node_keeps_its_writes(cluster):
 
 def test_inspect_shows_the_metanode_tokens_and_layout(cluster):
     first_path, second_path = cluster.get_paths("file")
+    write_full_stripes(cluster, "file", os.urandom(32 * KIB))
     with open_descriptor(first_path) as descriptor:
         # This makes node-0 the metanode.
-        os.ftruncate(descriptor, 1)
-        for index in range(40):
+        os.ftruncate(descriptor, MIB)
+        for index in range(1, 40):
             os.pwrite(descriptor, os.urandom(32 * KIB), index * MIB)
     report = wait_for_result(lambda: get_report("inspect", second_path), lambda report: report["next_offset"])
     assert (report["inode"], report["metanode"]) == (first_path.stat().st_ino, "node-0")
@@ -257,8 +261,7 @@ def test_inspect_shows_the_metanode_tokens_and_layout(cluster):
     assert ("node-0", "data", "write") in tokens
     # An extent ends early at the end of its region.
     assert sum(entry["length"] for entry in report["layout"] if entry["offset"] < MIB) == 32 * KIB
-    disks = report["layout"][0]["data_disks"] + report["layout"][0]["parity_disks"]
-    assert sorted(disks) == [f"block-server-{index}" for index in range(3)]
+    assert sorted(list_disks(report["layout"][0])) == [f"block-server-{index}" for index in range(3)]
     assert get_report("inspect", second_path, "--offset=1MiB")["layout"][0]["offset"] == MIB
     assert "The layout continues with --offset" in run_gyrefs("inspect", second_path).stdout
     assert get_report("inspect", cluster.mounts[1])["layout"] == []
@@ -267,13 +270,13 @@ def test_inspect_shows_the_metanode_tokens_and_layout(cluster):
 
 
 def write_and_close_regions(cluster, data):
-    (cluster.mounts[0] / "file").write_bytes(data)
+    write_full_stripes(cluster, "file", data)
     cluster.unmount(0)
     wait_for_health(cluster, "healthy")
 
 
 def test_scrub_repairs_silent_corruption_and_reports_loss(make_cluster):
-    cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="0s", data_cache_size=0)
+    cluster = make_cluster(**SMALL_CLUSTER, **DIRECT_SHARD_WRITES, scrub_interval="0s", data_cache_size=0)
     data = os.urandom(4 * MIB)
     write_and_close_regions(cluster, data)
     # Without the repair of each disk, the corruption of the next would lose the file.
@@ -296,7 +299,7 @@ def test_scrub_repairs_silent_corruption_and_reports_loss(make_cluster):
 
 
 def test_lost_data_is_reported_by_the_next_leader_until_it_is_readable(make_cluster):
-    cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="0s", data_cache_size=0)
+    cluster = make_cluster(**SMALL_CLUSTER, **DIRECT_SHARD_WRITES, scrub_interval="0s", data_cache_size=0)
     data = os.urandom(4 * MIB)
     write_and_close_regions(cluster, data)
     disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(2)]
@@ -333,35 +336,58 @@ def test_scrub_continues_at_a_new_leader(cluster):
         assert json.loads(scrub.communicate()[0])["scrubbed_bytes"] >= MIB
 
 
-def corrupt_name(cluster, name, block_server):
-    """Flips one bit in each copy of the directory entry `name` on one disk."""
-    with cluster.get_disk_path(block_server).open("r+b") as disk:
-        offsets = [match.start() for match in re.finditer(name.encode(), disk.read())]
+def store_directory_entry(cluster, block_server):
+    """Creates ENTRY_NAME, and returns when `block_server` has a record of it that nothing will replace."""
+    (cluster.mounts[1] / ENTRY_NAME).mkdir()
+    # Either node may be the metanode, whose next checkpoint would make the present record obsolete.
+    for name in [name for name in cluster.pids if name.startswith("node")]:
+        cluster.terminate(name)
+    wait_for_health(cluster, "healthy")
+    # The checkpoint needs only a majority of the replicas. The catch-up after a restart completes this one.
+    cluster.terminate(block_server)
+    cluster.start(block_server)
+    wait_for_health(cluster, "healthy")
+
+
+def corrupt_directory_entry(disk_path):
+    """Flips one bit in each copy of ENTRY_NAME on a disk."""
+    name = ENTRY_NAME.encode()
+    with disk_path.open("r+b") as disk:
+        offsets = [match.start() for match in re.finditer(name, disk.read())]
         assert offsets
         for offset in offsets:
-            os.pwrite(disk.fileno(), bytes([name.encode()[0] ^ 1]), offset)
+            os.pwrite(disk.fileno(), bytes([name[0] ^ 1]), offset)
         os.fsync(disk.fileno())
 
 
 def test_scrub_repairs_metadata(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="0s")
-    (cluster.mounts[0] / "distinctive-name").mkdir()
-    write_and_close_regions(cluster, b"data")
-    corrupt_name(cluster, "distinctive-name", "block-server-0")
+    store_directory_entry(cluster, "block-server-0")
+    corrupt_directory_entry(cluster.get_disk_path("block-server-0"))
     assert get_report("scrub", cluster.config_path)["corrupt_metadata_entry_count"] > 0
     wait_for_health(cluster, "healthy")
     assert get_report("scrub", cluster.config_path)["corrupt_metadata_entry_count"] == 0
     cluster.kill("block-server-1")
     assert "no answer from block-server-1" in get_error_message("scrub", cluster.config_path)
-    assert (cluster.mounts[1] / "distinctive-name").is_dir()
+    cluster.start("node-1")
+    assert (cluster.mounts[1] / ENTRY_NAME).is_dir()
     cluster.start("block-server-1")
 
 
 def test_background_scrub_repairs_what_nobody_reads(make_cluster):
-    cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="3s")
-    (cluster.mounts[0] / "distinctive-name").mkdir()
+    cluster = make_cluster(**SMALL_CLUSTER, **DIRECT_SHARD_WRITES, scrub_interval="1s")
+    data_disk, metadata_disk = (cluster.get_disk_path(f"block-server-{index}") for index in range(2))
     write_and_close_regions(cluster, os.urandom(MIB))
-    corrupt_data_area(cluster.get_disk_path("block-server-0"))
-    wait_until(lambda: "scrub repaired" in "".join(cluster.read_logs().values()))
-    corrupt_name(cluster, "distinctive-name", "block-server-1")
-    wait_until(lambda: "corrupt metadata record" in cluster.read_logs()["block-server-1"])
+    regions = list_regions(cluster.mounts[1] / "file")
+    store_directory_entry(cluster, "block-server-1")
+    intact_sectors = read_sectors(data_disk, regions)
+
+    # No scrub may repair a part of the damage before the rest is written.
+    cluster.pause("block-server-0", "block-server-1")
+    corrupt_data_area(data_disk)
+    corrupt_directory_entry(metadata_disk)
+    assert intact_sectors and not read_sectors(data_disk, regions).items() & intact_sectors.items()
+    cluster.resume("block-server-0", "block-server-1")
+    wait_until(lambda: read_sectors(data_disk, regions) == intact_sectors)
+    wait_until(lambda: ENTRY_NAME.encode() in metadata_disk.read_bytes())
+    wait_for_health(cluster, "healthy")

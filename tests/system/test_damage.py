@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
+from file_layout import write_full_stripes
 from harness import KIB, MIB, get_error_message, open_descriptor, run_gyrefs, wait_until, zero_file
 
 pytestmark = pytest.mark.sanitizer
@@ -163,7 +164,7 @@ def test_lost_inodes_can_be_replaced_and_removed_and_their_children_are_found(cl
 
 def test_lost_rows_are_listed_by_byte_range_and_give_eio_until_they_are_overwritten(cluster):
     path = cluster.mounts[0] / "file"
-    path.write_bytes(CONTENTS)
+    write_full_stripes(cluster, path.name, CONTENTS)
     stop_without_logs(cluster)
 
     def corrupt_row(disk):

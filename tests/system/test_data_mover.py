@@ -4,10 +4,11 @@ import errno
 import json
 
 import pytest
+from file_layout import wait_for_widening
 from harness import MIB, run_gyrefs, wait_until
 from test_disk_management import add_server, get_capacity, has_contents, write_file
 
-# The data mover waits for 30 s before it starts these.
+# The data mover waits for 30 s before it starts to rebalance.
 MOVER_TIMEOUT_SECONDS = 120
 
 
@@ -52,7 +53,6 @@ def test_capacity_returns_after_the_disks_filled_while_two_were_down(make_cluste
     assert size < 0.6 * capacity
     for name in names:
         cluster.start(name)
-    wait_until(lambda: get_report(cluster)["rebalance"]["compaction_region_count"] == 0,
-               MOVER_TIMEOUT_SECONDS)
+    wait_for_widening(cluster)
     assert size + fill_file_system(cluster.mounts[0] / "wide") >= 0.95 * capacity
     assert has_contents(cluster.mounts[1], "narrow", b"x" * size)

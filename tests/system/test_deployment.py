@@ -168,8 +168,8 @@ def add_disk(deployment):
         disks = {disk["name"]: disk for disk in deployment.get_health()["disks"]}
         return disks["store4a"]["used_bytes"] > 0
 
-    # The node first fills its earlier reservations, which one write need not exhaust.
-    assert any(write_and_check_new_disk() for _ in range(6))
+    # The node first fills its earlier reservations, and it avoids a disk after a late shard write.
+    wait_until(write_and_check_new_disk)
 
 
 def replace_failed_disk(deployment):

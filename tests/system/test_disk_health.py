@@ -10,15 +10,15 @@ import time
 import pytest
 from fault_support import get_expelled_nodes
 from faulty_disk import SECTOR_SIZE, attach_faulty_disk, compile_faulty_disk
+from file_layout import DIRECT_SHARD_WRITES, list_regions, read_sectors, write_full_stripes
 from harness import KIB, MIB, run_gyrefs, wait_until
 from test_metrics import METRICS_PORT, get_endpoints, send_request
 
 CONTENTS = random.Random(1).randbytes(6 * MIB)
 BLOCK_SERVERS = [f"block-server-{index}" for index in range(3)]
 SMALL_CLUSTER = {"nodes": 2, "block_servers": 3, "managers": 1, "disk_size": "64MiB"}
-UNCACHED = {"block_server_cache_size": 0, "data_cache_size": 0}
+UNCACHED = {"block_server_cache_size": 0, "data_cache_size": 0, **DIRECT_SHARD_WRITES}
 FIRST_LOG_SECTOR = 4
-FIRST_DATA_SECTOR = 8 * MIB // SECTOR_SIZE
 
 
 @pytest.fixture(scope="module")
@@ -61,36 +61,34 @@ def run_scrub(cluster):
     return json.loads(run_gyrefs("scrub", cluster.config_path, "--json").stdout)
 
 
-def store_file(cluster, name="file"):
-    """Writes CONTENTS, and restarts the writer, which closes its regions and checkpoints its metadata."""
-    (cluster.mounts[0] / name).write_bytes(CONTENTS)
+def restart_writer(cluster):
+    """Returns when the regions of node-0 are closed, and its metadata is checkpointed."""
     cluster.terminate("node-0")
     cluster.start("node-0")
+    wait_until_healthy(cluster)
 
 
-def find_sectors(cluster, name, sample):
-    """Returns the sectors of a block server's disk in which `sample` begins."""
-    contents = cluster.get_disk_path(name).read_bytes()
-    return [offset // SECTOR_SIZE for offset in range(0, len(contents), SECTOR_SIZE)
-            if sample in contents[offset:offset + SECTOR_SIZE]]
+def store_file(cluster, name="file"):
+    (cluster.mounts[0] / name).write_bytes(CONTENTS)
+    restart_writer(cluster)
 
 
-def list_data_sectors(cluster, name):
-    """Returns the sectors of the data area that have been written."""
-    contents = cluster.get_disk_path(name).read_bytes()
-    return [sector for sector in range(FIRST_DATA_SECTOR, len(contents) // SECTOR_SIZE)
-            if any(contents[(sector + 1) * SECTOR_SIZE - 16:(sector + 1) * SECTOR_SIZE])]
+def store_file_on_every_disk(cluster):
+    """Returns the regions of the file."""
+    write_full_stripes(cluster, "file", CONTENTS)
+    restart_writer(cluster)
+    return list_regions(cluster.mounts[0] / "file")
 
 
 @pytest.mark.sanitizer
 def test_scrub_rewrites_unreadable_sectors_in_every_structure(make_cluster, attach_faults):
     cluster = make_cluster(**SMALL_CLUSTER, **UNCACHED)
     faults = attach_faults(cluster, "block-server-0")
-    store_file(cluster)
-    data_sectors = list_data_sectors(cluster, "block-server-0")[10:500:100]
+    regions = store_file_on_every_disk(cluster)
+    data_sectors = list(read_sectors(cluster.get_disk_path("block-server-0"), regions))[10:500:100]
     faults.set_unreadable_sectors([*range(FIRST_LOG_SECTOR + 2), *data_sectors])
     report = run_scrub(cluster)
-    assert report["repaired_sector_count"] == len(data_sectors) and report["incomplete_region_count"] == 0
+    assert report["repaired_sector_count"] == 5 and report["incomplete_region_count"] == 0
     wait_until(lambda: faults.list_unreadable_sectors() == [])
     wait_until_healthy(cluster)
     assert "is unreadable" in cluster.read_logs()["block-server-0"]
@@ -103,10 +101,11 @@ def test_scrub_rewrites_unreadable_sectors_in_every_structure(make_cluster, atta
 def test_read_repairs_an_unreadable_sector(make_cluster, attach_faults):
     cluster = make_cluster(**SMALL_CLUSTER, **UNCACHED, metrics_port=METRICS_PORT)
     disk_faults = {name: attach_faults(cluster, name) for name in BLOCK_SERVERS}
-    store_file(cluster)
-    name, sectors = next((name, sectors) for name in BLOCK_SERVERS
-                         if (sectors := find_sectors(cluster, name, CONTENTS[3 * MIB + 100:3 * MIB + 116])))
-    disk_faults[name].set_unreadable_sectors(sectors)
+    regions = store_file_on_every_disk(cluster)
+    [(name, sector)] = [(name, sector) for name in BLOCK_SERVERS
+                        for sector, contents in read_sectors(cluster.get_disk_path(name), regions).items()
+                        if CONTENTS[3 * MIB + 100:3 * MIB + 116] in contents]
+    disk_faults[name].set_unreadable_sectors([sector])
 
     # A hedged read can finish without the shard, so one read need not detect the error.
     def read_file_and_check_repair():
@@ -178,7 +177,8 @@ def exchange_writes(cluster, round_count):
         assert reader_path.read_bytes() == contents
 
 
-@pytest.mark.parametrize(("latency_ms", "state"), [(1500, "slow"), (12_000, "hung")])
+# A durable write takes twice latency_ms. Concurrent ones can make the disk hung, which it stays above 2.5 s.
+@pytest.mark.parametrize(("latency_ms", "state"), [(1050, "slow"), (12_000, "hung")])
 def test_two_disks_with_a_high_latency_expel_no_node(make_cluster, attach_faults, latency_ms, state):
     # A disk is slow only relative to the others, whose latency must not depend on the load of the machine.
     cluster = make_cluster(nodes=2, managers=1, disk_size="64MiB", metrics_port=METRICS_PORT,
@@ -225,8 +225,7 @@ def test_restart_reads_no_data_and_a_rollback_is_repaired(make_cluster, tmp_path
     shutil.copyfile(disk_path, tmp_path / "snapshot")
     cluster.start("block-server-0")
     wait_until_healthy(cluster)
-    store_file(cluster)
-    shard_count = len(BLOCK_SERVERS) * get_status(cluster)["repair"]["region_count"]
+    shard_count = len(BLOCK_SERVERS) * len(store_file_on_every_disk(cluster))
     wait_until(lambda: get_metric(cluster, "manager-0", "confirmed_shard_total") >= shard_count)
 
     for stop in cluster.terminate, cluster.kill:

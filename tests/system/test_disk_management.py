@@ -105,11 +105,17 @@ def has_contents(mount, name, data):
 def test_add_replace_and_remove_under_load(cluster):
     writers = CheckpointWriters(cluster.mounts)
     initial_capacity = get_capacity(cluster)
+    data = random.randbytes(40 * MIB)
+
+    # The node first fills its earlier reservations, and it avoids a disk after a late shard write.
+    def write_and_check_added_disk():
+        (cluster.mounts[0] / "data").write_bytes(data)
+        return ADDED in run_gyrefs("inspect", cluster.mounts[0] / "data").stdout
 
     def change_disks():
         add_server(cluster)
         wait_until(lambda: get_capacity(cluster) > initial_capacity)
-        data = write_file(cluster, "data")
+        wait_until(write_and_check_added_disk)
 
         cluster.kill("block-server-1")
         cluster.get_disk_path("block-server-1").unlink()

@@ -1,18 +1,21 @@
 """Block servers that are lost, replaced, corrupt or full."""
 
 import errno
-import mmap
 import os
 import random
+import re
 import subprocess
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from fault_support import SHORT_LEASE, Recording, get_expelled_nodes, get_nodes_with_errors
+from file_layout import DIRECT_SHARD_WRITES
 from harness import MIB, make_command, open_descriptor, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
 
 CONTENTS = random.Random(1).randbytes(24 * MIB)
+SAMPLE_SIZE = 16
 
 
 def destroy_disks(cluster, *indices):
@@ -54,52 +57,66 @@ def test_zeroed_disks_are_rebuilt_before_two_others_are_lost(make_cluster):
         cluster.up()
 
 
-def corrupt_samples(disk_paths):
-    """Flips a bit in each sample of CONTENTS that is on the disks. Returns those samples by file offset."""
-    samples = {}
-    for disk_path in disk_paths:
-        with disk_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
-            for file_offset in range(1000, len(CONTENTS), MIB):
-                sample = CONTENTS[file_offset:file_offset + 16]
-                if (disk_offset := disk.find(sample)) >= 0:
-                    disk[disk_offset] ^= 1
-                    samples[file_offset] = sample
-    assert samples
-    return samples
+def find_samples(cluster):
+    """Returns the file offset, the disk path and the disk offset of some samples of CONTENTS on two disks.
+
+    A sample with two copies is omitted: a node that has cancelled a late shard write leaves a freed copy.
+    """
+    copies = {file_offset: [] for file_offset in range(1000, len(CONTENTS), MIB)}
+    for disk_path in cluster.directory.glob("disk/*.img"):
+        disk = disk_path.read_bytes()
+        for file_offset, locations in copies.items():
+            sample = re.escape(CONTENTS[file_offset:file_offset + SAMPLE_SIZE])
+            locations += [(file_offset, disk_path, match.start()) for match in re.finditer(sample, disk)]
+    samples = [locations[0] for locations in copies.values() if len(locations) == 1]
+    (first_path, _), (second_path, _) = Counter(disk_path for _, disk_path, _ in samples).most_common(2)
+    return [sample for sample in samples if sample[1] in (first_path, second_path)]
+
+
+def corrupt_samples(samples):
+    for file_offset, disk_path, disk_offset in samples:
+        with open_descriptor(disk_path) as disk:
+            os.pwrite(disk, bytes([CONTENTS[file_offset] ^ 1]), disk_offset)
+            os.fsync(disk)
+
+
+def is_sample_intact(file_offset, disk_path, disk_offset):
+    with open_descriptor(disk_path) as disk:
+        return os.pread(disk, SAMPLE_SIZE, disk_offset) == CONTENTS[file_offset:file_offset + SAMPLE_SIZE]
 
 
 def test_corrupt_sectors_are_not_returned_and_are_repaired(make_cluster):
-    cluster = make_cluster(nodes=2, disk_size="64MiB", block_server_cache_size=0, data_cache_size=0)
+    cluster = make_cluster(nodes=2, disk_size="64MiB", block_server_cache_size=0, data_cache_size=0,
+                           **DIRECT_SHARD_WRITES)
     paths = cluster.get_paths("file")
     paths[0].write_bytes(CONTENTS)
-    disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in range(2)]
+    samples = find_samples(cluster)
 
     def get_detection_count():
         return cluster.get_stats(1).get("probe_space_invalid_sector_read", 0)
 
-    def are_repaired(samples):
-        disks = [path.read_bytes() for path in disk_paths]
-        return all(any(sample in disk for disk in disks) for sample in samples.values())
+    def are_samples_intact():
+        return all(is_sample_intact(*sample) for sample in samples)
 
     # A hedged read can finish without the corrupt shard, so one read need not detect it.
-    def read_and_check_detection(offset, sample):
+    def read_and_check_detection(offset):
         previous_count = get_detection_count()
         with open_descriptor(paths[1], os.O_RDONLY) as descriptor:
-            assert os.pread(descriptor, len(sample), offset) == sample
+            assert os.pread(descriptor, SAMPLE_SIZE, offset) == CONTENTS[offset:offset + SAMPLE_SIZE]
         return get_detection_count() > previous_count
 
-    def read_file_and_check_repair(samples):
+    def read_file_and_check_repair():
         assert paths[1].read_bytes() == CONTENTS
-        return are_repaired(samples)
+        return are_samples_intact()
 
     # One detection of a sector suffices for its repair.
-    samples = corrupt_samples(disk_paths)
-    for offset, sample in samples.items():
-        wait_until(lambda: read_and_check_detection(offset, sample))
-    wait_until(lambda: are_repaired(samples))
+    corrupt_samples(samples)
+    for offset, *_ in samples:
+        wait_until(lambda: read_and_check_detection(offset))
+    wait_until(are_samples_intact)
 
-    samples = corrupt_samples(disk_paths)
-    wait_until(lambda: read_file_and_check_repair(samples))
+    corrupt_samples(samples)
+    wait_until(read_file_and_check_repair)
 
 
 def fill_file_system(path):

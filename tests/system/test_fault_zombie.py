@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from fault_support import SHORT_LEASE, get_expelled_nodes
+from file_layout import get_region, split_into_sectors
 from harness import MIB, open_descriptor, wait_until
 from namespace_cluster import NamespaceCluster
 
@@ -22,6 +23,11 @@ def repeat_marker(marker, size=MIB):
 
 def read_disks(cluster):
     return [cluster.get_disk_path(name).read_bytes() for name in cluster.get_names("block-server")]
+
+
+def list_data_sectors(disks):
+    """Omits the metadata area in the first eighth of each disk, which records the rejoin."""
+    return [sector for disk in disks for sector in split_into_sectors(disk[len(disk) // 8:])]
 
 
 def count_refused_requests(cluster):
@@ -69,9 +75,10 @@ def test_zombie(make_cluster, settings, pause_seconds, write_size):
     disks = read_disks(cluster)
     assert any(NEW_MARKER in disk for disk in disks)
     assert not any(ZOMBIE_MARKER in disk for disk in disks)
-    # The metadata area, in the first eighth of a disk, records the rejoin.
-    data_areas_are_equal = [disk[len(disk) // 8:] == before[len(disk) // 8:]
-                            for disk, before in zip(disks, disks_before)]
-    assert all(data_areas_are_equal)
+    # Sectors of the other node's write may change later: by a write-back, a late shard write or a widening.
+    sectors = list_data_sectors(disks)
+    changed_regions = {get_region(sector) for sector, before in zip(sectors, list_data_sectors(disks_before))
+                       if sector != before}
+    assert changed_regions <= {get_region(sector) for sector in sectors if NEW_MARKER in sector}
     zombie_path.write_bytes(b"rejoined")
     assert other_path.read_bytes() == b"rejoined"

@@ -4,6 +4,7 @@ import errno
 import random
 
 import pytest
+from file_layout import DIRECT_SHARD_WRITES, write_full_stripes
 from harness import MIB, corrupt_data_area, get_error_message
 
 pytestmark = pytest.mark.sanitizer
@@ -13,8 +14,9 @@ CONTENTS = random.Random(1).randbytes(4 * MIB)
 
 @pytest.fixture
 def cluster(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
-    (cluster.mounts[0] / "file").write_bytes(CONTENTS)
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s",
+                           **DIRECT_SHARD_WRITES)
+    write_full_stripes(cluster, "file", CONTENTS)
     return cluster
 
 

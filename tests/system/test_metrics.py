@@ -11,6 +11,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
+from file_layout import write_full_stripes
 from harness import MIB, get_error_message, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
@@ -85,9 +86,8 @@ def test_promtool_accepts_the_examples():
 
 def test_prometheus_scrapes_every_role_and_raises_an_alert(cluster, tmp_path):
     data = os.urandom(3 * MIB)
-    writer_path, reader_path = cluster.get_paths("file")
-    writer_path.write_bytes(data)
-    assert reader_path.read_bytes() == data
+    write_full_stripes(cluster, "file", data)
+    assert (cluster.mounts[1] / "file").read_bytes() == data
     endpoints = get_endpoints(cluster)
     assert endpoints.keys() == cluster.pids.keys()
 

@@ -7,6 +7,7 @@ import os
 import random
 
 import pytest
+from file_layout import has_avoided_a_disk, wait_for_widening
 from harness import KIB, MIB, open_descriptor, run_concurrently, run_gyrefs
 
 # Of a stripe with two data shards.
@@ -38,6 +39,9 @@ def test_writes_with_gaps_do_not_fill_the_metadata_area(cluster):
         for index, record in enumerate(records):
             os.pwrite(descriptor, record, index * 1524)
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(24).join(records)
+    # An unconditional wait would let the compaction hide rows that were badly filled.
+    if has_avoided_a_disk(cluster):
+        wait_for_widening(cluster)
     assert 16 * MIB / (free_size - get_free_size(cluster)) > 0.8
 
 
@@ -59,9 +63,12 @@ def test_small_files_share_rows(cluster, size):
     for name, data in contents.items():
         (cluster.mounts[0] / name).write_bytes(data)
     assert all((cluster.mounts[1] / name).read_bytes() == data for name, data in contents.items())
+    has_narrow_stripes = has_avoided_a_disk(cluster)
     for index in (1, 0, 2):
         cluster.terminate(f"node-{index}")
     cluster.start("node-0")
+    if has_narrow_stripes:
+        wait_for_widening(cluster)
     assert 0.8 < len(contents) * size / (free_size - get_free_size(cluster)) < 1.05
 
 
