@@ -23,7 +23,8 @@ namespace {
 
 constexpr size_t kMaxCachedDescriptorCount = 128;
 constexpr size_t kMaxProcFileSize = 32 * kMiB;
-constexpr Duration kMaxRunningRetryDelay = 10ms;
+constexpr Duration kMinPollInterval = 10us;
+constexpr Duration kMaxPollInterval = 2ms;
 // Bounds what one process_vm_readv copies after a cancellation.
 constexpr size_t kMaxMemoryReadSize = 16 * kMiB;
 
@@ -106,16 +107,50 @@ Result<uint64_t> CallerThread::get_inode_number(int descriptor) const {
   return status.stx_ino;
 }
 
-Result<SystemCall> CallerThread::get_system_call() const {
-  // The thread is still running if it was preempted between queuing its request and going to sleep.
-  for (Duration delay = 10us; !is_cancelled_; delay = std::min(2 * delay, kMaxRunningRetryDelay)) {
-    ASSIGN_OR_RETURN(const std::string text, read_system_call_file());
-    if (const std::optional<SystemCall> call = parse_system_call(text))
-      return translate_i386_call(*this, *call);
-    if (!text.starts_with("running")) return make_error(EPROTO, "unknown format of /proc/TID/syscall");
+template <typename Value, typename Probe>
+Result<Value> CallerThread::poll_thread(Probe probe) const {
+  for (Duration delay = kMinPollInterval; !is_cancelled_; delay = std::min(2 * delay, kMaxPollInterval)) {
+    ASSIGN_OR_RETURN(const std::optional<Value> value, probe());
+    if (value) return *value;
     std::this_thread::sleep_for(delay);
   }
   return make_error(ECANCELED);
+}
+
+// The thread is still running if it was preempted between queuing its request and going to sleep.
+Result<SystemCall> CallerThread::get_system_call() const {
+  ASSIGN_OR_RETURN(const SystemCall call, poll_thread<SystemCall>([this] { return find_system_call(); }));
+  return translate_i386_call(*this, call);
+}
+
+Result<std::optional<SystemCall>> CallerThread::find_system_call() const {
+  ASSIGN_OR_RETURN(const std::string text, read_system_call_file());
+  const std::optional<SystemCall> call = parse_system_call(text);
+  if (!call && !text.starts_with("running")) return make_error(EPROTO, "unknown format of /proc/TID/syscall");
+  return call;
+}
+
+Result<bool> CallerThread::wait_until_scheduled() const {
+  // The positions in /proc/PID/stat after the command name.
+  constexpr size_t kStateIndex = 0;
+  constexpr size_t kUserTimeIndex = 11;
+  constexpr size_t kSystemTimeIndex = 12;
+  std::optional<uint64_t> first_tick_count;
+  return poll_thread<bool>([&]() -> Result<std::optional<bool>> {
+    // A thread that has ended has no file.
+    const std::string text = read_file(absl::StrCat("task/", thread_id_, "/stat")).value_or("");
+    const std::vector<std::string> fields =
+        absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+    uint64_t user_ticks = 0;
+    uint64_t system_ticks = 0;
+    if (fields.size() <= kSystemTimeIndex) return std::optional(false);
+    if (fields[kStateIndex] != "R" || !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
+        !absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks)) {
+      return std::optional(fields[kStateIndex] == "D");
+    }
+    if (!first_tick_count) first_tick_count = user_ticks + system_ticks;
+    return user_ticks + system_ticks >= *first_tick_count + 2 ? std::optional(false) : std::nullopt;
+  });
 }
 
 Result<size_t> CallerThread::read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const {

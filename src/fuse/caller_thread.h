@@ -51,6 +51,9 @@ class CallerThread {
   Result<std::string> read_file(std::string_view name) const;
   // Returns the inode number of the thread's `descriptor`. Sends no request to its file system.
   Result<uint64_t> get_inode_number(int descriptor) const;
+  // Waits until the thread, which a reply has woken, has blocked again, has ended or has used two clock
+  // ticks. Returns true if it is in an uninterruptible sleep.
+  Result<bool> wait_until_scheduled() const;
   // Waits until the thread is blocked. This method and the next need the permission to trace the thread.
   Result<SystemCall> get_system_call() const;
   // Copies the concatenation of `sources` until `target` is full or an address is unreadable, and returns the
@@ -77,6 +80,11 @@ class CallerThread {
   }
 
  private:
+  // Repeats `probe`, which returns Result<std::optional<Value>>, until it fails or has a value.
+  template <typename Value, typename Probe>
+  Result<Value> poll_thread(Probe probe) const;
+  // Returns nullopt while the thread is running.
+  Result<std::optional<SystemCall>> find_system_call() const;
   Result<std::string> read_system_call_file() const;
 
   const uint32_t thread_id_;
