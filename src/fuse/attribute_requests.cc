@@ -80,6 +80,7 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   }
   KernelNode& node = *request.node;
   ++node.pending_change_count;
+  node.size.may_be_unstable |= changes.size.has_value();
   // The kernel sends one SETATTR for a node at a time.
   node.has_pending_permission_change = changes_permissions(changes, node.attributes);
   const bool had_current_permissions =

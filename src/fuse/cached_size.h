@@ -33,6 +33,7 @@ class CachedSize {
   uint64_t get_size() const { return size_; }
   uint64_t get_lower_bound() const { return lower_bound_; }
   uint64_t get_upper_bound() const { return upper_bound_; }
+  uint64_t get_recent_upper_bound() const { return recent_upper_bound_; }
   uint64_t get_locked_size() const { return locked_size_; }
   bool may_be_too_low() const { return lower_bound_ < size_; }
   bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
@@ -83,7 +84,12 @@ class CachedSize {
   IntrusiveList<UnappliedReply> unapplied_replies;
   // Until its thread is known to have zeroed the page.
   std::optional<TruncationReply> truncation_reply;
+  // Includes the corrections that were deferred.
   uint64_t refresh_failure_count = 0;
+  // A truncation, fallocate or copy_file_range may be in progress. The kernel then applies no other reply
+  // with attributes (FUSE_I_SIZE_UNSTABLE), also while that call waits for locked pages after its own reply.
+  bool may_be_unstable = false;
+  bool has_deferred_correction = false;
   // False while all readers predate an expulsion. They learn of no growth, so kSizeMarker must stay.
   bool is_watched = true;
 

@@ -40,6 +40,7 @@ void DataRequests::forget_file(uint64_t number) {
 Task<Reply> DataRequests::allocate_range(const Request& request) {
   const auto input = request.get_argument<fuse_fallocate_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  request.node->size.may_be_unstable = true;
   constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
   CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
@@ -70,6 +71,8 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle source, context_.files.find_handle(input.fh_in));
   CO_ASSIGN_OR_RETURN(const fs::FileHandle target, context_.files.find_handle(input.fh_out));
+  const NodeReference target_node = context_.nodes.find_node(input.nodeid_out);
+  target_node->size.may_be_unstable = true;
   // A chunk is held as it was read, and in one buffer.
   CO_ASSIGN_OR_RETURN(
       const UserMemory::Permit permit,
@@ -77,7 +80,6 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
           request.header.uid, 2 * std::min<uint64_t>(input.len, kCopyChunkSize), request.deadline));
   CO_RETURN_IF_ERROR(
       co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, target));
-  const NodeReference target_node = context_.nodes.find_node(input.nodeid_out);
   const uint64_t generation = target_node->size.get_generation();
   const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
   const TimePoint deadline = context_.runtime.get_time() + kMaxCopyDuration;

@@ -1,12 +1,8 @@
 #include "fuse/kernel_cache.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_cat.h>
-#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 
-#include <thread>
-
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -17,40 +13,24 @@ constexpr Duration kRefreshTimeout = 4s;
 constexpr Duration kBlockedCorrectionDelay = 1ms;
 // Without an agent, the READs that block the raise of a size are failed after this time.
 constexpr Duration kBlockedRaiseTimeout = 20ms;
+// This many consecutive GETATTR replies without effect show that the kernel treats the size as unstable.
+constexpr int kMaxDroppedReplyCount = 8;
 
 bool has_permissions(const AgentResult& cached, const fs::Attributes& attributes) {
   return cached.mode == attributes.mode && cached.user_id == attributes.user_id &&
          cached.group_id == attributes.group_id;
 }
 
-// Returns once `thread`, which has been woken by a reply, has blocked again or has used two clock ticks.
-// Returns true if it is in an uninterruptible sleep.
-Result<bool> wait_until_thread_has_run(const CallerThread& thread) {
-  // The positions in /proc/PID/stat after the command name.
-  constexpr size_t kStateIndex = 0;
-  constexpr size_t kUserTimeIndex = 11;
-  constexpr size_t kSystemTimeIndex = 12;
-  std::optional<uint64_t> first_tick_count;
-  for (Duration delay = 20us;; delay = std::min<Duration>(2 * delay, 2ms)) {
-    // A thread that has ended has no file.
-    const std::string text = thread.read_file(absl::StrCat("task/", thread.get_id(), "/stat")).value_or("");
-    const std::vector<std::string> fields =
-        absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
-    uint64_t user_ticks = 0;
-    uint64_t system_ticks = 0;
-    if (fields.size() <= kSystemTimeIndex) return false;
-    if (fields[kStateIndex] != "R" || !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
-        !absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks)) {
-      return fields[kStateIndex] == "D";
-    }
-    if (!first_tick_count) first_tick_count = user_ticks + system_ticks;
-    if (user_ticks + system_ticks >= *first_tick_count + 2) return false;
-    std::this_thread::sleep_for(delay);
-  }
+// Returns false if the kernel has not applied the reply to the GETATTR of a refresh that began with
+// `permission_version`. `node` may have changed again since that reply.
+bool has_applied_reply(const AgentResult& cached, const KernelNode& node, uint64_t permission_version) {
+  return cached.size <= std::max(node.size.get_size(), node.size.get_recent_upper_bound()) &&
+         (has_permissions(cached, node.attributes) ||
+          node.attributes.permission_version != permission_version);
 }
 
 Result<bool> is_blocked_in_truncation(const CallerThread& thread) {
-  ASSIGN_OR_RETURN(const bool is_blocked, wait_until_thread_has_run(thread));
+  ASSIGN_OR_RETURN(const bool is_blocked, thread.wait_until_scheduled());
   if (!is_blocked) return false;
   ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
   return call.number == SYS_ftruncate || call.number == SYS_truncate;
@@ -90,22 +70,56 @@ Task<> KernelCache::update_size(InodeId inode, uint64_t generation, uint64_t siz
 
 Task<> KernelCache::synchronize_readers(InodeId inode, NodeId excluded_id) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
-    if (node->reader_count > 0 && node->id != excluded_id) co_await synchronize_size(node);
+    if (node->reader_count > 0 && node->id != excluded_id) co_await synchronize_or_defer_size(node);
   }
 }
 
 Task<> KernelCache::synchronize_size(NodeReference node) {
+  if (node->size.may_be_too_low() || node->size.may_be_too_high())
+    co_await retry_while_size_is_unstable(node, &KernelCache::try_to_synchronize_size);
+}
+
+// The call that makes the size unstable may wait for the caller of this function. A size that is too high
+// meanwhile shows no wrong byte, because read_checked_pages returns no page that ends below it.
+Task<> KernelCache::synchronize_or_defer_size(NodeReference node) {
+  if (co_await try_to_synchronize_size(node)) co_return;
+  environment_.count_event("deferred_size_correction_count");
+  ++node->size.refresh_failure_count;
+  if (!std::exchange(node->size.has_deferred_correction, true)) tasks_.spawn(run_deferred_correction(node));
+}
+
+Task<> KernelCache::run_deferred_correction(NodeReference node) {
+  co_await synchronize_size(node);
+  node->size.has_deferred_correction = false;
+}
+
+Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
   CachedSize& size = node->size;
-  if (!size.may_be_too_low() && !size.may_be_too_high()) co_return;
+  if (!size.may_be_too_low() && !size.may_be_too_high()) co_return true;
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
-  if (size.may_be_too_high() && size.is_watched) co_await refresh_attributes(node);
-  if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
-  if (size.may_be_too_low()) co_await raise_size(node);
+  while (true) {
+    bool is_refreshed = true;
+    if (size.may_be_too_high() && size.is_watched) is_refreshed = co_await refresh_attributes(node);
+    if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
+    if (!size.may_be_too_low()) co_return is_refreshed;
+    if (co_await raise_size(node)) co_return is_refreshed;
+  }
+}
+
+// update_mutex is free between the attempts, because an announcement may need it to end the unstable state.
+Task<> KernelCache::retry_while_size_is_unstable(NodeReference node, Attempt attempt) {
+  const TimePoint deadline = environment_.runtime.get_time() + kRefreshTimeout;
+  Backoff backoff(environment_.runtime, kRedirectRetry);
+  while (!co_await (this->*attempt)(node)) {
+    if (environment_.runtime.get_time() >= deadline) co_return record_refresh_failure(*node);
+    co_await backoff.wait_for_retry();
+  }
 }
 
 // The kernel raises its size, and then locks a page. A READ that holds this page may wait for the
 // announcement of the same size, so the agent confirms the size of a notification that is blocked.
-Task<> KernelCache::raise_size(NodeReference node) {
+// Returns false if that is impossible, because a truncation may have lowered the size again.
+Task<bool> KernelCache::raise_size(NodeReference node) {
   Runtime& runtime = environment_.runtime;
   const InodeId inode = node->attributes.inode;
   const uint64_t generation = node->size.get_generation();
@@ -126,9 +140,11 @@ Task<> KernelCache::raise_size(NodeReference node) {
       environment_.count_event("blocked_size_raise_count");
       break;
     }
+    if (generation != node->size.get_generation()) co_return false;
     if (!cached.ok() && runtime.get_time() >= deadline) pages_.fail_reads(inode, 0);
   }
   if (generation == node->size.get_generation()) node->size.record_lower_bound(growth.end);
+  co_return true;
 }
 
 // A truncation may overtake the notification that raises the cached size to `size`.
@@ -163,33 +179,47 @@ Task<> KernelCache::update_permissions(InodeId inode, uint64_t version, fs::Perm
 
 Task<> KernelCache::synchronize_permissions(NodeReference node) {
   if (!node->has_outdated_permissions) co_return;
+  co_await retry_while_size_is_unstable(node, &KernelCache::try_to_synchronize_permissions);
+}
+
+Task<bool> KernelCache::try_to_synchronize_permissions(NodeReference node) {
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
-  co_await refresh_attributes(node);
+  co_return co_await refresh_attributes(node) || !node->has_outdated_permissions;
 }
 
 // The kernel drops the reply to the agent's GETATTR if another request ends meanwhile, so it is repeated. It
-// drops every such reply during a truncating SETATTR, whose own reply then replaces the attributes.
-Task<> KernelCache::refresh_attributes(NodeReference node) {
+// drops every such reply during a truncating SETATTR, whose own reply then replaces the attributes. Returns
+// false if it drops them for another call that makes the size unstable, or after that SETATTR.
+Task<bool> KernelCache::refresh_attributes(NodeReference node) {
   const TimePoint deadline = environment_.runtime.get_time() + kRefreshTimeout;
+  int dropped_reply_count = 0;
   while ((node->size.may_be_too_high() || node->has_outdated_permissions) &&
          node->pending_change_count == 0) {
+    if (node->size.may_be_unstable && dropped_reply_count >= kMaxDroppedReplyCount) co_return false;
     node->size.begin_refresh();
     co_await wait_for_unapplied_replies(*node, true);
+    const uint64_t permission_version = node->attributes.permission_version;
     const Result<AgentResult> cached = co_await stat_through_agent(node, deadline);
     if (has_error(cached, ClusterError::kConflict)) continue;
     if (!cached.ok()) {
-      // Lookups then give a file a new id, Authorizer repeats the kernel's checks, and read_pages refuses
-      // the truncated end.
-      environment_.count_event("attribute_refresh_failure_count");
-      ++node->size.refresh_failure_count;
-      node->is_superseded |= node->needs_new_id();
-      node->has_failed_permission_refresh |= std::exchange(node->has_outdated_permissions, false);
-      co_return;
+      record_refresh_failure(*node);
+      break;
     }
+    dropped_reply_count = has_applied_reply(*cached, *node, permission_version) ? 0 : dropped_reply_count + 1;
     node->size.finish_refresh(cached->size);
     node->has_outdated_permissions = !has_permissions(*cached, node->attributes);
     node->has_failed_permission_refresh = false;
   }
+  co_return true;
+}
+
+// Lookups then give a file a new id, Authorizer repeats the kernel's checks, and read_pages refuses the
+// truncated end.
+void KernelCache::record_refresh_failure(KernelNode& node) {
+  environment_.count_event("attribute_refresh_failure_count");
+  ++node.size.refresh_failure_count;
+  node.is_superseded |= node.needs_new_id();
+  node.has_failed_permission_refresh |= std::exchange(node.has_outdated_permissions, false);
 }
 
 // The kernel stores the attributes, and drops the file's pages if the size has changed. A READ that holds one
@@ -198,6 +228,7 @@ Task<Result<AgentResult>> KernelCache::stat_through_agent(NodeReference node, Ti
   Runtime& runtime = environment_.runtime;
   const InodeId inode = node->attributes.inode;
   const bool may_change_size = node->size.may_be_too_high() || node->size.may_be_too_low();
+  const uint64_t permission_version = node->attributes.permission_version;
   const auto stat = std::make_shared<PendingStat>();
   tasks_.spawn(run_stat(node->id, stat));
   while (runtime.get_time() < deadline) {
@@ -205,10 +236,8 @@ Task<Result<AgentResult>> KernelCache::stat_through_agent(NodeReference node, Ti
       co_return stat->result;
     if (!pages_.has_pending_reads(inode)) continue;
     const Result<AgentResult> cached = co_await agents_.read_cached_attributes(node->id);
-    if (!cached.ok() || stat->finished.is_set() || cached->size > node->size.get_size() ||
-        !has_permissions(*cached, node->attributes)) {
+    if (!cached.ok() || stat->finished.is_set() || !has_applied_reply(*cached, *node, permission_version))
       continue;
-    }
     environment_.count_event("blocked_attribute_refresh_count");
     if (may_change_size) pages_.record_truncation(inode, node->id, cached->size);
     co_return cached;
@@ -234,13 +263,16 @@ Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, bool includes_e
     };
     if (std::ranges::none_of(replies, is_same_request)) continue;
     const Request request{.header = header, .deadline = environment_.runtime.get_time() + kRefreshTimeout};
-    (co_await callers_.inspect_caller(request, wait_until_thread_has_run)).IgnoreError();
+    (co_await callers_.inspect_caller(request, std::mem_fn(&CallerThread::wait_until_scheduled)))
+        .IgnoreError();
     replies.remove_if(is_same_request);
   }
 }
 
 Task<> KernelCache::finish_extension(const Request& request, NodeReference node, uint64_t generation,
                                      uint64_t end) {
+  // A WRITE has the kernel's inode lock, so the calls that make the size unstable have ended.
+  if (request.header.opcode == FUSE_WRITE) node->size.may_be_unstable = false;
   // The kernel computes the end of an append from its cached size.
   const bool has_remote_growth = node->size.get_size() > end;
   co_await synchronize_readers(node->attributes.inode, has_remote_growth ? 0 : node->id);
@@ -315,7 +347,7 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
 
     const uint64_t failure_count = node->size.refresh_failure_count;
     const auto corrected = std::make_shared<Event>();
-    tasks_.spawn(set_event_after(synchronize_size(node), corrected));
+    tasks_.spawn(set_event_after(synchronize_or_defer_size(node), corrected));
     if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
     co_await corrected->wait_until(*deadline);
     if (end >= node->size.get_upper_bound()) continue;

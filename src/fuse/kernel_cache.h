@@ -33,7 +33,8 @@ class KernelCache : public fs::KernelCacheListener {
   void remove_size_marker(NodeReference node);
   // Returns once the kernel's mode and owner of `node` are the newest known ones.
   Task<> synchronize_permissions(NodeReference node);
-  // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`.
+  // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`. A size that
+  // is unstable in the kernel is lowered in the background.
   Task<> synchronize_readers(InodeId inode, NodeId excluded_id = 0);
   // Precedes the reply to a successful `request` after which the kernel raises its size of request.node to
   // `end`: a WRITE, FALLOCATE or COPY_FILE_RANGE. The change began in `generation`. The caller replies
@@ -57,11 +58,20 @@ class KernelCache : public fs::KernelCacheListener {
     Event finished;
   };
 
-  Task<> raise_size(NodeReference node);
+  // Returns false if the kernel's size is unstable, which prevents the correction.
+  using Attempt = Task<bool> (KernelCache::*)(NodeReference);
+
+  Task<bool> try_to_synchronize_size(NodeReference node);
+  Task<bool> try_to_synchronize_permissions(NodeReference node);
+  Task<> retry_while_size_is_unstable(NodeReference node, Attempt attempt);
+  Task<> synchronize_or_defer_size(NodeReference node);
+  Task<> run_deferred_correction(NodeReference node);
+  Task<bool> raise_size(NodeReference node);
   Task<> repeat_correction(NodeReference node, uint64_t generation, uint64_t size,
                            std::shared_ptr<Event> raised);
   Task<> invalidate_short_pages(NodeReference node, uint64_t end);
-  Task<> refresh_attributes(NodeReference node);
+  Task<bool> refresh_attributes(NodeReference node);
+  void record_refresh_failure(KernelNode& node);
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
   Task<> wait_for_unapplied_replies(KernelNode& node, bool includes_extensions);
