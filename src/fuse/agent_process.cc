@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstdio>
 #include <cstring>
 #include <future>
@@ -33,13 +34,17 @@ Result<struct statx> get_cached_status(int descriptor) {
   return status;
 }
 
+std::string format_device(const struct statx& status) {
+  return absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
+}
+
 // Makes the root of the mount the working directory, relative to which handles are opened.
 Status enter_mount(const std::string& mount_path, const std::string& device) {
   const int root = open(mount_path.c_str(), O_PATH | O_DIRECTORY);
   if (root < 0) return make_error(ENODEV);
   const absl::Cleanup close_root = [root] { close(root); };
   ASSIGN_OR_RETURN(const struct statx status, get_cached_status(root));
-  if (absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor) != device) return make_error(ENODEV);
+  if (format_device(status) != device) return make_error(ENODEV);
   return fchdir(root) == 0 ? Status() : make_error(errno);
 }
 
@@ -57,38 +62,66 @@ Result<int> open_node(uint64_t node_id) {
   return descriptor;
 }
 
-// Returns true if the directory `node_id` has no entry. Takes no lock.
-bool is_unlinked(uint64_t node_id) {
-  const Result<int> directory = open_node(node_id);
-  if (!directory.ok()) return false;
-  const absl::Cleanup close_directory = [&] { close(*directory); };
-  char path = 0;
-  return fchdir(*directory) == 0 && syscall(SYS_getcwd, &path, sizeof(path)) < 0 && errno == ENOENT;
+// Makes the directory `node_id` the working directory, and returns its cached path. Fails with ENOENT if it
+// has no entry. Takes no lock.
+Result<std::string> enter_directory(uint64_t node_id) {
+  ASSIGN_OR_RETURN(const int directory, open_node(node_id));
+  const absl::Cleanup close_directory = [directory] { close(directory); };
+  std::array<char, PATH_MAX> path{};
+  if (fchdir(directory) != 0 || syscall(SYS_getcwd, path.data(), path.size()) < 0) return make_error(errno);
+  return std::string(path.data());
+}
+
+bool has_no_entry(const Result<std::string>& path) {
+  return has_error(path, ENOENT) || has_error(path, EBADF);
+}
+
+// Fails with EXDEV if another file system is mounted on the parent of the working directory.
+Result<int> open_parent() {
+  const int parent = open("..", O_PATH);
+  if (parent < 0) return make_error(errno);
+  const Result<struct statx> outer = get_cached_status(parent);
+  const Result<struct statx> inner = get_cached_status(AT_FDCWD);
+  if (outer.ok() && inner.ok() && format_device(*outer) == format_device(*inner)) return parent;
+  close(parent);
+  return make_error(EXDEV);
 }
 
 // The kernel revalidates a cached entry without a lock, and drops it if that fails. The lookup then waits for
 // the lock of the parent, so it runs in a thread that may outlast the command.
-Status drop_entry(int parent, std::string name, uint64_t directory_id) {
-  const int thread_parent = dup(parent);
-  if (thread_parent < 0) return make_error(errno);
-  std::packaged_task<void()> lookup([thread_parent, name = std::move(name)] {
+//
+// The daemon's `expected` entry is that of its last LOOKUP reply, which moves nothing if it only fails a
+// revalidation. So it is used only for what the kernel cannot show.
+Status drop_entry(uint64_t directory_id, const AgentEntry& expected) {
+  const Result<std::string> path = enter_directory(directory_id);
+  if (has_no_entry(path)) return {};
+  std::string name = path.ok() ? path->substr(path->rfind('/') + 1) : expected.name.data();
+  Result<int> parent = path.ok() ? open_parent() : path.status();
+  if (!parent.ok()) parent = open_node(expected.directory_id);
+  if (!parent.ok()) return parent.status();
+  std::packaged_task<void()> lookup([parent = *parent, name = std::move(name)] {
     struct stat ignored{};
-    fstatat(thread_parent, name.c_str(), &ignored, AT_SYMLINK_NOFOLLOW);
-    close(thread_parent);
+    fstatat(parent, name.c_str(), &ignored, AT_SYMLINK_NOFOLLOW);
+    close(parent);
   });
   const std::future<void> end = lookup.get_future();
   std::thread(std::move(lookup)).detach();
   for (Duration time{}; time < kDropTimeout; time += kDropPollInterval) {
-    if (end.wait_for(kDropPollInterval) == std::future_status::ready || is_unlinked(directory_id)) return {};
+    const bool has_ended = end.wait_for(kDropPollInterval) == std::future_status::ready;
+    const Result<std::string> current_path = enter_directory(directory_id);
+    if (has_no_entry(current_path)) return {};
+    if (current_path.value_or("") != path.value_or("")) break;
+    if (has_ended) return {};
   }
   return make_error(ETIMEDOUT);
 }
 
 Status execute_command(const AgentCommand& command, AgentResult& result) {
+  if (command.operation == AgentOperation::kDrop)
+    return drop_entry(command.target.directory_id, command.entry);
   ASSIGN_OR_RETURN(const int node, open_node(command.entry.directory_id));
   const absl::Cleanup close_node = [node] { close(node); };
   const char* const name = command.entry.name.data();
-  if (command.operation == AgentOperation::kDrop) return drop_entry(node, name, command.target.directory_id);
   if (command.operation == AgentOperation::kRename) {
     ASSIGN_OR_RETURN(const int target, open_node(command.target.directory_id));
     const absl::Cleanup close_target = [target] { close(target); };

@@ -119,7 +119,12 @@ Task<> DirectoryTracker::check_entries() {
 Task<> DirectoryTracker::drop_entry(InodeId inode) {
   // The update in progress may belong to an earlier rename, and add the entry again.
   if (!update_mutex_.is_idle()) tasks_.spawn(update_entry(inode, {}));
+  co_await run_removal_agent(inode);
+}
+
+Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
   while (const NodeReference node = nodes_.find_current_node(inode)) {
+    node->is_removed = true;
     const Status status = co_await removal_agent_.drop_entry(node->location, node->id);
     if (has_error(status, ClusterError::kConflict) || has_error(status, ETIMEDOUT)) continue;
     // Without its parent, the kernel has no entry for the directory.
@@ -144,16 +149,19 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::get_attributes, inode);
   const NodeReference node = nodes_.find_current_node(inode);
   if (attributes.ok() ? attributes->link_count == 0 : has_error(attributes, ESTALE)) {
-    // The lookup fails or finds another inode, and the kernel drops the entry of the removed directory.
+    // The lookup waits for a local rename that adds the entry of the removed directory again.
     if (node != nullptr) (co_await agent_.stat_entry(node->location)).IgnoreError();
+    co_await run_removal_agent(inode);
     co_return Status();
   }
   if (!attributes.ok()) co_return attributes.status();
+  // A LOOKUP reply changes `location` before the kernel moves its entry, so a notice cannot rely on that.
+  const bool is_notice = !names.empty();
   if (node != nullptr) names.push_back(node->location.name);
   CO_ASSIGN_OR_RETURN(std::string name, co_await find_name(attributes->parent, inode, std::move(names)));
   const NodeReference parent = nodes_.find_current_node(attributes->parent);
   const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
-  if (node != nullptr && node->location == target && !node->may_have_moved) co_return Status();
+  if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice) co_return Status();
 
   const Status status = parent == nullptr ? make_error(EBADF) : co_await agent_.stat_entry(target);
   switch (get_error_number(status)) {

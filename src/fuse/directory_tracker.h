@@ -57,6 +57,7 @@ class DirectoryTracker {
   Task<> renew_each_watch(std::vector<InodeId> inodes);
   Task<> check_entries();
   Task<> drop_entry(InodeId inode);
+  Task<> run_removal_agent(InodeId inode);
   Task<> update_entry(InodeId inode, std::vector<std::string> names);
   // Fails with kConflict if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);

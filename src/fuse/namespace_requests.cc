@@ -130,6 +130,14 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   };
   CO_RETURN_IF_ERROR(co_await renames_.run_rename(request, {source, target}, attempt_rename));
   if (mode != fs::RenameMode::kExchange) retire_replaced_directory(request, target);
+  // The kernel adds both entries again, even if another node has removed their directories meanwhile.
+  const ThreadState& thread = context_.threads.get_state(request);
+  for (const auto& [id, location] :
+       {std::pair(thread.previous_lookup.result, target), {thread.last_lookup.result, source}}) {
+    const NodeReference node = context_.nodes.find_node(id);
+    if (node != nullptr && node->is_removed)
+      context_.directories.start_update(node->attributes.inode, {location.name});
+  }
   context_.nodes.move_entry(source, target, mode == fs::RenameMode::kExchange);
   co_return make_reply();
 }

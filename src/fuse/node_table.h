@@ -52,6 +52,8 @@ struct KernelNode {
   Location location;
   // A lookup has found the directory in another parent, to which the kernel may have failed to move it.
   bool may_have_moved = false;
+  // Another node has removed the directory.
+  bool is_removed = false;
   // Those of a directory at `location`, or null.
   std::shared_ptr<EntryLookups> entry_lookups;
   uint64_t lookup_count = 0;

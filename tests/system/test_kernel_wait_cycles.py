@@ -1,0 +1,104 @@
+"""A notice from another node must not wait for a kernel lock whose holder waits for the sender."""
+
+import contextlib
+import json
+import os
+import signal
+import struct
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import open_descriptor, wait_until
+from page_readers import PageReader
+from process_control import get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop
+from system_calls import RENAME_EXCHANGE, rename_with_flags
+
+pytestmark = pytest.mark.sanitizer
+
+# struct fuse_out_header and struct fuse_attr_out.
+ATTRIBUTE_REPLY_SIZE = 16 + 104
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, managers=1, block_servers=3)
+
+
+def get_cached_path(descriptor):
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+def count_token_requests(mount):
+    """Starts no process, whose exec would flush the descriptors of a stopped node."""
+    return json.loads(os.getxattr(mount, "system.gyrefs.statistics"))["token_request_count"]
+
+
+@contextlib.contextmanager
+def stop_agent(pid):
+    """The daemon `pid` has exactly one agent."""
+    agent = int(subprocess.check_output(["pgrep", "--parent", str(pid), "--full", "kernel-agent"]))
+    os.kill(agent, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(agent, signal.SIGCONT)
+
+
+def run_to_attribute_reply(pid):
+    """Within stop_event_loop, runs until the daemon is about to send a reply with attributes."""
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        while True:
+            run_to_device_call(pid, "writev")
+            vector_address = int(get_system_call(pid)[2], 16)
+            [header_address] = struct.unpack("P", os.pread(memory.fileno(), 8, vector_address))
+            if struct.unpack("I", os.pread(memory.fileno(), 4, header_address)) == (ATTRIBUTE_REPLY_SIZE,):
+                return
+            run_to_next_stop(pid)
+
+
+def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster):
+    local, remote = cluster.mounts
+    for name in ["initial", "second"]:
+        (local / name).mkdir()
+        os.stat(remote / name)
+    (local / "initial").rename(local / "first")
+    with (open_descriptor(local / "first", os.O_PATH) as directory,
+          open_descriptor(local / "second", os.O_PATH) as other_directory, ThreadPoolExecutor(2) as executor):
+        inode_number = os.fstat(directory).st_ino
+        with stop_agent(cluster.pids["node-1"]):
+            # This call holds the kernel's lock of the parent until the agent continues.
+            exchange = executor.submit(rename_with_flags, local / "first", local / "second", RENAME_EXCHANGE)
+            wait_until(lambda: os.stat(remote / "second").st_ino == inode_number)
+            # The reply to this revalidation names the directory, whose entry in the kernel is still "first".
+            executor.submit(os.path.exists, local / "second")
+            wait_until(lambda: get_cached_path(other_directory).endswith("(deleted)"))
+            (remote / "second").rmdir()
+            assert get_cached_path(directory) == f"{local / 'first'} (deleted)"
+            assert not exchange.done()
+        exchange.result()
+        wait_until(lambda: get_cached_path(directory) == f"{local / 'second'} (deleted)")
+    assert cluster.get_stats(0)["expulsion_count"] == cluster.get_stats(1)["expulsion_count"] == 0
+
+
+def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):
+    """The kernel applies no other size until the local call has locked the page, which a READ holds."""
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"a" * 100)
+    pid = cluster.pids["node-0"]
+    with (PageReader(local_path) as reader, open_descriptor(local_path, os.O_WRONLY) as local,
+          open_descriptor(remote_path, os.O_WRONLY) as remote, ThreadPoolExecutor(2) as executor):
+        # The READ will need this node's token.
+        os.pwrite(remote, b"abc", 0)
+        with stop_event_loop(pid):
+            truncations = [executor.submit(os.ftruncate, local, 50)]
+            run_to_attribute_reply(pid)
+            reader.start("sendfile", 0)
+            request_count = count_token_requests(cluster.mounts[1])
+            truncations.append(executor.submit(os.ftruncate, remote, 20))
+            wait_until(lambda: count_token_requests(cluster.mounts[1]) > request_count)
+        for truncation in truncations:
+            truncation.result()
+        assert reader.get_result() in ("abc", "EIO")
+        assert (reader.run("sendfile", 18), reader.run("sendfile", 20)) == ("aa", "EOF")
+    assert "attribute_refresh_failure_count" not in cluster.get_stats(0)
