@@ -75,6 +75,32 @@ the first 47. The waits at an expulsion and after an error in doubt were not det
 - Releasing a late grant only on its arrival would remove the lock of the application's retry, which is behind it in the stream. So
   the releases are sent at the timeout, and a call whose grant they cross asks again.
 
+## A write whose report is lost
+
+A write without a delegation is logged while its report travels. The first design assumed that within three lease periods the report arrives, or the
+writer or the metanode loses its lease. That is true, but not sufficient. After an outage of the managers, the next leader gives every member a whole
+lease, a dead one included. A write had then failed at its timeout, a `stat` showed the old size, and the replay made the write appear.
+
+| Option | Verdict |
+|---|---|
+| Replay drops a write that the metanode has not heard of | Reports are in the metanode's memory, so after its death a write that had returned would be lost. |
+| A query waits for the expelled holders of a write token | Misses the dead node that is not expelled yet, which is the case above. |
+| Also ask all holders after a change of the leader or a late renewal | Depends on a complete list of the reasons for a late expulsion. |
+| **Ask all holders if that was last done over two lease periods ago** | Needs only the clock. It costs a file that is queried one listing and one recall in 20 s. |
+
+That also covers a write that stalls in the log, so each write lost the timer that asked for a delegation after one lease period.
+
+The supervisor had two faults of its own. It failed all calls when the *oldest* request reached `operation_timeout`, so a newer write could fail
+seconds after it was logged. And it counted from the request, not from the system call, so a call could stall for twice the timeout. It now fails each request
+at its own deadline. It also no longer ends its wait on SIGTERM.
+
+## A forced unmount
+
+`fuse_abort_conn` fails every call at a moment that no process can delay. Only a change that is confirmed *after* its observers are locked out is safe
+then. That is the third option of the first table, for every append and directory change, and a report before the log record for every write without a delegation.
+It is possible, but puts a second round trip in series with each of them, to order a call that an administrator has aborted. It was not built or measured. Such a call
+fails with ECONNABORTED and never with EIO, so a program can tell that its outcome is open.
+
 ## What remains
 
 - Locks have no lease. Between a late grant and its release another node can find the lock held, and an unlock that has failed

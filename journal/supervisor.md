@@ -93,5 +93,5 @@ third of the lease, a `stat` on another node showed the old size, and the replay
 | The replay drops unreported writes | The log does not show whether the call had returned. |
 | The supervisor polls the leader, like an expelled node | Chosen. The call now fails after about one lease instead of a third. |
 
-The supervisor loads the configuration only after the death, so an idle one still has one thread and no connection. The timeout counts from the oldest request, because counting
-from the death could stall a call for twice `operation_timeout`. The simulator models both waits, but not their early ends.
+The supervisor loads the configuration only after the death, so an idle one still has one thread and no connection. Each change fails at its own deadline at the
+latest; see [late effects](late-effects.md#a-write-whose-report-is-lost). The simulator models both waits, but not that end.

@@ -104,6 +104,8 @@ struct LeaseTiming {
         long_disk_outage(2 * lease_duration),
         probe_timeout(lease_duration / 5),
         watcher_timeout(2 * lease_duration),
+        writer_recall_interval(2 * lease_duration),
+        unreported_write_timeout(3 * lease_duration),
         metadata_grace_period(lease_duration / 4),
         disk_table_poll_interval(lease_duration / 10),
         retry_interval(lease_duration / 100) {}
@@ -127,6 +129,11 @@ struct LeaseTiming {
   Duration probe_timeout;
   // A member that answers its keepalives, but not an announcement within this time, is reported as stalled.
   Duration watcher_timeout;
+  // A metanode answers a query only within this time after it has asked every holder of a write token.
+  Duration writer_recall_interval;
+  // A write may be logged before its metanode knows of it only if its call fails no sooner than this. It
+  // exceeds writer_recall_interval, so every query after that failure includes the write (I14).
+  Duration unreported_write_timeout;
   // Calls fail with ENOSPC once a metadata area has been full for this long. Meanwhile other nodes finish
   // their removals, and move inline data to extents.
   Duration metadata_grace_period;

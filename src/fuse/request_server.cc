@@ -60,13 +60,8 @@ Task<> RequestServer::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
-  SharedState& shared_state = *device_->get_shared_state();
-  std::optional<SharedState::TimedRequest> timed_request;
-  if (header.opcode != FUSE_SETLKW) timed_request.emplace(shared_state, start_time);
-  const int change_count = is_change(header.opcode) ? 1 : 0;
-  shared_state.add_pending_changes(change_count);
-  const absl::Cleanup end_change = [&] { shared_state.add_pending_changes(-change_count); };
-  Reply reply = co_await handle_timed_request(request);
+  SharedState::RequestEntry entry(*device_->get_shared_state(), header.unique);
+  Reply reply = co_await handle_timed_request(request, entry);
   std::move(fail_request).Cancel();
   // A shutdown closes the files of the requests that outlast its first timeout.
   if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
@@ -119,10 +114,11 @@ bool RequestServer::try_begin_reply(const Request& request) {
                          request.header.unique, LeaseTiming(context_.config).cache_margin);
 }
 
-Task<Reply> RequestServer::handle_timed_request(Request& request) {
+Task<Reply> RequestServer::handle_timed_request(Request& request, SharedState::RequestEntry& entry) {
   if (context_.threads.get_state(request).call.sendfile) co_await sendfiles_.confirm_call(request);
   request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call,
                                                context_.runtime.get_time());
+  if (is_change(request.header.opcode)) entry.set_change_deadline(request.deadline);
   TaskGroup inspection(context_.runtime);
   if (SendfileTracker::is_transfer(request)) inspection.spawn(sendfiles_.record_stalled_call(request));
   co_await router_.prepare_request(request);

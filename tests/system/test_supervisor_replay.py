@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -27,7 +28,7 @@ except OSError as error:
 """
 
 
-def kill_daemon_during_write(make_cluster, operation_timeout="10m"):
+def start_blocked_write(make_cluster, operation_timeout="10m"):
     """Returns the cluster with its servers paused, the blocked writer on node-0, and the supervisor's pid."""
     cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration=f"{LEASE_SECONDS}s",
                            operation_timeout=operation_timeout)
@@ -43,6 +44,11 @@ def kill_daemon_during_write(make_cluster, operation_timeout="10m"):
     for _ in range(2):
         wait_until(lambda: get_system_call(writer.pid)[1:2] == [hex(descriptor)])
         cluster.get_stats(0)
+    return cluster, writer, supervisor
+
+
+def kill_daemon_during_write(*arguments):
+    cluster, writer, supervisor = start_blocked_write(*arguments)
     cluster.kill("node-0")
     return cluster, writer, supervisor
 
@@ -59,6 +65,7 @@ def test_write_fails_only_after_the_replay(make_cluster):
         with pytest.raises(OSError) as error:
             os.statvfs(cluster.mounts[0])
         assert error.value.errno == errno.ENOTCONN
+        os.kill(supervisor, signal.SIGTERM)
         time.sleep(LEASE_SECONDS)
         assert writer.poll() is None
     finally:
@@ -70,14 +77,27 @@ def test_write_fails_only_after_the_replay(make_cluster):
     assert len(path.read_bytes()) == size
 
 
-@pytest.mark.parametrize("event", ["timeout", "sigterm", "forced_unmount", "cluster_down"])
+def test_call_without_a_change_fails_before_the_write(make_cluster):
+    """Each request has its own failure time, so no call fails early or late because of another."""
+    cluster, writer, supervisor = start_blocked_write(make_cluster)
+    try:
+        locker = subprocess.Popen(["flock", cluster.mounts[0] / "file", "true"])
+        wait_until(lambda: "request_wait_answer" in Path(f"/proc/{locker.pid}/wchan").read_text())
+        cluster.get_stats(0)
+        cluster.kill("node-0")
+        assert locker.wait(EXIT_TIMEOUT_SECONDS) != 0
+        assert writer.poll() is None
+    finally:
+        cluster.resume(*cluster.pids)
+    assert_write_fails(writer, supervisor)
+
+
+@pytest.mark.parametrize("event", ["timeout", "forced_unmount", "cluster_down"])
 def test_write_fails_without_a_replay_if_the_cluster_is_dead(make_cluster, event):
     cluster, writer, supervisor = kill_daemon_during_write(make_cluster,
                                                            "15s" if event == "timeout" else "10m")
     cluster.kill_all()
-    if event == "sigterm":
-        os.kill(supervisor, signal.SIGTERM)
-    elif event == "forced_unmount":
+    if event == "forced_unmount":
         subprocess.run(["umount", "--force", "--lazy", cluster.mounts[0]], check=True)
     elif event == "cluster_down":
         cluster.down()

@@ -204,14 +204,10 @@ Task<Status> FileWriter::log_modification(InodeReference inode, Range range, std
   const WallTime time = inode->publication.allocate_time(context_.runtime.get_wall_time());
   std::optional<Status> status = Status();
   TaskGroup report(context_.runtime);
-  TaskGroup watchdog(context_.runtime);
-  // Both start once log_write has made the write dirty, and waits for the log.
-  if (inode->publication.delegation == proto::DELEGATION_NONE) {
+  // The report starts once log_write has made the write dirty, and waits for the log.
+  if (inode->publication.delegation == proto::DELEGATION_NONE)
     report.spawn(internal::store_result(publisher_.publish_time(inode, time), status));
-    watchdog.spawn(publisher_.report_stalled_write(inode));
-  }
   co_await log_write(inode, range, std::move(mappings), minimum_size, time);
-  watchdog.cancel();
   co_await report.join();
   if (minimum_size > 0) inodes_.record_size(*inode, {inode->publication.generation, minimum_size});
   co_return status.value();

@@ -1,25 +1,19 @@
 #include "fs/client/size_publisher.h"
 
+#include "base/timeouts.h"
 #include "fs/client/metanode_client.h"
 
 namespace gyrefs::fs {
 
 Task<Status> SizePublisher::admit_write(InodeReference inode) {
-  // Within this time a report arrives, or the writer or the metanode loses its lease.
-  const Duration delivery_time = 3 * context_.config.lease_duration;
+  const Duration min_timeout = LeaseTiming(context_.config).unreported_write_timeout;
   const TimePoint deadline = co_await GetCallDeadline();
   while (true) {
     CO_RETURN_IF_ERROR(co_await context_.check_deadline());
-    const bool is_urgent =
-        context_.runtime.get_time() + delivery_time > deadline && GYREFS_GUARD(urgent_write);
+    const bool is_urgent = context_.runtime.get_time() + min_timeout > deadline && GYREFS_GUARD(urgent_write);
     if (!is_urgent || inode->publication.delegation != proto::DELEGATION_NONE) co_return Status();
     CO_RETURN_IF_ERROR(co_await request_delegation(inode));
   }
-}
-
-Task<> SizePublisher::report_stalled_write(InodeReference inode) {
-  co_await context_.runtime.sleep_for(context_.config.lease_duration);
-  if (GYREFS_GUARD(stalled_write)) (co_await request_delegation(inode)).IgnoreError();
 }
 
 Task<Status> SizePublisher::request_delegation(InodeReference inode) {

@@ -14,8 +14,6 @@ class SizePublisher {
   // Like NodeContext::check_deadline, for a write that holds its pin and is logged next. A write that may
   // time out before the metanode learns of it gets a delegation first, so that every stat waits for it (I14).
   Task<Status> admit_write(InodeReference inode);
-  // Does the same after a lease period, unless it is cancelled because the write is durable.
-  Task<> report_stalled_write(InodeReference inode);
   // Returns once every later stat shows a new time for the dirty write that has `time`. The caller holds its
   // write pin, and had no delegation when it logged the write.
   Task<Status> publish_time(InodeReference inode, WallTime time);

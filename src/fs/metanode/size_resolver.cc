@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/timeouts.h"
+
 namespace gyrefs::fs {
 namespace {
 
@@ -159,13 +161,19 @@ Task<Result<uint64_t>> SizeResolver::recall_delegations(LockedInode& inode, bool
   while (true) {
     const uint64_t generation = inode.record.generation();
     std::set<Incarnation> nodes = select_writers(inode, needs_times);
-    if (nodes.empty() && state->generation == generation) co_return 0;
+    const TimePoint start_time = context_.runtime.get_time();
+    // A write whose report was lost must not appear after its call has timed out (I14).
+    const bool asks_all_writers = start_time >= state->next_writer_recall_time && GYREFS_GUARD(writer_recall);
+    if (nodes.empty() && state->generation == generation && !asks_all_writers) co_return 0;
     // The role is not pinned while nodes are asked: the recovery of a dead one needs the metanode.
     co_await InodeOwner::unlock_durably(inode);
     inode = {};
     if (!state->generation && GYREFS_GUARD(size_rebuild)) {
       context_.count_event("size_rebuild_count");
       nodes = co_await context_.tokens.list_holders({id, token::TokenKind::kOpen}, token::TokenMode::kRead);
+    } else if (asks_all_writers) {
+      nodes.merge(
+          co_await context_.tokens.list_holders({id, token::TokenKind::kData}, token::TokenMode::kWrite));
     }
     for (const Incarnation node : nodes) {
       if (state->writers.contains(node)) state->writers.at(node).is_dirty = false;
@@ -190,6 +198,8 @@ Task<Result<uint64_t>> SizeResolver::recall_delegations(LockedInode& inode, bool
       state->size = inode.record.size();
       state->writers.clear();
     }
+    if (asks_all_writers)
+      state->next_writer_recall_time = start_time + LeaseTiming(context_.config).writer_recall_interval;
     uint64_t byte_count = 0;
     for (const proto::SizeNoticeReply& reply : replies) {
       state->update_watcher(reply);

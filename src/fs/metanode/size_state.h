@@ -51,6 +51,8 @@ struct SizeState {
   // A size that is durable, in the object or in a write log.
   uint64_t size = 0;
   std::map<Incarnation, Writer> writers;
+  // Until this time, a write that is not in `writers` cannot have timed out.
+  TimePoint next_writer_recall_time = TimePoint::min();
   // No delegation is granted meanwhile.
   bool is_recalling = false;
   Condition recall_finished;

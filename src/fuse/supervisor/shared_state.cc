@@ -14,12 +14,29 @@
 namespace gyrefs::fuse {
 namespace {
 
-// A page READ blocks its thread, and this is the kernel's limit of threads.
+// A request blocks its thread, and this is the kernel's limit of threads.
 constexpr size_t kMaxSlotCount = size_t{1} << 22;
 // Each is an inode object of the kernel, of about 1 KiB.
 constexpr size_t kMaxNodeCount = size_t{1} << 27;
 // A call of an expelled incarnation can be in progress until its timeout, while later ones join.
 constexpr size_t kMaxIncarnationCount = 64;
+
+struct ListedRequest {
+  // 0 marks a free entry.
+  std::atomic<uint64_t> unique;
+  std::atomic<TimePoint> failure_time;
+};
+
+// Returns a free index of a table with `capacity` entries, of which `used_count` have been used so far.
+size_t allocate_index(std::vector<size_t>& free_indexes, std::atomic<size_t>& used_count, size_t capacity) {
+  if (free_indexes.empty()) {
+    GYREFS_CHECK(used_count < capacity);
+    return used_count++;
+  }
+  const size_t index = free_indexes.back();
+  free_indexes.pop_back();
+  return index;
+}
 
 ssize_t read_device(int device, std::span<const iovec> vectors) {
   return readv(device, vectors.data(), static_cast<int>(vectors.size()));
@@ -38,8 +55,6 @@ struct SharedState::Layout {
   static off_t get_backlog_position(uint64_t offset) { return static_cast<off_t>(sizeof(Layout) + offset); }
 
   std::atomic<TimePoint> lease_end;
-  std::atomic<int64_t> pending_change_count;
-  std::atomic<TimePoint> oldest_request_time;
   // The newest is first. kNoIncarnation marks a free entry.
   std::array<std::atomic<Incarnation>, kMaxIncarnationCount> incarnations;
   std::atomic<uint64_t> marker_step_count;
@@ -50,7 +65,9 @@ struct SharedState::Layout {
   std::atomic<uint64_t> backlog_end;
   std::atomic<size_t> used_slot_count;
   std::atomic<size_t> used_node_count;
+  std::atomic<size_t> used_request_count;
   RequestSlot supervisor_slot;
+  std::array<ListedRequest, kMaxSlotCount> requests;
   std::array<RequestSlot, kMaxSlotCount> slots;
   // 0 marks a free entry.
   std::array<std::atomic<uint64_t>, kMaxNodeCount> node_ids;
@@ -96,22 +113,30 @@ TimePoint SharedState::get_lease_end() const { return layout_->lease_end; }
 
 void SharedState::set_lease_end(TimePoint end) { layout_->lease_end = end; }
 
-void SharedState::add_pending_changes(int64_t count) { layout_->pending_change_count += count; }
-
-bool SharedState::has_pending_changes() const { return layout_->pending_change_count > 0; }
-
-SharedState::TimedRequest::TimedRequest(SharedState& state, TimePoint now) : state_(state), start_time_(now) {
-  if (state_.timed_requests_.empty()) state_.layout_->oldest_request_time = now;
-  state_.timed_requests_.push_back(*this);
+// The entries are read only after the daemon's death, so the stores need no barrier.
+SharedState::RequestEntry::RequestEntry(SharedState& state, uint64_t unique)
+    : state_(state),
+      index_(allocate_index(state.free_request_indexes_, state.layout_->used_request_count, kMaxSlotCount)) {
+  set_change_deadline(TimePoint::min());
+  state_.layout_->requests[index_].unique.store(unique, std::memory_order_release);
 }
 
-SharedState::TimedRequest::~TimedRequest() {
-  unlink();
-  if (!state_.timed_requests_.empty())
-    state_.layout_->oldest_request_time = state_.timed_requests_.front().start_time_;
+SharedState::RequestEntry::~RequestEntry() {
+  state_.layout_->requests[index_].unique.store(0, std::memory_order_release);
+  state_.free_request_indexes_.push_back(index_);
 }
 
-TimePoint SharedState::get_oldest_request_time() const { return layout_->oldest_request_time; }
+void SharedState::RequestEntry::set_change_deadline(TimePoint deadline) {
+  state_.layout_->requests[index_].failure_time.store(deadline, std::memory_order_release);
+}
+
+std::multimap<TimePoint, uint64_t> SharedState::list_requests() const {
+  std::multimap<TimePoint, uint64_t> requests;
+  for (const ListedRequest& request : std::span(layout_->requests).first(layout_->used_request_count)) {
+    if (request.unique != 0) requests.emplace(request.failure_time.load(), request.unique.load());
+  }
+  return requests;
+}
 
 void SharedState::record_incarnation(Incarnation incarnation) {
   auto& entries = layout_->incarnations;
@@ -127,13 +152,9 @@ std::vector<Incarnation> SharedState::list_incarnations() const {
 }
 
 void SharedState::register_node(uint64_t node_id) {
-  if (free_node_indexes_.empty()) {
-    GYREFS_CHECK(layout_->used_node_count < kMaxNodeCount);
-    free_node_indexes_.push_back(layout_->used_node_count++);
-  }
-  GYREFS_CHECK(node_indexes_.emplace(node_id, free_node_indexes_.back()).second);
-  layout_->node_ids[free_node_indexes_.back()] = node_id;
-  free_node_indexes_.pop_back();
+  const size_t index = allocate_index(free_node_indexes_, layout_->used_node_count, kMaxNodeCount);
+  GYREFS_CHECK(node_indexes_.emplace(node_id, index).second);
+  layout_->node_ids[index] = node_id;
 }
 
 void SharedState::unregister_node(uint64_t node_id) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -13,7 +14,6 @@
 #include "base/range.h"
 #include "base/types.h"
 #include "fuse/request.h"
-#include "runtime/scheduler.h"
 
 namespace gyrefs::fuse {
 
@@ -72,24 +72,24 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   TimePoint get_lease_end() const;
   void set_lease_end(TimePoint end);
 
-  // Counts the requests in progress that a metanode may still apply after the daemon's death.
-  void add_pending_changes(int64_t count);
-  bool has_pending_changes() const;
-
-  // Exists while a request that has a timeout is in progress. The daemon's event loop only.
-  class TimedRequest : public ListHook {
+  // Lists a request until its destruction. The daemon's event loop only.
+  class RequestEntry {
    public:
-    TimedRequest(SharedState& state, TimePoint now);
-    TimedRequest(const TimedRequest&) = delete;
-    TimedRequest& operator=(const TimedRequest&) = delete;
-    ~TimedRequest();
+    RequestEntry(SharedState& state, uint64_t unique);
+    RequestEntry(const RequestEntry&) = delete;
+    RequestEntry& operator=(const RequestEntry&) = delete;
+    ~RequestEntry();
+
+    // Marks a change, which can take effect after the daemon's death, but not after `deadline`.
+    void set_change_deadline(TimePoint deadline);
 
    private:
     SharedState& state_;
-    const TimePoint start_time_;
+    const size_t index_;
   };
-  // Returns the start time of the oldest such request in progress. Unspecified if there is none.
-  TimePoint get_oldest_request_time() const;
+  // Returns the unique ids of the listed requests, by the time from which they can be failed without a later
+  // effect. That is TimePoint::min() for all but the changes.
+  std::multimap<TimePoint, uint64_t> list_requests() const;
 
   // Records the node's current incarnation. The daemon's event loop only.
   void record_incarnation(Incarnation incarnation);
@@ -150,7 +150,7 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // The other members are private to the daemon.
   absl::flat_hash_map<uint64_t, size_t> node_indexes_;
   std::vector<size_t> free_node_indexes_;
-  IntrusiveList<TimedRequest> timed_requests_;
+  std::vector<size_t> free_request_indexes_;
   uint64_t known_marker_step_count_ = 0;
   std::vector<uint64_t> unregistered_marked_nodes_;
 };

@@ -111,7 +111,6 @@ Status Supervisor::spawn_process() {
                                      .daemon_process_id = getpid(),
                                      .max_request_size = device_->get_max_request_size(),
                                      .lease_nanoseconds = environment_.config.lease_duration.count(),
-                                     .timeout_nanoseconds = environment_.config.operation_timeout.count(),
                                      .config_path = config_path_}));
   // The process has a deadline, and is otherwise idle. This fails without CAP_SYS_NICE.
   setpriority(PRIO_PROCESS, process_id_, PRIO_MIN);

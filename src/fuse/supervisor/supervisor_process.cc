@@ -7,7 +7,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <thread>
 
 #include "base/timeouts.h"
@@ -28,14 +27,7 @@ constexpr int kMaxRequestCountPerStep = 256;
 // Calls `visit` with the integer fields of `arguments`, in the order of the command line.
 auto visit_fields(auto& arguments, auto visit) {
   return visit(arguments.device, arguments.shared_state, arguments.timer, arguments.socket,
-               arguments.daemon_process_id, arguments.max_request_size, arguments.lease_nanoseconds,
-               arguments.timeout_nanoseconds);
-}
-
-// The process blocks all signals, so a SIGTERM stays pending.
-bool has_received_sigterm() {
-  sigset_t signals;
-  return sigpending(&signals) == 0 && sigismember(&signals, SIGTERM) == 1;
+               arguments.daemon_process_id, arguments.max_request_size, arguments.lease_nanoseconds);
 }
 
 bool is_readable(int descriptor) {
@@ -57,7 +49,8 @@ class SupervisorProcess {
     while (wait_for_lease_end()) {
       if (!has_lease()) invalidate_until_renewal();
     }
-    if (state_->has_pending_changes()) {
+    requests_ = state_->list_requests();
+    if (requests_.upper_bound(get_boot_time()) != requests_.end()) {
       is_replay_pending_ = true;
       recovery_thread_ = std::jthread([this, wait_for_recovery](const std::stop_token& stop_token) {
         is_replay_pending_ =
@@ -103,8 +96,6 @@ class SupervisorProcess {
   // A thread of the daemon that waits for a page keeps the connection open with its clone of the device.
   void invalidate_after_exit() {
     const TimePoint exit_time = get_boot_time();
-    // A change must not take effect after its call has failed.
-    const TimePoint earliest_end = state_->has_pending_changes() ? exit_time + timing_.request : exit_time;
     state_->set_lease_end(TimePoint());
     invalidator_.start(exit_time, Duration::zero());
     while (true) {
@@ -113,20 +104,19 @@ class SupervisorProcess {
       invalidator_.advance(now);
       const bool has_daemon_ended =
           getppid() != arguments_.daemon_process_id || now > exit_time + kDaemonExitTimeout;
-      if (invalidator_.is_idle() && has_daemon_ended && now >= earliest_end && !must_wait_for_replay(now))
-        break;
+      if (invalidator_.is_idle() && has_daemon_ended && !must_wait_for_changes(now - exit_time)) break;
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
     close(arguments_.device);
   }
 
-  // A logged write whose report did not reach the metanode becomes visible only with the replay (I14).
-  bool must_wait_for_replay(TimePoint now) const {
+  // A change must not take effect after its call has failed (I14). A metanode applies it until its request
+  // lease ends, and a logged write whose report was lost becomes visible only with the replay.
+  bool must_wait_for_changes(Duration time_since_exit) const {
     // The device reports POLLERR once the connection has ended, and no call is left then.
     pollfd connection{.fd = arguments_.device};
-    return is_replay_pending_ &&
-           now < state_->get_oldest_request_time() + Duration(arguments_.timeout_nanoseconds) &&
-           poll(&connection, 1, 0) <= 0 && !has_received_sigterm();
+    return !requests_.empty() && (is_replay_pending_ || time_since_exit < timing_.request) &&
+           poll(&connection, 1, 0) <= 0;
   }
 
   // The other requests that the daemon has read fail when this process closes the device.
@@ -134,6 +124,9 @@ class SupervisorProcess {
     const Reply error = make_error(ENOTCONN);
     for (const PageRead& page_read : state_->list_page_reads())
       write_reply(arguments_.device, page_read.unique, error).IgnoreError();
+    for (; !requests_.empty() && requests_.begin()->first <= get_boot_time();
+         requests_.erase(requests_.begin()))
+      write_reply(arguments_.device, requests_.begin()->second, make_error(ECONNABORTED)).IgnoreError();
     for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
       if (read(arguments_.device, buffer_.data(), buffer_.size()) < 0) break;
       fuse_in_header header{};
@@ -148,6 +141,8 @@ class SupervisorProcess {
   const std::unique_ptr<char[]> memory_;
   const std::span<char> buffer_;
   CacheInvalidator invalidator_;
+  // Those of the dead daemon that have not been failed, as returned by SharedState::list_requests.
+  std::multimap<TimePoint, uint64_t> requests_;
   std::atomic<bool> is_replay_pending_ = false;
   std::jthread recovery_thread_;
 };

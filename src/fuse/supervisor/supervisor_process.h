@@ -33,8 +33,6 @@ struct SupervisorArguments {
   size_t max_request_size = 0;
   // Config::lease_duration.
   int64_t lease_nanoseconds = 0;
-  // Config::operation_timeout.
-  int64_t timeout_nanoseconds = 0;
   std::string config_path;
 };
 

@@ -40,6 +40,15 @@ class SizePublicationTest : public FileSystemFixture {
   auto start_stat(TestNode& node) const {
     return node.start([inode = inode_](FileSystem& fs) { return fs.get_attributes(inode); });
   }
+  // Leaves a durable write of which the metanode knows nothing.
+  void crash_writer_before_its_report(uint64_t end) {
+    start_writers();
+    get_attributes(watcher_);
+    network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
+    start_write(first_writer_, end);
+    simulator_.run_for(100ms);
+    first_writer_.get_process().crash();
+  }
   template <typename Value>
   Value wait_for_result(const std::shared_ptr<std::optional<Value>>& result) {
     wait_until([&] { return result->has_value(); });
@@ -237,6 +246,9 @@ TEST_F(SizePublicationTest, WriteThatTimesOutBeforeItsReportArrivesHasNoEffect) 
 }
 
 TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
+  get_attributes(watcher_);
+  // A stall of a whole writer_recall_interval would have the writer expelled.
+  simulator_.run_for(LeaseTiming(simulator_.get_config()).writer_recall_interval / 2);
   start_writers();
   get_attributes(watcher_);
   for (const SimulatedProcess* server : cluster_.block_servers)
@@ -247,6 +259,24 @@ TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
   simulator_.run_for(100ms);
   network_.heal_all();
   EXPECT_EQ(wait_for_result(stat).value().size, 200);
+}
+
+TEST_F(SizePublicationTest, StatWaitsForTheUnreportedWriteOfANodeThatDiedBeforeAnOutage) {
+  crash_writer_before_its_report(200);
+  // The supervisor fails the call at its timeout. The next leader gives the dead node a whole lease.
+  for (SimulatedProcess* manager : cluster_.managers) manager->pause();
+  simulator_.run_for(simulator_.get_config().operation_timeout);
+  for (SimulatedProcess* manager : cluster_.managers) manager->resume();
+  EXPECT_EQ(get_attributes(watcher_).size, 200);
+}
+
+// A known limit: a forced unmount fails the call at once, without the supervisor.
+TEST_F(SizePublicationTest, UnreportedWriteOfADeadNodeAppearsWithItsRecovery) {
+  const Incarnation incarnation = first_writer_.get_incarnation();
+  crash_writer_before_its_report(200);
+  EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
+  wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
+  EXPECT_EQ(get_attributes(watcher_).size, 200);
 }
 
 TEST_F(SizePublicationTest, ReportThatIsRepeatedAfterATruncationDoesNotUndoIt) {
