@@ -11,6 +11,7 @@ int64_t get_weight(MetadataUse use) { return use == MetadataUse::kTransaction ? 
 
 uint64_t get_reservation_limit(const proto::MetadataUsage& usage, MetadataUse use) {
   if (use == MetadataUse::kTransaction) return get_level_bytes(usage, kTransactionLevel);
+  if (use == MetadataUse::kCompaction) return get_level_bytes(usage, kCompactionLevel);
   return get_level_bytes(usage, use == MetadataUse::kGrowth ? kGrowthLevel : kDeallocationLevel);
 }
 
@@ -31,7 +32,7 @@ bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_
   const uint64_t permanent_bytes = get_permanent_bytes(usage);
   if (use == MetadataUse::kGrowth && usage.is_nearly_full()) return true;
   // The headers of the rings, which are never trimmed, take less than one unit.
-  return permanent_bytes >= get_level_bytes(usage, kFullLevel) ||
+  return (use != MetadataUse::kCompaction && permanent_bytes >= get_level_bytes(usage, kFullLevel)) ||
          permanent_bytes + kCallWeight * byte_count + get_level_bytes(usage, 1) >
              get_reservation_limit(usage, use);
 }

@@ -15,6 +15,7 @@ constexpr uint64_t kFullLevel = 47;
 // A reservation is granted while the live and the reserved bytes stay within the level of its use.
 constexpr uint64_t kGrowthLevel = kFullLevel;
 constexpr uint64_t kDeallocationLevel = 50;
+constexpr uint64_t kCompactionLevel = 53;
 constexpr uint64_t kTransactionLevel = 58;
 // The shard table grows until the permanent bytes reach this level, which leaves the rest to transactions.
 constexpr uint64_t kShardTableLevel = 53;

@@ -23,12 +23,16 @@ enum class KeySpace : uint8_t {
   kObjectPage = 6,  // The further partitions of a large object. owner: object id + partition
 };
 
-// What metadata space is reserved for. Each use may fill more of an area than the one before it.
+// What metadata space is reserved for. Each use may fill at least as much of an area as the one before it.
 enum class MetadataUse : uint8_t {
   // A call that adds metadata.
   kGrowth,
+  // A write to a range that fallocate has preallocated.
+  kPreallocatedWrite,
   // A call that frees file data, but may split an entry of the block map or the region table.
   kDeallocation,
+  // The replacement of inline data by extents, which lowers the permanent bytes.
+  kCompaction,
   // The log record and the checkpoint of a transaction, including a removal. Never fails with ENOSPC (I11).
   kTransaction,
 };

@@ -39,8 +39,8 @@ class MetadataAdmission {
   block::VersionedStore& blocks_;
   Incarnation owner_;
   std::function<Task<>()> reclaim_space_;
-  // For kGrowth and kDeallocation: since when every reservation has met a full area.
-  std::array<std::optional<TimePoint>, 2> full_times_;
+  // For each use that can fail: since when every reservation has met a full area.
+  std::array<std::optional<TimePoint>, static_cast<size_t>(block::MetadataUse::kTransaction)> full_times_;
 };
 
 }  // namespace gyrefs::fs

@@ -9,6 +9,11 @@ namespace {
 // Upper bound of the bytes of a log record or block map entry for one extent.
 constexpr uint64_t kMaxMappingSize = 64;
 
+// Returns nullopt for an append, which has no `offset`.
+std::optional<Range> make_write_range(std::optional<uint64_t> offset, uint64_t size) {
+  return offset ? std::optional(Range{*offset, *offset + size}) : std::nullopt;
+}
+
 }  // namespace
 
 Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode) {
@@ -18,7 +23,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   co_await log_.wait_for_space();
   CO_ASSIGN_OR_RETURN(auto reservation,
-                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
+                      co_await reserve_metadata(inode, offset, data.size(), get_inline_size(data.size())));
   // The token request overlaps the payload write, but no pin is held during it, so that it delays no revoke.
   if (data.size() > context_.config.logged_payload_limit &&
       !context_.tokens.get_held_range(key, token::TokenMode::kWrite, offset).contains(range)) {
@@ -45,8 +50,8 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
 
 Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(auto reservation,
-                      co_await reserve_metadata(inode->id, data.size(), get_inline_size(data.size())));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode, std::nullopt, data.size(),
+                                                                  get_inline_size(data.size())));
   CO_ASSIGN_OR_RETURN(const std::vector<Mapping> mappings,
                       co_await store_payload(inode, std::nullopt, std::move(data), reservation));
   Mutex::Permit lock = co_await inode->requests.mutex.acquire();
@@ -121,7 +126,7 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
 Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
-  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode->id, 0, 0));
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode, last_byte.begin, 1, 1));
   CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte));
   log_.attach_reservation(std::move(reservation));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
@@ -129,11 +134,17 @@ Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
   co_return co_await publisher_.publish_size(inode, size);
 }
 
-Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(InodeId inode, uint64_t size,
-                                                                      uint64_t inline_size) {
+Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(const InodeReference& inode,
+                                                                      std::optional<uint64_t> offset,
+                                                                      uint64_t size, uint64_t inline_size) {
   // A payload is split where it reaches the end of a region.
   const uint64_t byte_count = inline_size + (inline_size < size ? (2 + size / kMiB) * kMaxMappingSize : 0);
-  return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode, byte_count);
+  MetadataAdmission& admission = context_.metadata_admission;
+  auto reservation = co_await admission.reserve_for_write(block::MetadataUse::kGrowth, inode->id, byte_count);
+  if (reservation.ok() || !co_await check_preallocation(context_, inode, make_write_range(offset, size)))
+    co_return reservation;
+  co_return co_await admission.reserve_for_write(block::MetadataUse::kPreallocatedWrite, inode->id,
+                                                 byte_count);
 }
 
 Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range) {
@@ -162,7 +173,7 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReferenc
                                                              block::MetadataReservation& reservation) {
   const Range range{offset.value_or(0), offset.value_or(0) + data.size()};
   const auto check = [&] {
-    return check_preallocation(context_, inode, offset ? std::optional(range) : std::nullopt);
+    return check_preallocation(context_, inode, make_write_range(offset, range.get_length()));
   };
   const uint64_t inline_size = get_inline_size(data.size());
   if (inline_size == data.size()) {
@@ -175,7 +186,7 @@ Task<Result<std::vector<Mapping>>> FileWriter::store_payload(const InodeReferenc
   std::vector<Mapping> mappings = map_extents(range.begin, extents);
   const Range tail{mappings.empty() ? range.begin : mappings.back().range.end, range.end};
   if (tail.get_length() > inline_size) {
-    auto larger_reservation = co_await reserve_metadata(inode->id, data.size(), tail.get_length());
+    auto larger_reservation = co_await reserve_metadata(inode, offset, data.size(), tail.get_length());
     if (!larger_reservation.ok()) discard_payload(mappings);
     CO_ASSIGN_OR_RETURN(reservation, std::move(larger_reservation));
   }

@@ -32,7 +32,9 @@ class FileWriter {
 
  private:
   // Reserves the metadata space for a write of `size` bytes, of which `inline_size` are in no extent.
-  Task<Result<block::MetadataReservation>> reserve_metadata(InodeId inode, uint64_t size,
+  // Without `offset`, it is an append.
+  Task<Result<block::MetadataReservation>> reserve_metadata(const InodeReference& inode,
+                                                            std::optional<uint64_t> offset, uint64_t size,
                                                             uint64_t inline_size);
   // Returns how many of the last bytes of a payload of `size` bytes go into the log or the append request.
   uint64_t get_inline_size(uint64_t size) const;

@@ -170,7 +170,7 @@ Task<Status> Compactor::move_runs(Job& job) {
   collect_extents(record.mappings(), extents);
   Result<block::MetadataReservation> reservation = make_error(ENOSPC);
   if (!packed.empty()) {
-    reservation = co_await context_.metadata_admission.reserve_for_write(block::MetadataUse::kDeallocation,
+    reservation = co_await context_.metadata_admission.reserve_for_write(block::MetadataUse::kCompaction,
                                                                          job.id, record.ByteSizeLong());
   }
   if (reservation.ok()) {

@@ -99,6 +99,30 @@ TEST_P(PreallocatedWriteTest, FirstWritesSucceedOnAFullFileSystem) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PreallocatedWriteTest, testing::Values(12'000, 17'000, 56'000, kMiB + 1));
 
+TEST_F(PreallocationTest, FirstWritesSucceedAfterMetadataHasTakenTheFreeSpace) {
+  constexpr uint64_t kSize = 4 * kMiB;
+  ASSERT_OK(allocate(writer_, inode_, {0, kSize}));
+  const InodeId other_inode = writer_.create_file("not-preallocated");
+  fill_file_system(observer_, "other");
+  Status status;
+  for (int index = 0; status.ok(); ++index) {
+    status = observer_.run([&](FileSystem& fs) {
+      return fs.set_extended_attribute(other_inode, fmt::format("user.{}", index), std::string(8 * kKiB, 'v'),
+                                       ExtendedAttributeMode::kCreateOrReplace);
+    });
+  }
+  ASSERT_TRUE(has_error(status, ENOSPC));
+  // The small writes alone are more inline data than the metadata areas have space for.
+  for (uint64_t offset = 0, index = 0; offset < kSize; ++index) {
+    const uint64_t size = std::min<uint64_t>(offset < kSize / 2 ? 1500 : 17'000, kSize - offset);
+    ASSERT_OK(try_write(nodes_[index / 100 % 2], inode_, offset, size)) << offset;
+    offset += size;
+  }
+  EXPECT_TRUE(observer_.read_file(inode_) == std::string(kSize, 'x'));
+  EXPECT_ERROR(ENOSPC, try_write(writer_, other_inode, 0, 1500));
+  expect_clean_fsck();
+}
+
 TEST_F(PreallocationTest, AppendsUseAPreallocationBeyondTheSize) {
   constexpr uint64_t kAppendSize = 100'000;
   ASSERT_OK(allocate(writer_, inode_, {0, 50 * kAppendSize}, true));
