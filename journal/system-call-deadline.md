@@ -61,7 +61,7 @@ Stalls still counted separately if over 1 s of prompt requests lay between them,
 | Count the requests that can begin a call | Chosen for paths. Within one path, each request concerns the result of the previous one. After a stall, eight exceptions are allowed, for `..`, second paths and retries. A loop uses them up at once. |
 | The flag `__FMODE_EXEC` of an OPEN | Chosen for `execve` |
 | A permission check of a file directly after a failed lookup | Chosen for `link` |
-| The registers and the count of finished calls in `/proc` | Chosen for `sendfile`, whose WRITEs equal those of a loop. Only a thread that has stalled is inspected. |
+| The registers and the count of finished calls in `/proc` | Chosen at first for `sendfile`, whose WRITEs equal those of a loop. The breakpoint below has replaced it. |
 
 With eight exceptions throughout, a loop of 0.9 s lookups failed after a stall of 54 s. After the timeout only two are therefore allowed.
 
@@ -70,9 +70,28 @@ that has timed out, and that its answer is cached by then. Holding that back too
 metanode was the paused node, both calls stalled there, and the second took the lock only after the first had been answered. Every later path request of
 a stalled call is now held back in the same way. Which call gets the lock first is then a race, so the test fixes the metanodes.
 
+## The exact end of a call
+
+`stat("a/../a/../a")` sends the same requests as three calls of `stat("a")`, so no limit on the count is right for both. With over 1 s and 20 `..` between its stalls,
+one `stat` got a new timeout for each. My first test lacked that second, and passed on the old code.
+
+| Option | Verdict |
+|---|---|
+| Raise the count to the kernel's limit, 2,048 components for each of 41 paths | A healthy loop of slow lookups would fail once a minute. |
+| Read the path from the caller, and count its `..` | Needs the arguments of every call that takes a path, and misses the symbolic links of other file systems. |
+| The tracepoint `sys_exit` | Needs tracefs, and slows the system calls of the whole machine while it is enabled. |
+| **A hardware breakpoint at the return address** | `perf_event_open` sets it without a stop, beside a debugger. It is exact for every call, so it also replaced the special case for `sendfile`. |
+
+- The inspection threads have private descriptor tables, so the event is kept by its mapping. The event loop only reads `data_head` there.
+- The release of an event takes a mutex that the traced process can hold during a page fault, so it runs on a thread of that user.
+- A signal handler or a new program runs without passing the return address, so each request of a watched call also compares the registers.
+- A path whose lookups each take 0.4 s has no stall. The watch therefore also starts when the requests that can form one call have taken 0.5 s together.
+  That request waits for the inspection, because a prompt reply would cancel it every time.
+
 ## What remains
 
-- A lock holder whose stall begins between such a reply and the kernel's attempt to take the lock is not seen.
-- Stalls of one call count separately if they are over 1 s apart, and more than eight `..` components or 1 s outside this file system lie between them.
-  So do those of a `sendfile` whose thread cannot be traced.
-- A thread whose `stat` calls on directories, or whose page faults, take over 1 s at least every eighth time, without a pause, can get one EIO per minute.
+- A lock holder whose stall begins between such a reply and the kernel's attempt to take the lock is not seen. Giving it the deadline of every stalled call
+  that has just been answered would pass old deadlines from call to call for as long as the cluster is slow, and fail healthy calls.
+- For a thread that cannot be traced, stalls count separately if they are over 1 s apart, and more than eight `..` components or 1 s outside this file system
+  lie between them. So do those of its `sendfile`.
+- Such a thread whose `stat` calls on directories take over 1 s at least every eighth time, without a pause, can get one EIO per minute. So can any thread whose page faults do.

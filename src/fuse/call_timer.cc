@@ -106,7 +106,7 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
                                               (call.opcode == FUSE_GETATTR && opcode != FUSE_GETATTR));
   if (call.opcode == FUSE_READLINK) {
     ++boundaries.symlink_count;
-  } else if (!follows_step && !call.sendfile) {
+  } else if (!follows_step) {
     ++boundaries.first_request_count;
   }
   boundaries.idle_time += idle_time;
@@ -120,7 +120,7 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
 void start_call(CallState& call, TimePoint time) {
   call.start_time = time;
   call.boundaries = {};
-  call.sendfile.reset();
+  call.watch.reset();
 }
 
 void end_stall(CallState& call, TimePoint time) {
@@ -136,14 +136,22 @@ CallTimer::CallTimer(Duration timeout)
 TimePoint CallTimer::begin_request(const Request& request, CallState& call, TimePoint now) {
   if (!is_timed_with_call(request)) return now + timeout_;
   const bool continues_call =
-      call.sendfile || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
-  if (!continues_call) call.stall_end = TimePoint::min();
+      call.watch != nullptr || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
+  if (!continues_call) {
+    call.stall_end = TimePoint::min();
+    call.unwatched_duration = {};
+  }
   const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
   const TimePoint begin =
       may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(now)) : now;
-  const bool is_same_call = continues_call && add_boundaries(call, request, begin - call.reply_time,
-                                                             now >= call.start_time + timeout_);
-  if (!is_same_call && begin > call.stall_end + kStallDuration) start_call(call, begin);
+  if (call.watch != nullptr) {
+    // The time outside this file system does not count, such as that in which sendfile waits for a socket.
+    call.start_time += begin - std::min(begin, call.reply_time);
+  } else {
+    const bool is_same_call = continues_call && add_boundaries(call, request, begin - call.reply_time,
+                                                               now >= call.start_time + timeout_);
+    if (!is_same_call && begin > call.stall_end + kStallDuration) start_call(call, begin);
+  }
   if (now - begin >= kStallDuration) end_stall(call, now);
 
   const TimePoint limit = call.start_time + timeout_ + 2 * grace_period_;
@@ -168,6 +176,7 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   call.node_id = request.header.nodeid;
   if (call.opcode == FUSE_LOOKUP) call.node_id = reply.ok() ? decode_entry_node_id(*reply) : 0;
   call.reply_time = now;
+  call.unwatched_duration += now - begin;
   // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
   // wait.
   if (request.header.opcode == FUSE_SETLKW) call.start_time = begin = request.deadline - timeout_;
@@ -181,6 +190,11 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   // A stall that ended earlier and started later tells nothing more.
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return stall.call_start >= call.start_time; });
   recent_stalls_.push_back({call.start_time, now});
+}
+
+bool CallTimer::needs_watch(const Request& request, const CallState& call) {
+  return (make_opcode_set(request.header.opcode) & kPathOpcodes) != 0 &&
+         call.unwatched_duration >= kWatchDelay;
 }
 
 void CallTimer::add_pending_request(const Request& request, PendingRequest& pending) {

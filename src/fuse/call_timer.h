@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "fuse/caller_thread.h"
 #include "fuse/request.h"
+#include "fuse/return_breakpoint.h"
 #include "runtime/synchronization.h"
 
 namespace gyrefs::fuse {
@@ -12,12 +12,10 @@ namespace gyrefs::fuse {
 // A set of FUSE opcodes, with one bit for each.
 using OpcodeSet = uint64_t;
 
-// Identifies one sendfile call of a thread.
-struct SendfileCall {
-  bool operator==(const SendfileCall&) const = default;
-
+// Identifies one system call of a thread.
+struct CallWatch {
   SystemCall registers;
-  uint64_t finished_call_count = 0;
+  ReturnBreakpoint breakpoint;
 };
 
 // What may have ended a call between two requests, although their opcodes can follow each other.
@@ -31,6 +29,12 @@ struct CallBoundaries {
 
 // What CallTimer knows about the latest system call of one thread.
 struct CallState {
+  // The thread's next request is the first of a call.
+  void end_watched_call() {
+    watch.reset();
+    continuing_opcodes = 0;
+  }
+
   // The call's timeout counts from this time.
   TimePoint start_time = TimePoint::min();
   // The end of the call's last stall.
@@ -46,8 +50,10 @@ struct CallState {
   CallBoundaries boundaries;
   // The node id that execve has opened last, until the new program makes a call of its own.
   uint64_t executed_node_id = 0;
-  // Set by SendfileTracker.
-  std::optional<SendfileCall> sendfile;
+  // The time in requests that can be steps of one call, since the last attempt to start a watch.
+  Duration unwatched_duration{};
+  // Set by CallWatcher. Every request then belongs to this call.
+  std::shared_ptr<CallWatch> watch;
 };
 
 // A request in progress, whose caller may hold a kernel lock.
@@ -64,14 +70,16 @@ struct PendingRequest : ListHook {
 // Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
 //
 // The kernel does not say which requests form a call, or how long a caller has waited for one of its locks.
-// So a request shares the timeout of its thread's earlier requests, if each can have been followed by the
-// next and they are too few for a loop of calls. It also shares that of another thread's stall that has just
-// ended, for the time in which its own thread was silent.
+// So a request shares the timeout of its thread's earlier requests if their call has a watch, or else if each
+// can have been followed by the next and they are too few for a loop of calls. It also shares that of another
+// thread's stall that has just ended, for the time in which its own thread was silent.
 class CallTimer {
  public:
   // A wait of at least this duration is a stall, and two stalls with at most this time between them are
   // consecutive.
   static constexpr Duration kStallDuration = 1s;
+  // A call gets a watch once its requests have taken this long.
+  static constexpr Duration kWatchDelay = kStallDuration / 2;
 
   explicit CallTimer(Duration timeout);
 
@@ -80,6 +88,9 @@ class CallTimer {
   // Records the reply to a request that has waited since `begin`.
   void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
                    TimePoint now);
+
+  // Returns true if `request` may continue a path resolution that is slow without any single slow request.
+  static bool needs_watch(const Request& request, const CallState& call);
 
   // Lists `pending` until its destruction, if the caller of `request` may hold a kernel lock.
   void add_pending_request(const Request& request, PendingRequest& pending);

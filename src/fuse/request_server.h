@@ -1,8 +1,8 @@
 #pragma once
 
+#include "fuse/call_watcher.h"
 #include "fuse/device.h"
 #include "fuse/request_router.h"
-#include "fuse/sendfile_tracker.h"
 
 namespace gyrefs::fuse {
 
@@ -41,7 +41,7 @@ class RequestServer {
   uint64_t& write_bytes_ = context_.metrics.get_counter("write_bytes");
   uint64_t& io_error_count_ = context_.metrics.get_counter("io_error_count");
   CallTimer call_timer_{context_.config.operation_timeout};
-  SendfileTracker sendfiles_{context_};
+  CallWatcher call_watcher_{context_};
   bool is_shutting_down_ = false;
   TaskGroup request_tasks_;
 };

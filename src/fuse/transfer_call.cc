@@ -129,6 +129,12 @@ Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Tran
   return {};
 }
 
+// Returns how many system calls of `thread` have transferred data in `direction`.
+Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
+  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
+  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
+}
+
 // Returns nullopt if the registers are those of another call: io_uring also works when a call returns.
 Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thread,
                                                          const Submission& submission,
@@ -276,11 +282,6 @@ bool is_kernel_transfer(const SystemCall& call) {
 }
 
 }  // namespace
-
-Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
-  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
-  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
-}
 
 Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());

@@ -80,7 +80,4 @@ Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& t
 // has ended early, and `transfer` belongs to a later one.
 Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer);
 
-// Returns how many system calls of `thread` have transferred data in `direction`.
-Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction);
-
 }  // namespace gyrefs::fuse

@@ -18,11 +18,11 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
-from harness import find_supervisor_of, list_mount_points, make_command, open_descriptor
+from harness import find_supervisor_of, list_mount_points, make_command, open_descriptor, wait_until
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
-FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_INIT, FUSE_OPENDIR = 1, 3, 14, 26, 27
+FUSE_LOOKUP, FUSE_GETATTR, FUSE_UNLINK, FUSE_OPEN, FUSE_INIT, FUSE_OPENDIR = 1, 3, 10, 14, 26, 27
 FUSE_POSIX_LOCKS, FUSE_FLOCK_LOCKS = 1 << 1, 1 << 10
 FUSE_NOTIFY_INVAL_ENTRY = 3
 FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
@@ -65,6 +65,8 @@ class RecordingServer:
     def __init__(self):
         self.device = open("/dev/fuse", "r+b", buffering=0)
         self.opcodes = []
+        self.unanswered_opcodes = set()
+        self.unanswered_uniques = []
 
     def serve_requests(self):
         """Returns after the unmount."""
@@ -73,6 +75,9 @@ class RecordingServer:
                 request = self.device.read(1 << 20)
                 _, opcode, unique, node_id = struct.unpack_from("IIQQ", request)
                 self.opcodes.append(opcode)
+                if opcode in self.unanswered_opcodes:
+                    self.unanswered_uniques.append(unique)
+                    continue
                 child_id = FILE_NODE_ID if request.endswith(b"file\0") else FILE_NODE_ID + node_id
                 body = {FUSE_INIT: struct.pack("IIII48x", 7, 31, 0, FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS),
                         FUSE_LOOKUP: struct.pack("Q32x", child_id) + encode_attributes(child_id),
@@ -306,3 +311,33 @@ def test_kernel_checks_fchmod_against_the_cached_owner_without_a_request(tmp_pat
             with drop_privileges(USER_ID), expect_error(errno.EPERM):
                 os.fchmod(file, 0o600)
             assert server.opcodes == []
+
+
+def test_path_with_parent_components_has_the_requests_of_a_loop(tmp_path):
+    with mount_recording_server(tmp_path, "test") as server:
+        os.stat(tmp_path / "directory")
+        server.opcodes.clear()
+        os.stat(tmp_path / "directory/../directory/../directory")
+        single_call_opcodes = server.opcodes.copy()
+        server.opcodes.clear()
+        for _ in range(3):
+            os.stat(tmp_path / "directory")
+        assert server.opcodes == single_call_opcodes
+
+
+def test_call_waits_for_an_inode_lock_without_a_request(tmp_path):
+    """So no reply can end that wait."""
+    with mount_recording_server(tmp_path, "test") as server:
+        server.unanswered_opcodes.add(FUSE_UNLINK)
+        holder = threading.Thread(target=os.unlink, args=[tmp_path / "file"])
+        holder.start()
+        wait_until(lambda: server.unanswered_uniques)
+        server.unanswered_opcodes.clear()
+        waiter = threading.Thread(target=os.unlink, args=[tmp_path / "file"])
+        waiter.start()
+        wait_until(lambda: re.search(r"State:\s*D", Path(f"/proc/{waiter.native_id}/status").read_text()))
+        assert server.opcodes.count(FUSE_UNLINK) == 1
+        server.send_message(0, server.unanswered_uniques.pop(), b"")
+        holder.join()
+        waiter.join()
+        assert server.opcodes.count(FUSE_UNLINK) == 2

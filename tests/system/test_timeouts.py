@@ -74,6 +74,41 @@ def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
     assert cluster.mounts[0].joinpath(*["directory"] * depth).is_dir()
 
 
+def test_stalls_of_a_path_with_many_parent_components_share_its_timeout(make_cluster):
+    """Between two stalls, the path has the requests of a loop of calls, and waits in another mount."""
+    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    path = root = cluster.mounts[0]
+    (root / "local").mkdir()
+    for index in range(12):
+        (root / str(index)).mkdir()
+        (cluster.mounts[1] / str(index)).chmod(0o750)
+        path = path.joinpath(str(index), "..", *["local", ".."] * 20,
+                             "..", cluster.mounts[2].name, "..", root.name)
+    root.chmod(0o751)
+    with expect_error(errno.EIO):
+        run_with_alternating_stalls(cluster, path.stat)
+    assert path.is_dir()
+
+
+def test_repeated_call_gets_a_new_watch_and_the_last_one_is_released(make_cluster):
+    """Both calls have the same registers and requests."""
+    cluster = make_cluster(nodes=2, operation_timeout="1h", lease_duration="60s")
+    local, remote = cluster.get_paths("directory")
+    local.mkdir()
+    cluster.mounts[0].chmod(0o751)
+    with ThreadPoolExecutor(1) as executor:
+        for count in (1, 2):
+            remote.chmod(0o750 + count)
+            cluster.pause("node-1")
+            try:
+                status = executor.submit(local.stat)
+                wait_until(lambda: cluster.get_stats(0).get("watched_call_count", 0) >= count)
+            finally:
+                cluster.resume("node-1")
+            status.result()
+        wait_until(lambda: "perf_event" not in Path(f"/proc/{cluster.pids['node-0']}/maps").read_text())
+
+
 def test_stalls_of_one_execve_share_its_timeout(make_cluster):
     cluster = make_cluster(nodes=3, operation_timeout="2s")
     # Each script is the interpreter of the previous one. The kernel follows five.

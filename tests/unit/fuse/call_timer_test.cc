@@ -139,11 +139,45 @@ TEST_F(CallTimerTest, ExecutionSharesOneTimeoutWithItsInterpreterButNotWithThePr
 
 TEST_F(CallTimerTest, RequestsOfOneSendfileShareOneTimeout) {
   ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
-  calls_[1].sendfile.emplace();
+  calls_[1].watch = std::make_shared<CallWatch>();
   for (int count = 0; count < 100; ++count)
     ASSERT_TRUE(serve_call(1, {{FUSE_READ, kFile + 1, 10ms}, {FUSE_WRITE, kFile, 10ms}}));
   EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
   EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, WatchedPathSharesOneTimeoutAcrossAnyNumberOfParentComponents) {
+  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
+  calls_[1].watch = std::make_shared<CallWatch>();
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 3, 1ms)));
+  // The path leads through another file system.
+  now_ += 20s;
+  EXPECT_FALSE(serve_call(1, make_walk(1, 2, 40s)));
+  EXPECT_EQ(get_elapsed_time(), kTimeout + 20s);
+}
+
+TEST_F(CallTimerTest, CallAfterAWatchedCallGetsAFullTimeout) {
+  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
+  calls_[1].end_watched_call();
+  EXPECT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
+}
+
+TEST_F(CallTimerTest, PathOfPromptRequestsNeedsAWatchOnceItIsSlow) {
+  const Request lookup{.header = {.opcode = FUSE_LOOKUP, .pid = 1}};
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_FALSE(CallTimer::needs_watch(lookup, calls_[1]));
+    ASSERT_TRUE(serve_call(1, make_walk(1, 2, CallTimer::kWatchDelay / 5)));
+  }
+  EXPECT_TRUE(CallTimer::needs_watch(lookup, calls_[1]));
+  ASSERT_TRUE(serve_call(1, {{FUSE_WRITE, kFile}, {FUSE_GETATTR, kDirectory}}));
+  EXPECT_FALSE(CallTimer::needs_watch(lookup, calls_[1]));
+}
+
+// A known limit of callers that cannot be traced: these requests equal those of a loop of calls.
+TEST_F(CallTimerTest, StallsOfAnUnwatchedPathCountSeparatelyAcrossManyParentComponents) {
+  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 3, 1ms)));
+  EXPECT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
 }
 
 TEST_F(CallTimerTest, StalledLookupWaitsForLockHoldersThatCanOutlastItsCall) {
