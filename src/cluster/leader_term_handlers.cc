@@ -48,6 +48,7 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   }
   const Duration duration = leases_.renew_member(incarnation, request.view_epoch(), lease_.get_end());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
+  if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
   if (leases_.is_fencing()) work_added_.notify_all();
   return duration;

@@ -18,6 +18,12 @@ class LeaseListener {
   virtual Task<> end_lease() = 0;
 };
 
+// Declares, until destruction, that a node waits for its own kernel or for a calling thread. Any user can
+// prolong such a wait, and an expulsion would not end it.
+struct KernelWait : ListHook {
+  TimePoint start_time;
+};
+
 // One incarnation's lease and view of the cluster. Views arrive promptly and in epoch order, but some may be
 // skipped.
 class Membership {
@@ -52,8 +58,12 @@ class Membership {
   // Reports that the active member `peer` has blocked others for a long time, and names no cause other than
   // itself. Cheap; the caller repeats it every few seconds while that lasts. The cluster manager expels
   // `peer` unless the whole cluster is, or recently was, impaired: more than f failure groups down, a
-  // recovery in progress, or a change of the cluster manager.
+  // recovery in progress, or a change of the cluster manager. Nor does it if `peer` has had a KernelWait.
   virtual void report_stalled(Incarnation peer) = 0;
+  void begin_kernel_wait(KernelWait& wait) {
+    wait.start_time = runtime_.get_time();
+    kernel_waits_.push_back(wait);
+  }
   // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
   // timeout.
   virtual Task<> leave() = 0;
@@ -76,6 +86,9 @@ class Membership {
 
   // Ends the calls whose target is no longer active. Called after each change of the view.
   void interrupt_member_calls();
+  bool has_kernel_wait_since(TimePoint time) const {
+    return !kernel_waits_.empty() && kernel_waits_.front().start_time <= time;
+  }
 
  private:
   // Returns once the view lists `target` or shows that it is not active, or after a timeout.
@@ -86,6 +99,8 @@ class Membership {
 
   Runtime& runtime_;
   IntrusiveList<MemberCall> member_calls_;
+  // Oldest first.
+  IntrusiveList<KernelWait> kernel_waits_;
 };
 
 template <typename Reply, typename Request>

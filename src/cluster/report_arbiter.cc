@@ -41,8 +41,14 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
       environment_.runtime.get_time() < last_impairment_time_ + timing_.node.duration) {
     return;
   }
+  // A member reports itself if it cannot reach the disks.
+  if (reporter != peer && kernel_wait_times_.contains(peer) && GYREFS_GUARD(kernel_wait)) return;
   environment_.count_event("probe_expel_stalled_member");
   expel_(peer, fmt::format("{} reports that it blocks other members", view_.describe_member(reporter)));
+}
+
+void ReportArbiter::record_kernel_wait(Incarnation member) {
+  kernel_wait_times_[member] = environment_.runtime.get_time();
 }
 
 void ReportArbiter::record_disk_wait() {
@@ -51,6 +57,8 @@ void ReportArbiter::record_disk_wait() {
 
 void ReportArbiter::record_cluster_health() {
   const TimePoint now = environment_.runtime.get_time();
+  std::erase_if(kernel_wait_times_,
+                [&](const auto& entry) { return entry.second + timing_.watcher_timeout < now; });
   const bool is_recovering = std::ranges::any_of(view_.members, [](const auto& entry) {
     return entry.second.state != MemberState::kActive && entry.second.state != MemberState::kRecovered;
   });

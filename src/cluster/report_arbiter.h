@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "cluster/lease_table.h"
@@ -19,8 +20,10 @@ class ReportArbiter {
 
   // Probes both ends of the link from other members, and expels the end with fewer working links.
   void report_unreachable(Incarnation reporter, Incarnation peer);
-  // Expels `peer`, unless the cluster was impaired during the last lease period.
+  // Expels `peer`, unless the cluster was impaired during the last lease period, or `peer` has waited for its
+  // kernel during the last watcher_timeout.
   void report_stalled(Incarnation reporter, Incarnation peer);
+  void record_kernel_wait(Incarnation member);
   // Writes wait for a disk with a high latency, which can stall any member.
   void record_disk_wait();
   // Notes whether the cluster is impaired now. Called periodically.
@@ -38,6 +41,8 @@ class ReportArbiter {
   const LeaseTiming timing_;
   // The ends of the links under investigation.
   std::set<Incarnation> suspects_;
+  // The last renewal with is_waiting_for_kernel of each member, if it is within watcher_timeout.
+  std::map<Incarnation, TimePoint> kernel_wait_times_;
   TimePoint last_impairment_time_;
   // The last time at which no member was being recovered.
   TimePoint recovery_start_time_;

@@ -87,10 +87,13 @@ Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit
   co_return make_permit(std::move(pins), std::nullopt);
 }
 
-// A local holder of the permit may wait for the caller's kernel locks too, so it shares the permit.
+// A local holder of the permit may wait for the caller's kernel locks too, so it shares the permit. That ends
+// at expiry_time, so that overlapping local renames cannot keep the permit from other nodes.
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_local_permit() {
   for (const uint64_t count = blocked_notice_count_; count == blocked_notice_count_;) {
-    if (auto permit = move_permit_.lock(); permit != nullptr && permit->is_held) co_return permit;
+    if (auto permit = move_permit_.lock();
+        permit != nullptr && permit->is_held && context_.runtime.get_time() < permit->expiry_time)
+      co_return permit;
     co_await changed_.wait();
   }
   co_return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
@@ -136,6 +139,9 @@ Task<> DirectoryWatches::hold_permit(std::vector<token::TokenPin> /*pins*/,
   };
   if (permit.expired()) co_return;
   const std::shared_ptr<Event> released = permit.lock()->released;
+  // A rename may wait for the inspection of its caller.
+  cluster::KernelWait wait;
+  context_.membership.begin_kernel_wait(wait);
   TimePoint check_time = permit.lock()->expiry_time;
   while (!co_await released->wait_until(check_time) && !permit.expired() && permit.lock()->rename_count > 0)
     check_time += kPermitDuration;
@@ -161,6 +167,8 @@ Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
     const proto::DirectoryNotice& notice, rpc::CallContext&) {
   KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
   if (listener == nullptr) co_return proto::DirectoryNoticeReply();
+  cluster::KernelWait wait;
+  context_.membership.begin_kernel_wait(wait);
   const std::shared_ptr<Event> finished =
       listener->start_directory_update(notice.inode(), {notice.names().begin(), notice.names().end()});
   while (!co_await finished->wait_until(context_.runtime.get_time() + kDeadlockCheckInterval)) {

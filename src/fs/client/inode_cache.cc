@@ -61,7 +61,7 @@ Task<> InodeCache::evict(InodeId id) {
 }
 
 Task<> InodeCache::invalidate_pages(InodeId id, Range range) {
-  if (listener_ != nullptr) co_await listener_->invalidate_pages(id, range);
+  if (listener_ != nullptr) co_await wait_for_kernel(listener_->invalidate_pages(id, range));
 }
 
 void InodeCache::record_size(const CachedInode& inode, SizeVersion version) {
@@ -71,7 +71,17 @@ void InodeCache::record_size(const CachedInode& inode, SizeVersion version) {
 
 Task<> InodeCache::update_size(InodeReference inode, SizeVersion version) {
   if (listener_ != nullptr && inode->publication.reader_count > 0)
-    co_await listener_->update_size(inode->id, version.generation, version.size);
+    co_await wait_for_kernel(listener_->update_size(inode->id, version.generation, version.size));
+}
+
+Task<> InodeCache::update_permissions(InodeId id, uint64_t version, Permissions permissions) {
+  if (listener_ != nullptr) co_await wait_for_kernel(listener_->update_permissions(id, version, permissions));
+}
+
+Task<> InodeCache::wait_for_kernel(Task<> update) {
+  cluster::KernelWait wait;
+  context_.membership.begin_kernel_wait(wait);
+  co_await update;
 }
 
 }  // namespace gyrefs::fs

@@ -27,12 +27,14 @@ class InodeCache {
   void set_kernel_cache_listener(KernelCacheListener* listener) { listener_ = listener; }
   KernelCacheListener* get_kernel_cache_listener() const { return listener_; }
   Task<> invalidate_pages(InodeId id, Range range);
+  Task<> update_permissions(InodeId id, uint64_t version, Permissions permissions);
   // As in KernelCacheListener. Both do nothing unless the file is open for reading.
   void record_size(const CachedInode& inode, SizeVersion version);
   Task<> update_size(InodeReference inode, SizeVersion version);
 
  private:
   Task<> evict(InodeId id);
+  Task<> wait_for_kernel(Task<> update);
 
   NodeContext context_;
   KernelCacheListener* listener_ = nullptr;

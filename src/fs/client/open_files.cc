@@ -37,10 +37,8 @@ Task<Result<FileHandle>> OpenFiles::open(InodeId id, OpenMode mode) {
 // fetches the attributes itself.
 Task<Status> OpenFiles::refresh_permissions(InodeId id) {
   CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(id, false));
-  if (KernelCacheListener* const listener = inodes_.get_kernel_cache_listener()) {
-    co_await listener->update_permissions(id, record.permission_version(),
-                                          {record.mode(), record.user_id(), record.group_id()});
-  }
+  co_await inodes_.update_permissions(id, record.permission_version(),
+                                      {record.mode(), record.user_id(), record.group_id()});
   co_return Status();
 }
 

@@ -31,11 +31,8 @@ Task<> OwnerNotifier::notify_holders(Attributes attributes) {
 
 Task<Result<proto::OwnerNoticeReply>> OwnerNotifier::answer_notice(const proto::OwnerNotice& notice,
                                                                    rpc::CallContext&) {
-  KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
-  if (listener != nullptr) {
-    co_await listener->update_permissions(notice.inode(), notice.permission_version(),
-                                          {notice.mode(), notice.user_id(), notice.group_id()});
-  }
+  co_await inodes_.update_permissions(notice.inode(), notice.permission_version(),
+                                      {notice.mode(), notice.user_id(), notice.group_id()});
   co_return proto::OwnerNoticeReply();
 }
 
