@@ -4,6 +4,7 @@
 #include "file_system_fixture.h"
 #include "fsck/fsck.h"
 #include "simulator/seeds.h"
+#include "storage/page_id.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -27,6 +28,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     Config& config = simulator_.get_config();
     config.fault_tolerance = 1 + simulator_.get_random_below(2);
     config.page_size = uint64_t{128} << simulator_.get_random_below(4);
+    config.pages_per_partition = 2;
     config.log_size = 64 * kKiB;
     if (simulator_.get_random_bool(0.5)) config.flush_interval = 1h;
     cluster_.emplace(simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(4), kDiskSize,
@@ -129,7 +131,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     SimulatedProcess& process = editor.get_process();
     const double probability = 0.3 / static_cast<double>(1 + simulator_.get_random_below(10));
     for (const block::BlockKey& key : process.run(store.list_keys(space))) {
-      const bool is_object = space == block::KeySpace::kObject;
+      const bool is_object = space == block::KeySpace::kObject || space == block::KeySpace::kObjectPage;
       if (!simulator_.get_random_bool(probability) || (!is_object && key.owner == editor.get_incarnation()))
         continue;
       // A node that runs would write the version that the malformed root block has taken.
@@ -139,7 +141,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
       } else {
         editor.exchange_block(key, "\xff");
       }
-      if (is_object) damaged_ids_.insert(key.owner);
+      if (is_object) damaged_ids_.insert(storage::get_object_id(key));
     }
   }
 
@@ -180,6 +182,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     if (kind_ != DamageKind::kBlocks && kind_ != DamageKind::kLogs) return damage_disks();
     if (kind_ == DamageKind::kBlocks) {
       damage_blocks(*editor_, block::KeySpace::kObject);
+      damage_blocks(*editor_, block::KeySpace::kObjectPage);
     } else {
       damage_blocks(*editor_, block::KeySpace::kWriteLog);
       damage_blocks(*editor_, block::KeySpace::kMetadataLog);
