@@ -68,6 +68,19 @@ def find_supervisor_of(pid):
     return None
 
 
+def is_process_stopped(pid):
+    """Whether no thread can run user code.
+
+    waitid may never report the stop: a thread of a mount can wait uninterruptibly for a page whose READ
+    the stopped event loop has not answered. That thread stops before it leaves the kernel.
+    """
+    states = set()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
+    return states - {"D"} in ({"T"}, {"Z"})
+
+
 def run_concurrently(functions, background=()):
     """Calls each of `functions` once in its own thread, and returns their results in order.
 
@@ -213,7 +226,7 @@ class Cluster:
     def pause(self, *names):
         self.send_signal(signal.SIGSTOP, *names)
         for name in names:
-            os.waitid(os.P_PID, self.pids[name], os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            wait_until(lambda: is_process_stopped(self.pids[name]))
 
     def resume(self, *names):
         self.send_signal(signal.SIGCONT, *names)
