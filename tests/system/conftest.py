@@ -51,15 +51,16 @@ def make_cluster(request, tmp_path_factory):
     """Returns a function that creates a Cluster and, unless `start` is false, calls its `up`.
 
     After the test, fsck must be clean, and every daemon that the test did not kill must exit with 0.
+    The disks are in memory, so that the latency of a shared device cannot exceed a short timeout.
     """
 
     def create_cluster(directory_name="cluster", start=True, disk_size="256MiB", cluster_type=Cluster,
-                       is_in_memory=False, **options):
-        if is_in_memory:
+                       **options):
+        if request.node.get_closest_marker("on_device"):
+            parent = tmp_path_factory.mktemp("gyrefs")
+        else:
             parent = Path(tempfile.mkdtemp(prefix="gyrefs-test.", dir="/dev/shm"))
             request.addfinalizer(parent.rmdir)
-        else:
-            parent = tmp_path_factory.mktemp("gyrefs")
         cluster = cluster_type(parent / directory_name)
         request.addfinalizer(lambda: check_and_remove_cluster(cluster))
         if start:

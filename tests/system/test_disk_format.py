@@ -11,6 +11,8 @@ import pytest
 from harness import KIB
 from make_format_image import describe_tree, make_contents
 
+pytestmark = pytest.mark.on_device
+
 IMAGE_PATH = Path(__file__).parent / "images" / "version-1.tar.xz"
 IMAGE_SHA256 = "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f"
 # With the root directory, and without the file that was open and unlinked.

@@ -180,9 +180,7 @@ def exchange_writes(cluster, round_count):
 # A durable write takes twice latency_ms. Concurrent ones can make the disk hung, which it stays above 2.5 s.
 @pytest.mark.parametrize(("latency_ms", "state"), [(1050, "slow"), (12_000, "hung")])
 def test_two_disks_with_a_high_latency_expel_no_node(make_cluster, attach_faults, latency_ms, state):
-    # A disk is slow only relative to the others, whose latency must not depend on the load of the machine.
-    cluster = make_cluster(nodes=2, managers=1, disk_size="64MiB", metrics_port=METRICS_PORT,
-                           is_in_memory=True)
+    cluster = make_cluster(nodes=2, managers=1, disk_size="64MiB", metrics_port=METRICS_PORT)
     disk_faults = {name: attach_faults(cluster, name) for name in BLOCK_SERVERS[:2]}
     exchange_writes(cluster, 2)
     for faults in disk_faults.values():

@@ -3,6 +3,8 @@
 import pytest
 from harness import GIB, run_benchmark
 
+pytestmark = pytest.mark.on_device
+
 
 @pytest.mark.sanitizer
 def test_small_cycle_with_several_ranks_per_mount(cluster):
