@@ -5,52 +5,67 @@
 namespace gyrefs::block {
 namespace {
 
-constexpr Duration kThrottleInterval = 200ms;
-// One of this many intervals has no limit, which measures the peak again.
-constexpr uint64_t kIntervalsPerMeasurement = 32;
-// The peak loses this fraction in each interval.
-constexpr uint64_t kPeakDecayDivisor = 256;
-// Clients count this many times against the peak, which leaves them room to speed up.
-constexpr uint64_t kForegroundWeight = 4;
-// The data mover may always use this fraction of the clients' throughput.
-constexpr uint64_t kMinShareDivisor = 8;
+// The first intervals of each period have no limit, which measures the peak again. A step reads from several
+// servers, so all must lift their limits together: the periods follow the wall clock.
+constexpr uint64_t kIntervalsPerProbePeriod = 256;
+constexpr uint64_t kProbeIntervalCount = 3;
+// In bytes per second. Any server achieves this, even if it has not been measured yet.
+constexpr uint64_t kMinPeakRate = 64 * kMiB;
+// Clients count this many times against the peak, because the data mover delays their synchronous calls.
+constexpr uint64_t kForegroundWeight = 8;
+// There is no limit while clients use at most this fraction of the peak.
+constexpr uint64_t kIdleDivisor = 64;
+// The data mover may always use these fractions of the clients' rate and of the peak.
+constexpr uint64_t kForegroundShareDivisor = 8;
+constexpr uint64_t kPeakShareDivisor = 16;
 
 }  // namespace
 
 void BackgroundThrottle::count_foreground_request(uint64_t size) {
   advance_interval();
-  foreground_bytes_ += size;
+  current_.foreground += size;
 }
 
+// Requests are spaced evenly, because a burst would delay the clients' requests on the same link.
 Task<> BackgroundThrottle::admit_background_request(uint64_t size) {
+  Runtime& runtime = environment_.runtime;
   const Mutex::Permit lock = co_await admission_order_.acquire();
-  for (advance_interval(); excess_bytes_ + background_bytes_ > get_background_limit(); advance_interval()) {
+  if (runtime.get_time() < next_admission_time_) {
     environment_.count_event("probe_background_request_delayed");
-    co_await environment_.runtime.sleep_until(interval_end_);
+    co_await runtime.sleep_until(next_admission_time_);
   }
-  background_bytes_ += size;
+  advance_interval();
+  current_.background += size;
+  if (const std::optional<uint64_t> limit = get_background_limit()) {
+    // The delay of a late wakeup is made up for, up to this much.
+    constexpr Duration kMaxCredit = 10ms;
+    next_admission_time_ = std::max(next_admission_time_, runtime.get_time() - kMaxCredit) +
+                           Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(*limit);
+  }
 }
 
 void BackgroundThrottle::advance_interval() {
-  const TimePoint now = environment_.runtime.get_time();
-  if (now < interval_end_) return;
-  const bool was_idle = now >= interval_end_ + kThrottleInterval;
-  const uint64_t charged_bytes = excess_bytes_ + background_bytes_;
-  excess_bytes_ = was_idle ? 0 : charged_bytes - std::min(charged_bytes, get_background_limit());
-  peak_bytes_ =
-      std::max(peak_bytes_ - peak_bytes_ / kPeakDecayDivisor, foreground_bytes_ + background_bytes_);
-  previous_foreground_bytes_ = was_idle ? 0 : foreground_bytes_;
-  foreground_bytes_ = 0;
-  background_bytes_ = 0;
-  limited_interval_count_ = (limited_interval_count_ + 1) % kIntervalsPerMeasurement;
-  interval_end_ = now + kThrottleInterval;
+  const auto index =
+      static_cast<uint64_t>(std::chrono::nanoseconds(environment_.runtime.get_wall_time()) / 1s);
+  if (index == interval_index_) return;
+  // The first interval without a limit also counts the requests that had been waiting.
+  peak_rate_ = std::max(peak_rate_, std::min(previous_.get_total(), current_.get_total()));
+  if (index / kIntervalsPerProbePeriod != interval_index_ / kIntervalsPerProbePeriod)
+    previous_peak_rate_ = std::exchange(peak_rate_, 0);
+  previous_ = index == interval_index_ + 1 ? current_ : ServedBytes();
+  current_ = {};
+  interval_index_ = index;
 }
 
-uint64_t BackgroundThrottle::get_background_limit() const {
-  const uint64_t foreground_bytes = std::max(previous_foreground_bytes_, foreground_bytes_);
-  const uint64_t weighted_bytes = kForegroundWeight * foreground_bytes;
-  if (limited_interval_count_ == 0 || weighted_bytes <= peak_bytes_ / kMinShareDivisor) return kInfinity;
-  return std::max(foreground_bytes / kMinShareDivisor, peak_bytes_ - std::min(peak_bytes_, weighted_bytes));
+std::optional<uint64_t> BackgroundThrottle::get_background_limit() const {
+  const uint64_t foreground_rate = std::max(previous_.foreground, current_.foreground);
+  const uint64_t peak_rate = std::max({peak_rate_, previous_peak_rate_, kMinPeakRate});
+  if (interval_index_ % kIntervalsPerProbePeriod < kProbeIntervalCount ||
+      foreground_rate <= peak_rate / kIdleDivisor) {
+    return std::nullopt;
+  }
+  const uint64_t unused_rate = Range{kForegroundWeight * foreground_rate, peak_rate}.get_length();
+  return std::max({unused_rate, foreground_rate / kForegroundShareDivisor, peak_rate / kPeakShareDivisor});
 }
 
 }  // namespace gyrefs::block

@@ -5,7 +5,7 @@
 namespace gyrefs::block {
 
 // Limits the data mover's reads and writes on one block server to the throughput that clients leave unused,
-// and to a small share of theirs if they leave none. See journal/data-mover.md.
+// and to a small share of theirs if they leave none. See journal/rebuild-on-many-machines.md.
 class BackgroundThrottle {
  public:
   explicit BackgroundThrottle(const Environment& environment) : environment_(environment) {}
@@ -15,21 +15,27 @@ class BackgroundThrottle {
   Task<> admit_background_request(uint64_t size);
 
  private:
-  // Starts a new interval if the present one has ended.
+  struct ServedBytes {
+    uint64_t foreground = 0;
+    uint64_t background = 0;
+
+    uint64_t get_total() const { return foreground + background; }
+  };
+
+  // Starts a new interval if the wall clock has left the present second.
   void advance_interval();
-  uint64_t get_background_limit() const;
+  // Returns bytes per second, or nullopt if there is no limit.
+  std::optional<uint64_t> get_background_limit() const;
 
   Environment environment_;
-  TimePoint interval_end_ = TimePoint::min();
-  // The intervals since the last one without a limit.
-  uint64_t limited_interval_count_ = 0;
-  uint64_t previous_foreground_bytes_ = 0;
-  uint64_t foreground_bytes_ = 0;
-  uint64_t background_bytes_ = 0;
-  // The background bytes by which earlier intervals exceeded their limits.
-  uint64_t excess_bytes_ = 0;
-  // The most bytes of both kinds in a recent interval: an estimate of what the server can do.
-  uint64_t peak_bytes_ = 0;
+  // The second of the wall clock that current_ counts.
+  uint64_t interval_index_ = 0;
+  ServedBytes current_;
+  ServedBytes previous_;
+  // The highest rate of both kinds that lasted two intervals, in this probe period and in the previous one.
+  uint64_t peak_rate_ = 0;
+  uint64_t previous_peak_rate_ = 0;
+  TimePoint next_admission_time_ = TimePoint::min();
   Mutex admission_order_;
 };
 
