@@ -30,6 +30,17 @@ inline void write_sector_checksum(uint8_t* sector, uint32_t seed) {
                                   compute_crc32c(sector, kSectorChecksumOffset, seed));
 }
 
+// Returns the one seed with which `sector` is valid, by running the CRC backwards.
+inline uint32_t compute_sector_seed(const uint8_t* sector) {
+  constexpr uint32_t kReflectedPolynomial = 0x82f63b78;
+  uint32_t state = ~boost::endian::load_little_u32(sector + kSectorChecksumOffset);
+  for (size_t offset = kSectorChecksumOffset; offset-- > 0; state ^= sector[offset]) {
+    for (int bit = 0; bit < 8; ++bit)
+      state = state >> 31 != 0 ? (state ^ kReflectedPolynomial) << 1 | 1 : state << 1;
+  }
+  return ~state;
+}
+
 inline bool has_valid_sector_checksum(const uint8_t* sector, uint32_t seed) {
   return boost::endian::load_little_u32(sector + kSectorChecksumOffset) ==
          compute_crc32c(sector, kSectorChecksumOffset, seed);

@@ -59,6 +59,11 @@ Status parse_table_entry(const storage::ObjectEntry& entry, size_t disk_count, R
 
 }  // namespace
 
+uint64_t allocate_shard_version(proto::SpaceTableHeader& header, Incarnation leader) {
+  header.set_move_count(std::max(header.move_count(), get_first_table_number(leader)) + 1);
+  return kFirstShardVersion + header.move_count();
+}
+
 std::string make_table_key(TablePrefix prefix, std::initializer_list<uint64_t> numbers) {
   std::string key(1, static_cast<char>(prefix));
   key.reserve(1 + numbers.size() * kNumberSize);

@@ -40,6 +40,12 @@ struct RegionTableContents {
   std::map<std::string, std::string> derived_entries;
 };
 
+// Returns the lowest region id and move number of the leader `leader`. Each leader has numbers of its own, so
+// none is reused even if the table is outdated.
+inline uint64_t get_first_table_number(Incarnation leader) { return uint64_t{leader} << 32; }
+// Counts a move in `header`, and returns the version of its shards.
+uint64_t allocate_shard_version(proto::SpaceTableHeader& header, Incarnation leader);
+
 std::string make_table_key(TablePrefix prefix, std::initializer_list<uint64_t> numbers = {});
 // Returns a key that is above all keys that start with `key`, and below all other keys that are above `key`.
 std::string make_table_end_key(std::string key);

@@ -204,4 +204,13 @@ RangeSet find_parity_mismatches(const RowBatch& batch) {
   return mismatches;
 }
 
+std::optional<SectorOrigin> find_sector_origin(const Buffer& sector, RegionId region, uint64_t row) {
+  const uint8_t* data = sector.data();
+  if (sector.size() != kSectorSize || boost::endian::load_little_u64(data + kRegionOffset) != region ||
+      boost::endian::load_little_u24(data + kRowOffset) != row || data[kShardOffset] >= kMaxShardCount) {
+    return std::nullopt;
+  }
+  return SectorOrigin{data[kShardOffset], compute_sector_seed(data)};
+}
+
 }  // namespace gyrefs::space

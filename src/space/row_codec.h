@@ -55,6 +55,14 @@ RebuiltRows rebuild_rows(const RowBatch& batch);
 // Returns the rows whose sectors are all valid, but whose parity does not match their data.
 RangeSet find_parity_mismatches(const RowBatch& batch);
 
+struct SectorOrigin {
+  size_t shard_index = 0;
+  uint32_t checksum_seed = 0;
+};
+
+// Returns the shard and the seed with which `sector` is valid, if its trailer names `row` of `region`.
+std::optional<SectorOrigin> find_sector_origin(const Buffer& sector, RegionId region, uint64_t row);
+
 // Returns work(), which processes `size` bytes: on a worker thread, unless the handoff would cost more.
 template <typename Work, typename T = std::invoke_result_t<Work>>
 Task<T> run_codec(Runtime& runtime, uint64_t size, Work work) {

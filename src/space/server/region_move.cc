@@ -17,15 +17,15 @@ std::unique_ptr<RegionMove> RegionTable::begin_move(const RegionHandle& region, 
   const RegionId id = region->layout.id;
   GYREFS_CHECK(!region->is_open() && !region->is_moving && target.id == id);
   std::unique_ptr<RegionMove> move(new RegionMove(*this, region));
-  header_.set_move_count(std::max(header_.move_count(), first_number_) + 1);
+  move->version_ = allocate_shard_version(header_, leader_);
   object_.mark_changed();
-  move->version_ = kFirstShardVersion + header_.move_count();
   std::vector<DiskId> new_disks;
   for (Shard& shard : target.shards) {
     GYREFS_CHECK(shard.version == kNewShardVersion || region->layout.has_shard(shard.disk, shard.version));
     if (shard.version != kNewShardVersion) continue;
     shard.version = move->version_;
     new_disks.push_back(shard.disk);
+    ++move_target_counts_[shard.disk];
     trims_.add_suspended_trim(move->suspended_trims_.emplace_back(make_shard_trim(id, shard)));
   }
   move->rows_ = region->get_live_rows_in(target);
@@ -84,6 +84,7 @@ void RegionTable::trim_unreferenced_rows(DiskId disk, block::ShardId shard, cons
 void RegionTable::end_move(RegionMove& move) {
   const RegionId id = move.region_->layout.id;
   for (const PendingTrim& trim : move.suspended_trims_) trims_.resume_trim(trim);
+  for (const DiskId disk : move.target_hold_.get_disks()) --move_target_counts_[disk];
   cache_.get_region(id).is_moving = false;
   moves_.erase(id);
 }

@@ -46,7 +46,7 @@ RegionTable::RegionTable(const Environment& environment, cluster::Membership& me
                          proto::SpaceTableHeader header)
     : environment_(environment),
       view_(membership.get_view()),
-      first_number_(uint64_t{membership.get_incarnation()} << 32),
+      leader_(membership.get_incarnation()),
       header_(std::move(header)),
       object_(environment, membership, objects, object, [this] { return prepare_transaction(); }),
       cache_(view_, object_, environment.config.page_cache_size),
@@ -94,7 +94,7 @@ uint64_t RegionTable::get_available_sectors(DiskId disk) const {
 }
 
 RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
-  layout.id = std::max(header_.next_region(), first_number_);
+  layout.id = std::max(header_.next_region(), get_first_table_number(leader_));
   header_.set_next_region(layout.id + 1);
   layout.checksum_seed = environment_.runtime.get_random_number();
   for (Shard& shard : layout.shards) shard.version = kFirstShardVersion;

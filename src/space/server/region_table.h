@@ -86,6 +86,10 @@ class RegionTable {
   }
   // Returns the number of open regions with a shard on `disk`.
   uint64_t get_open_shard_count(DiskId disk) const { return open_shard_counts_[disk]; }
+  // Returns the number of shards on `disk` that are being written: by the owner of a region, or by a move.
+  uint64_t get_unfinished_shard_count(DiskId disk) const {
+    return open_shard_counts_[disk] + move_target_counts_[disk];
+  }
   // These count sectors of `disk`, which is in the view: all, those without a live row, and those of them
   // that are not held. A sector with a pending trim is unoccupied.
   uint64_t get_capacity_sectors(DiskId disk) const;
@@ -151,9 +155,7 @@ class RegionTable {
 
   Environment environment_;
   const cluster::ClusterView& view_;
-  // Each leader has region ids and shard versions of its own, so none is reused even if the table is
-  // outdated.
-  const uint64_t first_number_;
+  const Incarnation leader_;
   proto::SpaceTableHeader header_;
   RegionCounters counters_;
   TableObject object_;
@@ -164,6 +166,7 @@ class RegionTable {
   std::map<RegionId, RegionMove*> moves_;
   // Indexed by DiskId.
   std::vector<uint64_t> open_shard_counts_ = std::vector<uint64_t>(kMaxDiskCount);
+  std::vector<uint64_t> move_target_counts_ = std::vector<uint64_t>(kMaxDiskCount);
   std::vector<uint64_t> held_sector_counts_ = std::vector<uint64_t>(kMaxDiskCount);
   Condition changed_;
 };

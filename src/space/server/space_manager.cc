@@ -145,8 +145,7 @@ Task<Status> SpaceManager::restart_after_salvage() {
   environment_.logger.error("the region table is rebuilt from its readable entries");
   const cluster::DamageReport damage{.damaged_objects = {kRegionTableObject}};
   co_await cluster::update_damage_report(environment_.runtime, membership_, damage);
-  const size_t disk_count = membership_.get_view().disk_table.entries.size();
-  CO_RETURN_IF_ERROR(co_await salvage_region_table(environment_.runtime, disk_count, objects_, object_));
+  CO_RETURN_IF_ERROR(co_await salvage_region_table(environment_, membership_, objects_, object_));
   co_return co_await start_components();
 }
 

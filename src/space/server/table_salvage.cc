@@ -1,6 +1,7 @@
 #include "space/server/table_salvage.h"
 
 #include "space/region_table_format.h"
+#include "space/server/record_recovery.h"
 
 namespace gyrefs::space {
 namespace {
@@ -41,26 +42,40 @@ class EntryFilter {
   RegionId last_region_ = 0;
 };
 
+// Stores `header`, and the keys of the unreadable pages.
+Task<Status> start_salvage(const proto::SpaceTableHeader& header, storage::ObjectStore& objects,
+                           storage::Object& object) {
+  co_await objects.wait_for_space();
+  const Mutex::Permit permit = co_await object.lock();
+  co_await object.drop_unreadable_pages();
+  storage::Transaction transaction;
+  transaction.set_header(object, header.SerializeAsString());
+  co_return co_await objects.apply(std::move(transaction));
+}
+
 }  // namespace
 
-Task<Status> salvage_region_table(Runtime& runtime, size_t disk_count, storage::ObjectStore& objects,
-                                  storage::Object& object) {
+Task<Status> salvage_region_table(Environment environment, cluster::Membership& membership,
+                                  storage::ObjectStore& objects, storage::Object& object) {
+  Runtime& runtime = environment.runtime;
   const auto old_header = parse_table_header(object.get_header()).value_or(make_empty_table_header());
   proto::SpaceTableHeader header;
   header.set_next_region(old_header.next_region());
   header.set_move_count(old_header.move_count());
   header.set_table_id(runtime.get_random_number());
   header.set_needs_salvage(true);
-  EntryFilter filter(disk_count, object);
+  const Shard absent_shard{.version = allocate_shard_version(header, membership.get_incarnation()),
+                           .verified_boot_id = runtime.get_random_number()};
+  CO_RETURN_IF_ERROR(co_await start_salvage(header, objects, object));
+  CO_RETURN_IF_ERROR(co_await RecordRecovery(environment, membership, objects, object, absent_shard).run());
+  EntryFilter filter(membership.get_view().disk_table.entries.size(), object);
   for (std::string begin; header.needs_salvage(); co_await runtime.sleep_for(1us)) {
     co_await objects.wait_for_space();
     const Mutex::Permit permit = co_await object.lock();
-    if (begin.empty()) co_await object.drop_unreadable_pages();
     CO_ASSIGN_OR_RETURN(const auto entries,
                         co_await object.scan(begin, std::string(storage::Object::kMaxKeySize + 1, '\xff'),
                                              kSalvageStepCount));
     storage::Transaction transaction;
-    transaction.set_header(object, header.SerializeAsString());
     for (const storage::ObjectEntry& entry : entries) filter.visit_entry(entry, transaction);
     if (entries.size() == kSalvageStepCount) {
       begin = entries.back().key + '\0';

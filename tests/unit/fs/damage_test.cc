@@ -179,8 +179,11 @@ TEST_F(DamageTest, WriterThatHasSeenALostTruncationContinues) {
   EXPECT_EQ(observer_.read_file(file_), "Contents");
 }
 
-TEST_F(DamageTest, LostRegionTableGivesEioAndNeverTheBytesOfANewFile) {
-  creator_.write(file_, 0, std::string(100'000, 'o'));
+TEST_F(DamageTest, LostRegionTableIsRecoveredOrGivesEioButNeverTheBytesOfANewFile) {
+  // The layout of zeros cannot be inferred from their parity.
+  creator_.write(file_, 0, std::string(100'000, '\0'));
+  const InodeId recovered_file = writer_.create_file("recovered");
+  writer_.write(recovered_file, 0, std::string(100'000, 'r'));
   unmount_creator();
   for (SimulatedProcess* manager : cluster_.managers) manager->crash();
   observer_.exchange_root_block(kRegionTableObject, "malformed");
@@ -189,6 +192,7 @@ TEST_F(DamageTest, LostRegionTableGivesEioAndNeverTheBytesOfANewFile) {
   writer_.write(new_file, 0, std::string(200'000, 'n'));
   EXPECT_EQ(observer_.read_file(new_file), std::string(200'000, 'n'));
   EXPECT_ERROR(EIO, observer_.try_to_read(file_));
+  EXPECT_EQ(observer_.read_file(recovered_file), std::string(100'000, 'r'));
   EXPECT_EQ(observer_.read_file(intact_), "intact");
   EXPECT_THAT(expect_repair_succeeds(), ElementsAre(match_file("/file", Kind::kLostRanges)));
 }

@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+
+#include "block/client/versioned_client.h"
+#include "space/layout_inference.h"
+#include "space_cluster.h"
+
+namespace gyrefs::space {
+namespace {
+
+constexpr uint64_t kEncodedRowCount = 3;
+
+std::vector<SampledShard> encode_samples(const RegionLayout& layout, const Buffer& data) {
+  const RowBatch batch = encode_rows(layout, 0, data.get_slice(0, kEncodedRowCount * layout.get_row_size()));
+  std::vector<SampledShard> shards;
+  for (DiskId disk = 0; const Buffer& sectors : batch.shards) {
+    SampledShard& shard = shards.emplace_back(SampledShard{disk++, kFirstShardVersion});
+    for (uint64_t row = 0; row < kEncodedRowCount; ++row)
+      shard.sectors[row] = sectors.get_slice(row * kSectorSize, kSectorSize);
+  }
+  return shards;
+}
+
+TEST(LayoutInferenceTest, NeedsOneSurplusShardAndNeverReturnsAnotherLayout) {
+  const Buffer random_data = make_random_data(1, kMiB);
+  const Buffer repeated_byte = Buffer::copy_from(std::string(kMiB, 'x'));
+  for (const uint32_t data_shard_count : {2, 3, 4, 7}) {
+    const RegionLayout layout = make_layout(data_shard_count, 2);
+    for (const Buffer& data : {random_data, repeated_byte, Buffer::allocate_zeroed(kMiB)}) {
+      const std::vector<SampledShard> all_shards = encode_samples(layout, data);
+      for (uint64_t mask = 0; mask < uint64_t{1} << all_shards.size(); ++mask) {
+        if (std::popcount(mask) + 3 < std::ssize(all_shards)) continue;
+        std::vector<SampledShard> shards = all_shards;
+        std::erase_if(shards, [&](const SampledShard& shard) { return !ShardSet(mask)[shard.disk]; });
+        const std::optional<InferredLayout> inferred = infer_layout(layout.id, shards, 2, false);
+        ASSERT_EQ(inferred.has_value(), shards.size() > data_shard_count && data.data()[0] != 0) << mask;
+        if (!inferred) continue;
+        EXPECT_EQ(inferred->data_shard_count, data_shard_count);
+        EXPECT_EQ(inferred->checksum_seed, layout.checksum_seed);
+        for (size_t position = 0; position < shards.size(); ++position)
+          EXPECT_EQ(inferred->shards.at(shards[position].disk), position);
+      }
+    }
+  }
+}
+
+TEST(LayoutInferenceTest, RefusesShardsThatMayBePackedAndAcceptsReplicasOnlyIfAllowed) {
+  const Buffer data = make_random_data(1, kMiB);
+  const RegionLayout layout = make_layout(4, 2);
+  std::vector<SampledShard> shards = encode_samples(layout, data);
+  for (SampledShard& shard : shards) shard.version = kFirstShardVersion + 1;
+  EXPECT_FALSE(infer_layout(layout.id, shards, 2, false).has_value());
+
+  const std::vector<SampledShard> replicas = encode_samples(make_layout(1, 2), data);
+  EXPECT_FALSE(infer_layout(layout.id, replicas, 2, false).has_value());
+  EXPECT_EQ(infer_layout(layout.id, replicas, 2, true).value_or(InferredLayout()).data_shard_count, 1);
+}
+
+class RecordRecoveryTest : public testing::Test {
+ protected:
+  RecordRecoveryTest() { cluster_.get_simulator().get_config().page_size = 512; }
+
+  // Writes a closed region, and frees every second of its pieces.
+  std::vector<StoredData> write_fragmented_region(uint64_t piece_count, uint64_t piece_size) {
+    const StoredData stored = cluster_.write(0, piece_count * piece_size);
+    cluster_.release_all_regions();
+    std::vector<StoredData> kept;
+    std::vector<StoredData> freed;
+    for (uint64_t index = 0; index < piece_count; ++index)
+      (index % 2 == 0 ? kept : freed).push_back(get_part(stored, index * piece_size, piece_size));
+    cluster_.free(0, freed);
+    return kept;
+  }
+
+  // Stores the table, replaces the blocks that `is_damaged` selects by their position, and restarts the
+  // managers.
+  void damage_table(const std::function<bool(size_t)>& is_damaged) {
+    cluster_.get_simulator().run_for(2s);
+    cluster_.load_table();
+    ClusterFixture& fixture = cluster_.get_fixture();
+    const MemberContext& context = fixture.get_node(0).get_context();
+    block::VersionedClient blocks(context.environment, context.membership.get_rpc_client());
+    SimulatedProcess& process = cluster_.get_process(0);
+    for (size_t index = 0; index < 3; ++index) fixture.get_manager(index).get_process().crash();
+    size_t position = 0;
+    for (const block::BlockKey key : process.run(blocks.list_keys(block::KeySpace::kObject))) {
+      const block::VersionedValue stored = process.run(blocks.read(key));
+      if (stored.value && is_damaged(position++))
+        process.run(blocks.write(key, {stored.version.epoch, stored.version.counter + 1}, "malformed"));
+    }
+    for (size_t index = 0; index < 3; ++index) fixture.get_manager(index).get_process().restart();
+    fixture.wait_until_ready();
+  }
+
+  void expect_full_redundancy() {
+    cluster_.wait_for_repair();
+    cluster_.get_simulator().run_for(5s);
+    const RegionTableContents table = cluster_.load_table();
+    EXPECT_THAT(cluster_.check_data(table), testing::IsEmpty());
+    EXPECT_THAT(cluster_.list_allocation_differences(table), testing::IsEmpty());
+  }
+
+  SpaceCluster cluster_{{.disk_count = 7}};
+};
+
+TEST_F(RecordRecoveryTest, RestoresALostTableAndTheShardsOfAWipedDisk) {
+  std::vector<StoredData> writes;
+  for (int index = 0; index < 8; ++index) append(writes, write_fragmented_region(4, 100 * kKiB));
+  damage_table([&](size_t position) {
+    if (position == 0) cluster_.replace_disk(2);
+    return position == 0;
+  });
+  cluster_.expect_readable(1, writes);
+  EXPECT_EQ(cluster_.get_count("probe_space_record_recovered"), 8);
+  expect_full_redundancy();
+}
+
+TEST_F(RecordRecoveryTest, RestoresTheRecordsAndRangesOfLostPages) {
+  std::vector<StoredData> writes;
+  for (int index = 0; index < 10; ++index) append(writes, write_fragmented_region(24, 40 * kKiB));
+  damage_table([](size_t position) { return position % 2 == 1; });
+  cluster_.expect_readable(1, writes);
+  EXPECT_GT(cluster_.get_count("probe_space_record_recovered"), 0);
+  expect_full_redundancy();
+}
+
+TEST_F(RecordRecoveryTest, FailsTheReadsOfACompactedRegion) {
+  const std::vector<StoredData> writes = write_fragmented_region(100, 4 * kKiB);
+  cluster_.wait_for_status([](const auto& status) { return status.move_count() == 1; });
+  damage_table([](size_t position) { return position == 0; });
+  for (const StoredData& stored : writes)
+    EXPECT_ERROR(ClusterError::kExtentFreed, cluster_.get_process(1).run(cluster_.verify_data(1, stored)));
+  EXPECT_EQ(cluster_.get_count("probe_space_record_unrecoverable"), 1);
+}
+
+}  // namespace
+}  // namespace gyrefs::space
