@@ -1,9 +1,25 @@
 #include "space/region_placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
+#include "block/placement.h"
+
 namespace gyrefs::space {
+namespace {
+
+// The disks of a stripe change their scores alike, so an exact ranking would choose them together again and
+// again, and only they could rebuild each other. So a score varies by up to this fraction, for each region.
+constexpr double kScoreJitter = 1.0 / 32;
+
+// Returns the available sectors per unfinished shard: disks receive load in proportion to their free space.
+double compute_placement_score(uint64_t sector_count, uint64_t shard_count, uint64_t jitter_key) {
+  const double jitter = kScoreJitter * std::ldexp(static_cast<double>(block::mix_bits(jitter_key)), -64);
+  return (1 + jitter) * static_cast<double>(sector_count) / static_cast<double>(shard_count + 1);
+}
+
+}  // namespace
 
 size_t get_rotation_length(const Config& config, const DiskTable& disks) {
   constexpr size_t kMaxRotationLength = 4;
@@ -151,10 +167,7 @@ std::optional<Shard> RegionPlacement::place_shard(const RegionLayout& layout, si
 }
 
 std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
-  // Available sectors per open region: disks receive load in proportion to their free space.
-  const auto get_score = [](uint64_t sector_count, uint64_t open_shard_count) {
-    return static_cast<double>(sector_count) / static_cast<double>(open_shard_count + 1);
-  };
+  const uint64_t region_key = block::mix_bits(table_.get_next_region());
   std::vector<std::pair<double, DiskId>> candidates;
   for (const std::vector<DiskId>& group : get_groups()) {
     std::pair<double, DiskId> best{0, 0};
@@ -163,12 +176,15 @@ std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
     for (const DiskId disk : group) {
       if (!disks[disk]) continue;
       const uint64_t sector_count = table_.get_available_sectors(disk);
-      best = std::max(best, {get_score(sector_count, table_.get_open_shard_count(disk)), disk});
+      const uint64_t shard_count = table_.get_unfinished_shard_count(disk);
+      best = std::max(best, {compute_placement_score(sector_count, shard_count, region_key + disk), disk});
       group_sector_count += sector_count;
-      group_shard_count += table_.get_open_shard_count(disk);
+      group_shard_count += shard_count;
     }
     if (group_sector_count > 0) {
-      candidates.emplace_back(get_score(group_sector_count, group_shard_count), best.second);
+      const uint64_t group_key = region_key + kMaxDiskCount + group.front();
+      candidates.emplace_back(compute_placement_score(group_sector_count, group_shard_count, group_key),
+                              best.second);
     }
   }
   std::ranges::sort(candidates, std::greater());

@@ -11,7 +11,7 @@ proto::SpaceCopyRequest encode_copy_step(const CopyStep& step) {
   request.set_shards(step.shards.to_ullong());
   block::encode_ranges(step.rows, *request.mutable_row_bounds());
   request.set_readable_shards(step.readable_shards.to_ullong());
-  request.set_slow_shards(step.slow_shards.to_ullong());
+  request.set_preferred_shards(step.preferred_shards.to_ullong());
   return request;
 }
 
@@ -19,7 +19,7 @@ Result<CopyStep> decode_copy_step(const proto::SpaceCopyRequest& request) {
   CopyStep step{.shards = request.shards(),
                 .rows = block::decode_ranges(request.row_bounds()),
                 .readable_shards = request.readable_shards(),
-                .slow_shards = request.slow_shards()};
+                .preferred_shards = request.preferred_shards()};
   ASSIGN_OR_RETURN(step.source, decode_layout(request.source()));
   ASSIGN_OR_RETURN(step.target, decode_layout(request.target()));
   const bool are_layouts_compatible = step.changes_encoding()

@@ -24,8 +24,8 @@ struct CopyStep {
   RangeSet rows;
   // The shards of the source whose disks are up.
   ShardSet readable_shards;
-  // Those of them that are read only if the others do not suffice.
-  ShardSet slow_shards{};
+  // Those of them from which rows are decoded. The others are read only if these do not suffice.
+  ShardSet preferred_shards{};
 
   bool changes_encoding() const { return source.checksum_seed != target.checksum_seed; }
 };

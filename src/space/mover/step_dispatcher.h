@@ -5,8 +5,8 @@
 
 namespace gyrefs::space {
 
-// Sends the leader's CopySteps to block servers. It bounds the steps that one server executes, and the steps
-// whose first shard is on one disk.
+// Sends the leader's CopySteps to block servers. It counts the shard transfers in flight on each server, and
+// chooses the sources and the executor of a step among those with the fewest.
 class StepDispatcher {
  public:
   // The disks that have been tried for a step.
@@ -24,19 +24,22 @@ class StepDispatcher {
  private:
   struct DiskLoad {
     Semaphore destination_slots{8};
-    size_t executed_step_count = 0;
+    size_t transfer_count = 0;
     // Most sectors of its last verification were invalid.
     bool is_being_rebuilt = false;
   };
 
-  std::vector<DiskId> list_candidates(const CopyStep& step, const Executors& tried_executors);
-  // Returns the disk of a step that verifies one shard.
-  static std::optional<DiskId> get_verified_disk(const CopyStep& step);
+  // Returns up to k readable shards from which `step` can decode its rows.
+  ShardSet select_sources(const CopyStep& step);
+  // Returns the disks that `step` is expected to read or write, and that are up.
+  std::vector<DiskId> list_participants(const CopyStep& step);
+  std::optional<DiskId> select_executor(const CopyStep& step, const std::vector<DiskId>& participants,
+                                        const Executors& tried_executors);
+  bool is_up(DiskId disk) const { return membership_.get_view().disks[disk].is_up(); }
 
   Environment environment_;
   cluster::Membership& membership_;
   std::map<DiskId, DiskLoad> loads_;
-  Condition step_finished_;
 };
 
 // Returns the lowest index in `shards`, which is not empty.

@@ -52,15 +52,10 @@ Task<bool> StepExecutor::read_source(SourceBatch& source, ShardSet shards) {
 }
 
 ShardSet StepExecutor::select_further_shards(const SourceBatch& source, size_t count) const {
-  const size_t shard_count = step_.source.shards.size();
-  // Consecutive batches start at different shards, which spreads the reads over all disks of the region.
-  const size_t rotation =
-      step_.changes_encoding() ? 0 : source.batch.rows.begin / kRowsPerBatch + step_.source.id;
   ShardSet shards;
   const ShardSet candidates = step_.readable_shards & ~source.requested_shards;
-  for (const ShardSet choices : {candidates & ~step_.slow_shards, candidates}) {
-    for (size_t offset = 0; offset < shard_count && shards.count() < count; ++offset) {
-      const size_t index = (rotation + offset) % shard_count;
+  for (const ShardSet choices : {candidates & step_.preferred_shards, candidates}) {
+    for (size_t index = 0; index < step_.source.shards.size() && shards.count() < count; ++index) {
       if (choices[index]) shards.set(index);
     }
   }

@@ -85,7 +85,7 @@ Task<Status> ShardAllocator::allocate_on_disk(DiskId disk, ListShards list_shard
   if (GYREFS_GUARD(allocation_commit)) CO_RETURN_IF_ERROR(co_await table_.commit());
   GYREFS_CHECK_INVARIANT(I10, table_.is_durable(change_count));
   Status status = co_await blocks_.allocate_shards(disk, ++call_count_, list_shards());
-  if (get_error_number(status) != ENOSPC) co_return status;
+  if (!has_error(status, ENOSPC)) co_return status;
   // The table counts sectors as free before their trim.
   environment_.count_event("probe_space_allocation_awaited_trims");
   CO_RETURN_IF_ERROR(co_await trimmer_.flush_trims(disk));

@@ -69,6 +69,37 @@ TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
   cluster.expect_consistent(writes);
 }
 
+TEST(RebuildTest, ReadsFromMostDisksOfTheCluster) {
+  constexpr size_t kDiskCount = 24;
+  SpaceCluster cluster({.disk_count = kDiskCount, .disk_size = 256 * kMiB});
+  const std::vector<StoredData> writes = write_regions(cluster, 80, 100 * kKiB);
+  cluster.replace_disk(0);
+  cluster.get_simulator().run_for(5s);
+  cluster.wait_for_repair();
+  size_t source_count = 0;
+  for (DiskId disk = 1; disk < kDiskCount; ++disk) {
+    source_count +=
+        cluster.get_fixture().get_block_server(disk).get_metrics().get_counter("served_read_bytes") > 0;
+  }
+  EXPECT_GE(source_count, 20);
+  cluster.expect_consistent(writes);
+}
+
+TEST(RebuildTest, SpreadsTheNewShardsAlthoughOneDiskHasTheMostFreeSectors) {
+  constexpr DiskId kEmptyDisk = 15;
+  SpaceCluster cluster({.disk_count = 16});
+  cluster.get_fixture().get_block_server(kEmptyDisk).crash();
+  cluster.get_simulator().run_for(15s);
+  // The difference stays below the threshold of the rebalancer.
+  const std::vector<StoredData> writes = write_regions(cluster, 80, 100 * kKiB);
+  cluster.get_fixture().get_block_server(kEmptyDisk).restart();
+  const uint64_t rebuilt_bytes = cluster.get_status().disks(0).used_bytes();
+  cluster.get_fixture().get_block_server(0).crash();
+  cluster.get_simulator().run_for(15s);
+  cluster.expect_consistent(writes);
+  EXPECT_LT(cluster.get_status().disks(kEmptyDisk).used_bytes(), rebuilt_bytes / 4);
+}
+
 TEST(RebuildTest, TakesTheLeastRedundantRegionsFirstAndEstimatesTheRest) {
   SpaceCluster cluster({.disk_count = 9});
   const std::vector<StoredData> writes = write_regions(cluster, 150, 100 * kKiB);
