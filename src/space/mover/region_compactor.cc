@@ -32,17 +32,18 @@ bool RegionCompactor::add_narrowed_region(const RegionHandle& region) {
 }
 
 void RegionCompactor::serve_waiting_writer(Incarnation owner) {
-  size_t attempt_count = 0;
-  for (auto& [id, candidate] : candidates_) {
-    if (candidate.region->owner == owner) {
-      candidate.closure_deadline =
-          std::min(candidate.closure_deadline, context_.get_time() + kWaitingOwnerClosureTimeout);
-    } else if (!candidate.hold && !candidate.has_failed && !candidate.region->is_open() &&
-               ++attempt_count <= kCandidatesPerTurn) {
-      hold_target_space(candidate);
-    }
+  for (const RegionHandle& region : context_.table.get_regions_of(owner)) {
+    const auto entry = candidates_.find(region->layout.id);
+    if (entry == candidates_.end()) continue;
+    TimePoint& deadline = entry->second.closure_deadline;
+    deadline = std::min(deadline, context_.get_time() + kWaitingOwnerClosureTimeout);
   }
+  hold_further_targets(/*includes_sparse_regions=*/true);
   end_delays();
+  request_pass();
+}
+
+void RegionCompactor::request_pass() {
   is_pass_requested_ = true;
   pass_requested_.notify_all();
 }
@@ -168,14 +169,8 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
   candidate.has_failed = !is_moved;
   postpone_candidate(candidate);
   // The freed space goes to the next target before a writer can take it.
-  size_t attempt_count = 0;
-  for (auto& [other_id, other] : candidates_) {
-    if (!is_moved || !other.region->is_narrowed || other.hold || other.has_failed || other.region->is_open())
-      continue;
-    if (hold_target_space(other) || ++attempt_count == kCandidatesPerTurn) break;
-  }
-  is_pass_requested_ = true;
-  pass_requested_.notify_all();
+  if (is_moved) hold_further_targets(/*includes_sparse_regions=*/false);
+  request_pass();
   co_await context_.commit_table();
 }
 
@@ -196,6 +191,17 @@ bool RegionCompactor::hold_target_space(Candidate& candidate) {
   candidate.hold.emplace(context_.table.hold_space(target->get_disks(), target->row_count));
   ++hold_count_;
   return true;
+}
+
+void RegionCompactor::hold_further_targets(bool includes_sparse_regions) {
+  size_t attempt_count = 0;
+  for (auto& [id, candidate] : candidates_) {
+    const Region& region = *candidate.region;
+    if (candidate.hold || candidate.has_failed || region.is_open()) continue;
+    if (!region.is_narrowed && !includes_sparse_regions) continue;
+    hold_target_space(candidate);
+    if (++attempt_count == kCandidatesPerTurn) return;
+  }
 }
 
 void RegionCompactor::release_hold(Candidate& candidate) {

@@ -33,6 +33,7 @@ class RegionCompactor {
   };
 
   Task<> run_passes();
+  void request_pass();
   // Adds regions of `index` from `cursor` on, which wraps around, while there is room for candidates.
   Task<> load_candidates(RegionIndex index, uint64_t region_count, RegionId& cursor);
   Candidate& add_candidate(const RegionHandle& region);
@@ -47,6 +48,8 @@ class RegionCompactor {
   // Returns the disks and the row count for `size` bytes of `region`, in a stripe that is at least as wide.
   std::optional<RegionLayout> place_target(const Region& region, uint64_t size) const;
   bool hold_target_space(Candidate& candidate);
+  // Tries that for a bounded number of the closed candidates that have no hold and have not failed.
+  void hold_further_targets(bool includes_sparse_regions);
   void release_hold(Candidate& candidate);
 
   MoverContext context_;
