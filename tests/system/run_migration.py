@@ -92,7 +92,8 @@ class MirroredWriter:
                 self.write_range(name, size, length)
                 size += length
                 if self.generator.random() < 0.3:
-                    self.write_range(name, self.generator.randrange(size), self.generator.randint(1, 64 * KIB))
+                    offset = self.generator.randrange(size)
+                    self.write_range(name, offset, self.generator.randint(1, 64 * KIB))
 
     def remove_large_files(self, stride):
         for name in sorted(path.name for path in self.reference_root.glob("large-*"))[::stride]:
@@ -167,7 +168,8 @@ def run_interrupted_starts(cluster, scenario, kill_count, generator):
 
 def compare_files(root, expected_files):
     files = describe_tree(root)
-    names = [name for name in files.keys() | expected_files.keys() if files.get(name) != expected_files.get(name)]
+    names = [name for name in files.keys() | expected_files.keys()
+             if files.get(name) != expected_files.get(name)]
     assert not names, f"{len(names)} files differ in {root}, such as {sorted(names)[:5]}"
 
 
@@ -222,7 +224,7 @@ def main():
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("old_binary", type=Path, help="a gyrefs executable that writes disk format 1")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="repeatable; all by default")
-    parser.add_argument("--seed", type=int, default=1, help="determines the files and kills, but not the timing")
+    parser.add_argument("--seed", type=int, default=1, help="determines the files, but not the timing")
     parser.add_argument("--kills", type=int, default=8, help="the interruptions of each upgrade")
     parser.add_argument("--disk-size", default="256MiB")
     parser.add_argument("--directory", default="/dev/shm", help="keeps the files of a failed scenario")
