@@ -15,8 +15,7 @@ constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint
 // A reply that changes the cached size when its thread runs next, whatever the kernel has learned meanwhile.
 struct UnappliedReply : ListHook {
   fuse_in_header header{};
-  // The reply replaces the size, or has a page that is valid only up to the size. Otherwise it can only raise
-  // it.
+  // Otherwise the reply can only raise the size.
   bool replaces_size = false;
 };
 

@@ -15,14 +15,19 @@ class CallerInspector {
 
   // Returns inspect(const CallerThread&), a Result, computed on a thread of the request's user. `inspect`
   // captures by value. Fails with ETIMEDOUT at request.deadline.
+  template <typename Inspect>
+  auto inspect_caller(const Request& request, Inspect inspect) {
+    return inspect_thread(request.header.uid, request.header.pid, request.deadline, std::move(inspect));
+  }
+  // The same for a thread that need not wait for a request.
   template <typename Inspect, typename Value = std::invoke_result_t<Inspect, const CallerThread&>>
-  Task<Value> inspect_caller(const Request& request, Inspect inspect) {
+  Task<Value> inspect_thread(uint32_t user_id, uint32_t thread_id, TimePoint deadline, Inspect inspect) {
     const auto result = std::make_shared<std::optional<Value>>();
     UserThreadPool::Function function = [result, inspect = std::move(inspect),
-                                         thread_id = request.header.pid](UserThreadPool::Job& job) {
+                                         thread_id](UserThreadPool::Job& job) {
       result->emplace(inspect(CallerThread(thread_id, job.is_cancelled())));
     };
-    if (!co_await threads_.run_function(request.header.uid, std::move(function), request.deadline)) {
+    if (!co_await threads_.run_function(user_id, std::move(function), deadline)) {
       environment_.count_event("caller_inspection_timeout_count");
       co_return make_error(ETIMEDOUT, "the inspection of the calling thread timed out");
     }

@@ -47,6 +47,7 @@ class CallerThread {
       : thread_id_(thread_id), is_cancelled_(is_cancelled) {}
 
   uint32_t get_id() const { return thread_id_; }
+  CallerThread get_other_thread(uint32_t thread_id) const { return {thread_id, is_cancelled_}; }
   // Returns the content of /proc/TID/`name`.
   Result<std::string> read_file(std::string_view name) const;
   // Returns the inode number of the thread's `descriptor`. Sends no request to its file system.

@@ -50,15 +50,6 @@ KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, Threa
       agents_(environment, mount),
       tasks_(environment.tasks) {}
 
-// A thread that has a page reads the size next. If that rises first, the thread takes the zeros after the old
-// end of the file for data, although the page has left the cache.
-Task<> KernelCache::invalidate_pages(InodeId inode, Range range) {
-  const bool may_have_pages = pages_.may_have_pages(inode, range) || pages_.has_pending_reads(inode);
-  co_await pages_.invalidate_pages(inode, range);
-  if (!may_have_pages) co_return;
-  for (const NodeReference& node : nodes_.get_nodes(inode)) co_await wait_for_unapplied_replies(*node, false);
-}
-
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) node->size.record_size(generation, size);
 }
@@ -290,7 +281,6 @@ Task<> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
   node->size.record_excessive_size(end);
   if (end <= node->size.get_size()) co_return;
   co_await pages_.invalidate_pages(node->attributes.inode, {node->size.get_size(), end});
-  co_await wait_for_unapplied_replies(*node, false);
 }
 
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
@@ -307,12 +297,9 @@ fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, Ke
 Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range range,
                                                  PageCacheTracker::ReadFunction read) {
   const NodeReference& node = request.node;
-  Result<BufferList> data = co_await pages_.read_pages(
+  return pages_.read_pages(
       node->attributes.inode, node->id, range,
       std::bind_front(&KernelCache::read_checked_pages, this, node, range, std::move(read)));
-  if (data.ok() && get_total_size(*data) < range.get_length())
-    threads_.get_state(request).add_unapplied_reply(request, *node, true);
-  co_return data;
 }
 
 // A READ that arrives after the reply to a local truncation can hold the page for which the truncating thread

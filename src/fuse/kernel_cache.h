@@ -15,7 +15,9 @@ class KernelCache : public fs::KernelCacheListener {
   KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
               DirectoryTracker& directories, CallerInspector& callers, const MountIdentity& mount);
 
-  Task<> invalidate_pages(InodeId inode, Range range) override;
+  Task<> invalidate_pages(InodeId inode, Range range) override {
+    return pages_.invalidate_pages(inode, range);
+  }
   void end_incarnation() override { directories_.renew_watches(); }
   std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
     return directories_.start_update(inode, std::move(names));

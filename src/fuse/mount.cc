@@ -18,7 +18,9 @@ struct Server {
          std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount,
          const std::string& config_path)
       : notifier(std::move(kernel_notifier)),
-        pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get())),
+        pages(
+            environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
+            [this](InodeId inode) { return session.get_splice_barrier().wait_for_runnable_threads(inode); }),
         session(environment, node, device, pages, limit, mount),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
         supervisor(environment, node, config_path, device,

@@ -28,6 +28,9 @@ class OpenFileTable {
     bool can_be_reopened = false;
     // Keeps the cached size exact after `handle` has expired.
     std::optional<fs::FileHandle> watch;
+    // The threads that have opened it for reading, closed a descriptor of it, or filled a page through it.
+    // The id 0 stands for unknown ones.
+    std::set<uint32_t> thread_ids;
   };
 
   // Registers the node ids that are open for reading in `shared_state`, because only those have usable pages.
@@ -45,6 +48,7 @@ class OpenFileTable {
   void set_minimum_cached_size(uint64_t number, uint64_t size) {
     files_.at(number).minimum_cached_size = size;
   }
+  void record_thread(uint64_t number, uint32_t thread_id);
   bool is_open(InodeId inode) const { return inodes_.contains(inode); }
   // For the reply to a request that accesses `inode` without a handle. An open inode is deleted only if its
   // handles predate an expulsion, so ESTALE becomes the EIO of those handles.

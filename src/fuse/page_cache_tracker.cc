@@ -14,6 +14,12 @@ constexpr int kMaxGraceDoublingCount = 10;
 constexpr Duration kReadAheadTimeout = 50ms;
 constexpr size_t kMaxCachedRangeCount = 64;
 
+Range round_to_pages(Range range) {
+  const uint64_t page_size = getpagesize();
+  return {range.begin / page_size * page_size,
+          range.end > fs::kMaxFileSize ? kInfinity : divide_rounding_up(range.end, page_size) * page_size};
+}
+
 }  // namespace
 
 bool PageCacheTracker::InodeState::is_invalidating(Range range) const {
@@ -42,8 +48,12 @@ void PageCacheTracker::ReferenceReleaser::operator()(InodeState* state) const {
   if (--tracker->reference_count_ == 0) tracker->idle_.notify_all();
 }
 
-PageCacheTracker::PageCacheTracker(const Environment& environment, NotifyFunction notify)
-    : environment_(environment), notify_(std::move(notify)), tasks_(environment.tasks) {}
+PageCacheTracker::PageCacheTracker(const Environment& environment, NotifyFunction notify,
+                                   BarrierFunction wait_for_readers)
+    : environment_(environment),
+      notify_(std::move(notify)),
+      wait_for_readers_(std::move(wait_for_readers)),
+      tasks_(environment.tasks) {}
 
 Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   if (!states_.contains(inode)) co_return;
@@ -58,7 +68,11 @@ Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   environment_.count_event("page_invalidation_count");
   for (const NodeId node_id : std::set(state->node_ids))
     co_await invalidate_node(inode, *state, node_id, range);
-  state->cached.erase(range);
+  // The kernel has dropped whole pages.
+  const Range pages = round_to_pages(range);
+  if (state->padding.overlaps(pages)) co_await wait_for_readers_(inode);
+  state->cached.erase(pages);
+  state->padding.erase(pages);
 }
 
 // Returns once no READ that overlaps `range` is running.
@@ -137,7 +151,10 @@ Task<> PageCacheTracker::run_read(InodeState& state, PendingRead& pending, const
   if (!pending.is_running) co_return;
   if (result.ok() && pending.range.begin + get_total_size(*result) > pending.max_end)
     result = make_error(EIO, "the file was truncated and extended during the READ");
-  if (result.ok()) state.cached.insert(pending.range);
+  if (result.ok()) {
+    state.cached.insert(pending.range);
+    state.padding.insert({pending.range.begin + get_total_size(*result), pending.range.end});
+  }
   if (state.cached.get_range_count() > kMaxCachedRangeCount) state.cached.insert({0, state.cached.get_end()});
   state.finish_read(pending, std::move(result));
 }
@@ -188,7 +205,9 @@ Task<> PageCacheTracker::send_notification(StateReference state, Notification no
 }
 
 void PageCacheTracker::forget_pages(InodeId inode) {
-  if (states_.contains(inode)) acquire_state(inode)->cached = {};
+  if (!states_.contains(inode)) return;
+  const StateReference state = acquire_state(inode);
+  state->cached = state->padding = {};
 }
 
 Task<> PageCacheTracker::wait_until_idle() {

@@ -31,10 +31,12 @@ class PageCacheTracker {
   using NotifyFunction = std::function<Task<>(Notification)>;
   // May be cancelled, and called again.
   using ReadFunction = std::function<Task<Result<BufferList>>()>;
+  // Returns once no thread still uses a page of the inode that it took from the cache before the call.
+  using BarrierFunction = std::function<Task<>(InodeId)>;
 
-  PageCacheTracker(const Environment& environment, NotifyFunction notify);
+  PageCacheTracker(const Environment& environment, NotifyFunction notify, BarrierFunction wait_for_readers);
 
-  // As in KernelCacheListener, for every node id of `inode`.
+  // As in KernelCacheListener, for every node id of `inode`. The size may rise into `range` afterwards.
   Task<> invalidate_pages(InodeId inode, Range range);
   bool may_have_pages(InodeId inode, Range range) const;
 
@@ -81,6 +83,9 @@ class PageCacheTracker {
 
     // A superset of the pages that have data.
     RangeSet cached;
+    // The parts of `cached` that the kernel has filled with zeros, because they were beyond the end of the
+    // file.
+    RangeSet padding;
     // The ids that may have pages.
     std::set<NodeId> node_ids;
     IntrusiveList<PendingRead> reads;
@@ -106,6 +111,7 @@ class PageCacheTracker {
 
   Environment environment_;
   NotifyFunction notify_;
+  BarrierFunction wait_for_readers_;
   std::map<InodeId, InodeState> states_;
   size_t reference_count_ = 0;
   Condition idle_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/request_server.h"
+#include "fuse/splice_barrier.h"
 
 namespace gyrefs::fuse {
 
@@ -12,6 +13,7 @@ class Session {
           PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount);
 
   fs::KernelCacheListener& get_cache_listener() { return cache_; }
+  SpliceBarrier& get_splice_barrier() { return splice_barrier_; }
   void dispatch_request(Request request) { server_.dispatch_request(std::move(request)); }
   // As in PageReadRequests.
   bool remove_size_markers() { return router_.get_page_reads().remove_size_markers(); }
@@ -23,6 +25,7 @@ class Session {
   NodeTable nodes_;
   ThreadTable threads_;
   OpenFileTable files_;
+  SpliceBarrier splice_barrier_;
   CallerInspector callers_;
   Authorizer authorizer_;
   // The parent of the tasks of the members below.

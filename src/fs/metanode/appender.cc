@@ -64,6 +64,8 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
     pin.reset();
     pin = co_await context_.tokens.acquire({id, token::TokenKind::kData}, token::TokenMode::kWrite, tail);
     if (flusher_.get_dirty_state(*cached).end() > tail.begin) co_await flusher_.flush(cached);
+    // After the commit, a stat on this node can raise the kernel's size at any time.
+    co_await inodes_.invalidate_pages(id, tail);
     CO_ASSIGN_OR_RETURN(inode, co_await owner_.lock_live(id));
   } while (GYREFS_GUARD(append_truncation) && inode.record.size() < tail.begin);
 
@@ -73,9 +75,6 @@ Task<Status> Appender::commit_batch(InodeId id, const Batch& batch) {
   CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), inode));
   context_.count_event("append_batch_count");
   record_size(inode, batch);
-  inode = {};
-  pin.reset();
-  co_await inodes_.invalidate_pages(id, tail);
   co_return Status();
 }
 

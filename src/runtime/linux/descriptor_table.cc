@@ -16,25 +16,38 @@
 // The system calls bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
 // the calling thread may have a private descriptor table.
 namespace gyrefs::inline runtime {
+namespace {
 
-std::vector<int> list_open_descriptors() {
-  const long directory = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_RDONLY | O_CLOEXEC);
-  GYREFS_CHECK(directory >= 0);
-  std::vector<int> descriptors;
+// Returns the names in the open `directory` that are decimal numbers, and closes it.
+std::vector<int> read_numbered_entries(long directory) {
+  std::vector<int> numbers;
   std::array<dirent64, 32> entries{};
   const auto* const bytes = reinterpret_cast<const char*>(entries.data());
   for (long size = 0; (size = syscall(SYS_getdents64, directory, entries.data(), sizeof(entries))) > 0;) {
     for (long offset = 0; offset < size;) {
       const auto* const entry = reinterpret_cast<const dirent64*>(bytes + offset);
-      int descriptor = 0;
-      if (absl::SimpleAtoi(entry->d_name, &descriptor) && descriptor > STDERR_FILENO &&
-          descriptor != directory) {
-        descriptors.push_back(descriptor);
-      }
+      if (int number = 0; absl::SimpleAtoi(entry->d_name, &number)) numbers.push_back(number);
       offset += entry->d_reclen;
     }
   }
   syscall(SYS_close, directory);
+  return numbers;
+}
+
+}  // namespace
+
+Result<std::vector<int>> list_numbered_entries(const std::string& path) {
+  const long directory = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (directory < 0) return make_error(errno);
+  return read_numbered_entries(directory);
+}
+
+std::vector<int> list_open_descriptors() {
+  const long directory = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_RDONLY | O_CLOEXEC);
+  GYREFS_CHECK(directory >= 0);
+  std::vector<int> descriptors = read_numbered_entries(directory);
+  std::erase_if(descriptors,
+                [&](int descriptor) { return descriptor <= STDERR_FILENO || descriptor == directory; });
   return descriptors;
 }
 

@@ -62,7 +62,10 @@ class CacheModel {
   bool is_revoking = false;
   Condition token_returned;
   std::vector<Range> invalidated_ranges;
-  PageCacheTracker tracker{simulator.get_environment(), std::bind_front(&CacheModel::notify, this)};
+  Duration barrier_duration{};
+  int barrier_count = 0;
+  PageCacheTracker tracker{simulator.get_environment(), std::bind_front(&CacheModel::notify, this),
+                           std::bind_front(&CacheModel::wait_for_readers, this)};
 
   // The size of the result is the version of the file.
   Task<Result<BufferList>> read() {
@@ -74,6 +77,11 @@ class CacheModel {
   }
 
  private:
+  Task<> wait_for_readers(InodeId) {
+    ++barrier_count;
+    co_await simulator.sleep_for(barrier_duration);
+  }
+
   Task<> notify(Notification notification) {
     co_await sleep_randomly();
     for (const Range range : notification.outdated_ranges) {
@@ -98,6 +106,38 @@ TEST(PageCacheTrackerTest, NotifiesOnlyForCachedPages) {
     co_await model.write_remotely();
     co_await model.write_remotely();
     EXPECT_THAT(model.invalidated_ranges, ElementsAre(get_page_range(1)));
+  });
+}
+
+TEST(PageCacheTrackerTest, WaitsForReadersOnceForEachShortPage) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    model.version = kSectorSize;
+    co_await model.fault_page(0);
+    model.version = 10;
+    co_await model.fault_page(1);
+    co_await model.tracker.invalidate_pages(kInode, get_page_range(0));
+    EXPECT_EQ(model.barrier_count, 0);
+    for (const uint64_t offset : {kSectorSize + 10, kSectorSize + 11})
+      co_await model.tracker.invalidate_pages(kInode, {offset, offset + 1});
+    EXPECT_EQ(model.barrier_count, 1);
+  });
+}
+
+TEST(PageCacheTrackerTest, WaitsForReadersOfAShortPageThatAnEarlierChangeHasDropped) {
+  CacheModel model;
+  model.version = 10;
+  model.barrier_duration = 1s;
+  model.simulator.run([&]() -> Task<> {
+    co_await model.fault_page(0);
+    TaskGroup overwrite(model.simulator.get_driver());
+    overwrite.spawn(model.tracker.invalidate_pages(kInode, {0, 1}));
+    co_await model.simulator.sleep_for(10ms);
+    EXPECT_EQ(model.pages[0].version, std::nullopt);
+    const TimePoint start_time = model.simulator.get_driver().get_time();
+    co_await model.tracker.invalidate_pages(kInode, {10, 11});
+    EXPECT_GE(model.simulator.get_driver().get_time() - start_time, model.barrier_duration);
+    co_await overwrite.join();
   });
 }
 
