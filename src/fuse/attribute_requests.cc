@@ -61,7 +61,9 @@ Task<Reply> AttributeRequests::get_attributes(const Request& request) {
     co_await context_.cache.synchronize_permissions(request.node);
     // lseek(SEEK_END) uses the cached size, and the kernel drops this reply if another one overlaps it.
     if (file) co_await context_.cache.synchronize_size(request.node);
+    if (!file) co_await context_.cache.prepare_size_reply(request.node);
   }
+  if (context_.is_agent_request(request)) context_.cache.begin_agent_reply(request, node);
   node.size.record_reply(attributes.size);
   co_return make_reply(encode_attributes(attributes));
 }
@@ -110,7 +112,9 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, std::move(result));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
-  co_await context_.cache.synchronize_readers(inode, node.id);
+  // This id too: if the reply raised its size, the kernel would zero cached bytes that other nodes have
+  // written.
+  co_await context_.cache.synchronize_readers(inode);
   // The kernel checks fchmod and fchown against the owner that it has cached for the id of the descriptor.
   if (changes.user_id || changes.group_id) {
     for (const NodeReference& other : context_.nodes.get_nodes(inode)) {

@@ -12,17 +12,15 @@ constexpr uint64_t kSizeMarker = (uint64_t{1} << 63) - (uint64_t{1} << 50) + 123
 // True for the marker, and for the offsets that appends derive from it.
 constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint64_t{1} << 40); }
 
-// A reply that changes the cached size when its thread runs next, whatever the kernel has learned meanwhile.
+enum class SizeEffect : uint8_t { kNone, kRaise, kReplace };
+
+// A reply that its thread applies when it runs next, whatever the kernel has learned meanwhile.
 struct UnappliedReply : ListHook {
   fuse_in_header header{};
-  // Otherwise the reply can only raise the size.
-  bool replaces_size = false;
-};
-
-// A reply to a truncation, after which its thread zeroes the rest of the page that contains `size`.
-struct TruncationReply {
-  fuse_in_header header{};
-  uint64_t size = 0;
+  // kNone once the thread has run.
+  SizeEffect effect = SizeEffect::kNone;
+  // After it has set this size, the thread waits for the page that contains it, and zeroes the rest of that.
+  std::optional<uint64_t> truncated_size;
 };
 
 // The newest known size of a file, and the bounds of the size that the kernel has cached for one node id.
@@ -81,8 +79,6 @@ class CachedSize {
   }
 
   IntrusiveList<UnappliedReply> unapplied_replies;
-  // Until its thread is known to have zeroed the page.
-  std::optional<TruncationReply> truncation_reply;
   // Includes the corrections that were deferred.
   uint64_t refresh_failure_count = 0;
   // A truncation, fallocate or copy_file_range may be in progress. The kernel then applies no other reply

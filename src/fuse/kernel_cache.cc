@@ -29,11 +29,17 @@ bool has_applied_reply(const AgentResult& cached, const KernelNode& node, uint64
           node.attributes.permission_version != permission_version);
 }
 
-Result<bool> is_blocked_in_truncation(const CallerThread& thread) {
+// Returns false if the thread that has got the reply to a request with `opcode` has finished its call.
+Result<bool> is_blocked_in_truncation(uint32_t opcode, const CallerThread& thread) {
   ASSIGN_OR_RETURN(const bool is_blocked, thread.wait_until_scheduled());
-  if (!is_blocked) return false;
+  // An agent has no other uninterruptible sleep.
+  if (!is_blocked || opcode == FUSE_GETATTR) return is_blocked;
   ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
-  return call.number == SYS_ftruncate || call.number == SYS_truncate;
+  return call.number == SYS_ftruncate || call.number == SYS_truncate || call.has_no_user_code;
+}
+
+auto is_reply_to(const fuse_in_header& header) {
+  return [unique = header.unique](const UnappliedReply& reply) { return reply.header.unique == unique; };
 }
 
 }  // namespace
@@ -57,6 +63,10 @@ void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size)
 Task<> KernelCache::update_size(InodeId inode, uint64_t generation, uint64_t size) {
   record_size(inode, generation, size);
   co_await synchronize_readers(inode);
+}
+
+Task<> KernelCache::prepare_size_reply(NodeReference node) {
+  if (node->reader_count > 0) co_await synchronize_or_defer_size(std::move(node));
 }
 
 Task<> KernelCache::synchronize_readers(InodeId inode, NodeId excluded_id) {
@@ -91,7 +101,7 @@ Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
   while (true) {
     bool is_refreshed = true;
     if (size.may_be_too_high() && size.is_watched) is_refreshed = co_await refresh_attributes(node);
-    if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, false);
+    if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
     if (!size.may_be_too_low()) co_return is_refreshed;
     if (co_await raise_size(node)) co_return is_refreshed;
   }
@@ -188,7 +198,7 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
          node->pending_change_count == 0) {
     if (node->size.may_be_unstable && dropped_reply_count >= kMaxDroppedReplyCount) co_return false;
     node->size.begin_refresh();
-    co_await wait_for_unapplied_replies(*node, true);
+    co_await wait_for_unapplied_replies(*node, SizeEffect::kRaise);
     const uint64_t permission_version = node->attributes.permission_version;
     const Result<AgentResult> cached = co_await stat_through_agent(node, deadline);
     if (has_error(cached, ClusterError::kConflict)) continue;
@@ -218,7 +228,6 @@ void KernelCache::record_refresh_failure(KernelNode& node) {
 Task<Result<AgentResult>> KernelCache::stat_through_agent(NodeReference node, TimePoint deadline) {
   Runtime& runtime = environment_.runtime;
   const InodeId inode = node->attributes.inode;
-  const bool may_change_size = node->size.may_be_too_high() || node->size.may_be_too_low();
   const uint64_t permission_version = node->attributes.permission_version;
   const auto stat = std::make_shared<PendingStat>();
   tasks_.spawn(run_stat(node->id, stat));
@@ -230,7 +239,6 @@ Task<Result<AgentResult>> KernelCache::stat_through_agent(NodeReference node, Ti
     if (!cached.ok() || stat->finished.is_set() || !has_applied_reply(*cached, *node, permission_version))
       continue;
     environment_.count_event("blocked_attribute_refresh_count");
-    if (may_change_size) pages_.record_truncation(inode, node->id, cached->size);
     co_return cached;
   }
   co_return make_error(ETIMEDOUT);
@@ -242,21 +250,22 @@ Task<> KernelCache::run_stat(NodeId id, std::shared_ptr<PendingStat> stat) {
 }
 
 // A thread applies its reply when it runs next, and would undo a correction that came before.
-Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, bool includes_extensions) {
+Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect) {
   IntrusiveList<UnappliedReply>& replies = node.size.unapplied_replies;
   std::vector<fuse_in_header> headers;
   for (const UnappliedReply& reply : replies) {
-    if (includes_extensions || reply.replaces_size) headers.push_back(reply.header);
+    if (reply.effect >= minimum_effect) headers.push_back(reply.header);
   }
   for (const fuse_in_header& header : headers) {
-    const auto is_same_request = [&](const UnappliedReply& reply) {
-      return reply.header.unique == header.unique;
-    };
-    if (std::ranges::none_of(replies, is_same_request)) continue;
-    const Request request{.header = header, .deadline = environment_.runtime.get_time() + kRefreshTimeout};
-    (co_await callers_.inspect_caller(request, std::mem_fn(&CallerThread::wait_until_scheduled)))
+    if (std::ranges::none_of(replies, is_reply_to(header))) continue;
+    (co_await callers_.inspect_thread(header.uid, header.pid,
+                                      environment_.runtime.get_time() + kRefreshTimeout,
+                                      std::mem_fn(&CallerThread::wait_until_scheduled)))
         .IgnoreError();
-    replies.remove_if(is_same_request);
+    const auto reply = std::ranges::find_if(replies, is_reply_to(header));
+    if (reply == replies.end()) continue;
+    reply->effect = SizeEffect::kNone;
+    if (!reply->truncated_size) reply->unlink();
   }
 }
 
@@ -269,7 +278,7 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
   co_await synchronize_readers(node->attributes.inode, has_remote_growth ? 0 : node->id);
   node->size.record_extension(generation, end);
   if (end > node->size.get_size()) co_await invalidate_short_pages(node, end);
-  threads_.get_state(request).add_unapplied_reply(request, *node, false);
+  threads_.get_state(request).add_unapplied_reply(request, *node, SizeEffect::kRaise);
   // The change may precede a truncation that has overtaken its reply.
   start_size_correction(node);
 }
@@ -285,13 +294,18 @@ Task<> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
 
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
   node.size.record_reply(node.size.get_size());
-  if (request.header.opcode == FUSE_SETATTR &&
-      (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0) {
-    pages_.record_truncation(node.attributes.inode, node.id, node.size.get_size());
-    node.size.truncation_reply = {request.header, node.size.get_size()};
-  }
-  threads_.get_state(request).add_unapplied_reply(request, node, true);
+  const bool is_truncation = request.header.opcode == FUSE_SETATTR &&
+                             (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
+  threads_.get_state(request).add_unapplied_reply(
+      request, node, SizeEffect::kReplace,
+      is_truncation ? std::optional(node.size.get_size()) : std::nullopt);
   return node.get_attributes();
+}
+
+// stat_through_agent observes the effect on the size.
+void KernelCache::begin_agent_reply(const Request& request, KernelNode& node) {
+  if (node.size.may_be_too_high() || node.size.may_be_too_low())
+    threads_.get_state(request).add_unapplied_reply(request, node, SizeEffect::kNone, node.size.get_size());
 }
 
 Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range range,
@@ -302,18 +316,28 @@ Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range r
       std::bind_front(&KernelCache::read_checked_pages, this, node, range, std::move(read)));
 }
 
-// A READ that arrives after the reply to a local truncation can hold the page for which the truncating thread
-// waits. Returns true if that thread would then zero bytes of `range`, which the READ is about to return.
+// A thread that has applied a truncation can wait for a page of a READ, whether that has arrived before or
+// after the reply. Returns true if the thread would then zero bytes of `range`, which the READ has read.
 Task<bool> KernelCache::is_zeroed_by_truncation(KernelNode& node, Range range) {
-  std::optional<TruncationReply>& reply = node.size.truncation_reply;
-  if (!reply || reply->size % getpagesize() == 0 || !range.contains(Range{reply->size, reply->size + 1}))
-    co_return false;
-  const Request request{.header = reply->header,
-                        .deadline = environment_.runtime.get_time() + kRefreshTimeout};
-  const Result<bool> is_blocked = co_await callers_.inspect_caller(request, is_blocked_in_truncation);
-  if (is_blocked.value_or(has_error(is_blocked, ETIMEDOUT))) co_return true;
-  if (reply && reply->header.unique == request.header.unique) reply.reset();
-  co_return false;
+  IntrusiveList<UnappliedReply>& replies = node.size.unapplied_replies;
+  while (true) {
+    const auto reply = std::ranges::find_if(replies, [&](const UnappliedReply& other) {
+      const uint64_t size = other.truncated_size.value_or(0);
+      return size % getpagesize() != 0 && range.contains(Range{size, size + 1});
+    });
+    if (reply == replies.end()) co_return false;
+    const fuse_in_header header = reply->header;
+    // The thread of another PID namespace is unknown. It gets the page after one failed READ.
+    if (header.pid == 0) {
+      reply->unlink();
+      co_return true;
+    }
+    const Result<bool> is_blocked = co_await callers_.inspect_thread(
+        header.uid, header.pid, environment_.runtime.get_time() + kRefreshTimeout,
+        std::bind_front(is_blocked_in_truncation, header.opcode));
+    if (is_blocked.value_or(true)) co_return true;
+    replies.remove_if(is_reply_to(header));
+  }
 }
 
 Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
@@ -324,10 +348,10 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
     const uint64_t previous_bound = node->size.get_upper_bound();
     CO_ASSIGN_OR_RETURN(BufferList data, co_await read());
     const uint64_t end = range.begin + get_total_size(data);
+    // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
+    if (end < range.end) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
     if (co_await is_zeroed_by_truncation(*node, {range.begin, end}))
       co_return make_error(EIO, "the file was truncated and extended during the READ");
-    // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
-    if (end < range.end) co_await wait_for_unapplied_replies(*node, false);
     if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;
     // The file has grown during the read.
     if (end >= previous_bound) continue;

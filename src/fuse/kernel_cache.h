@@ -45,6 +45,11 @@ class KernelCache : public fs::KernelCacheListener {
   // Returns the attributes for a reply that the kernel applies unconditionally: that to SETATTR, or to a
   // request that adds an entry. The caller replies without a suspension.
   fs::Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
+  // Precedes the reply to an agent's GETATTR, without a suspension.
+  void begin_agent_reply(const Request& request, KernelNode& node);
+  // Precedes any other reply with the size of `node`. If that changed the kernel's size, its thread would
+  // later zero the rest of the last page, which a READ may have filled with appended bytes by then.
+  Task<> prepare_size_reply(NodeReference node);
 
   // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
   bool is_agent_request(const Request& request) const { return agents_.is_sender_of(request); }
@@ -76,7 +81,7 @@ class KernelCache : public fs::KernelCacheListener {
   void record_refresh_failure(KernelNode& node);
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
-  Task<> wait_for_unapplied_replies(KernelNode& node, bool includes_extensions);
+  Task<> wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect);
   Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);
   Task<Result<BufferList>> read_checked_pages(NodeReference node, Range range,
                                               PageCacheTracker::ReadFunction read);

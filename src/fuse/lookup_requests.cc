@@ -34,8 +34,13 @@ Task<Reply> LookupRequests::look_up_entry(const Request& request) {
     if (!context_.is_agent_request(request)) thread.entry_lookups = lookups;
   }
   if (node == nullptr) co_return result.status();
-  node->size.record_reply(node->size.get_size());
-  co_return make_reply(encode_entry(node->id, node->get_attributes()));
+  // The kernel drops the reply if its size is raised further meanwhile.
+  const fs::Attributes earlier = node->get_attributes();
+  co_await context_.cache.prepare_size_reply(node);
+  fs::Attributes attributes = node->get_attributes();
+  if (attributes.generation == earlier.generation) attributes.size = earlier.size;
+  node->size.record_reply(attributes.size);
+  co_return make_reply(encode_entry(node->id, attributes));
 }
 
 Task<Result<NodeReference>> LookupRequests::look_up_node(const Request& request) {

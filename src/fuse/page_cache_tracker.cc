@@ -149,8 +149,6 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
 Task<> PageCacheTracker::run_read(InodeState& state, PendingRead& pending, const ReadFunction& read) {
   Result<BufferList> result = co_await read();
   if (!pending.is_running) co_return;
-  if (result.ok() && pending.range.begin + get_total_size(*result) > pending.max_end)
-    result = make_error(EIO, "the file was truncated and extended during the READ");
   if (result.ok()) {
     state.cached.insert(pending.range);
     state.padding.insert({pending.range.begin + get_total_size(*result), pending.range.end});
@@ -171,15 +169,6 @@ void PageCacheTracker::fail_reads(InodeId inode, uint64_t length) {
     if (read.range.get_length() <= length) continue;
     environment_.count_event("blocking_page_read_count");
     state->finish_read(read, make_error(EIO, "the READ blocks a notification"));
-  }
-}
-
-void PageCacheTracker::record_truncation(InodeId inode, NodeId node_id, uint64_t size) {
-  if (size % getpagesize() == 0) return;
-  const StateReference state = acquire_state(inode);
-  for (PendingRead& read : state->reads) {
-    if (read.node_id == node_id && read.range.contains(Range{size, size + 1}))
-      read.max_end = std::min(read.max_end, size);
   }
 }
 

@@ -45,9 +45,6 @@ class PageCacheTracker {
   bool has_pending_reads(InodeId inode) const;
   // Fails the pending READs of `inode` that are longer than `length` with EIO.
   void fail_reads(InodeId inode, uint64_t length);
-  // The kernel has set its size of `node_id` to `size`. It zeroes the rest of that page once a pending READ
-  // has filled it, so that READ fails with EIO if it has data beyond `size`.
-  void record_truncation(InodeId inode, NodeId node_id, uint64_t size);
 
   // Sends `notification`, even if the caller is cancelled. The event is set once the kernel has finished.
   std::shared_ptr<Event> start_notification(InodeId inode, Notification notification);
@@ -62,8 +59,6 @@ class PageCacheTracker {
   struct PendingRead : ListHook {
     NodeId node_id = 0;
     Range range;
-    // Data beyond this offset must not be returned.
-    uint64_t max_end = kInfinity;
     // Its ReadFunction is in progress, and has not been overtaken by an invalidation.
     bool is_running = false;
     int restart_count = 0;

@@ -9,10 +9,12 @@ constexpr Duration kMaxThreadIdleDuration = 2min;
 
 }  // namespace
 
-void ThreadState::add_unapplied_reply(const Request& request, KernelNode& node, bool replaces_size) {
+void ThreadState::add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect,
+                                      std::optional<uint64_t> truncated_size) {
   unapplied_reply.unlink();
   unapplied_reply.header = request.header;
-  unapplied_reply.replaces_size = replaces_size;
+  unapplied_reply.effect = effect;
+  unapplied_reply.truncated_size = truncated_size;
   node.size.unapplied_replies.push_back(unapplied_reply);
 }
 

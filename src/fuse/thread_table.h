@@ -18,7 +18,8 @@ struct CompletedLookup {
 // What the previous requests of one application thread say about its next one.
 struct ThreadState {
   // Records that the reply to the current request changes the cached size of `node`.
-  void add_unapplied_reply(const Request& request, KernelNode& node, bool replaces_size);
+  void add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect,
+                           std::optional<uint64_t> truncated_size = {});
   // Returns the preceding LOOKUP of a name other than `target` if no other request lies between, or null.
   // Only rename looks up two names without a permission check between them.
   const CompletedLookup* find_rename_source(const Location& target) const;

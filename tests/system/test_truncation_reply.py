@@ -6,9 +6,11 @@ import multiprocessing
 import os
 import threading
 
+import pytest
 from harness import open_descriptor, run_concurrently
 
 ROUND_COUNT = 20
+APPEND_COUNT = 500
 TRUNCATED_SIZE = 10
 FINAL_CONTENTS = b"a" * 8 + b"PPPP"
 
@@ -78,3 +80,23 @@ def test_local_truncation_zeroes_no_later_write(make_cluster):
                 data = race_truncation(local, remote, processor)
             assert b"P" not in data or FINAL_CONTENTS.startswith(data)
             assert local_path.read_bytes() == FINAL_CONTENTS
+
+
+@pytest.mark.parametrize("uses_path", [False, True], ids=["fstat", "stat"])
+def test_stat_that_overtakes_an_announcement_zeroes_no_later_append(make_cluster, uses_path):
+    """The kernel treats each reply that changes its size like a truncation."""
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3)
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"a")
+
+    def splice_file():
+        read_end, write_end = os.pipe()
+        with open(read_end, "rb", buffering=0) as output, open(write_end, "wb"):
+            size = os.splice(reader, write_end, 4096, offset_src=0)
+            os.fstat(reader)
+            assert output.read(size) == b"a" * size
+
+    with (open_descriptor(local_path, os.O_RDONLY) as reader,
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer):
+        run_concurrently([lambda: [os.write(writer, b"a") for _ in range(APPEND_COUNT)]],
+                         background=[splice_file, lambda: os.stat(local_path if uses_path else reader)] * 2)

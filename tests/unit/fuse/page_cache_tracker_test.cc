@@ -188,22 +188,6 @@ TEST(PageCacheTrackerTest, InvalidationFailsAReadAheadThatHasLockedAFurtherPage)
       1s);
 }
 
-TEST(PageCacheTrackerTest, ReadFailsIfTheKernelWouldZeroItsData) {
-  for (const uint64_t truncated_size : {9, 10}) {
-    CacheModel model;
-    model.version = 10;
-    model.read_latency = 1s;
-    model.simulator.run([&]() -> Task<> {
-      TaskGroup reader(model.simulator.get_driver());
-      reader.spawn(model.fault_page(0));
-      co_await model.simulator.sleep_for(1ms);
-      model.tracker.record_truncation(kInode, kNodeId, truncated_size);
-      co_await reader.join();
-    });
-    EXPECT_EQ(model.pages[0].version.has_value(), truncated_size == model.version);
-  }
-}
-
 Task<> fault_pages_continuously(CacheModel& model, size_t& fault_count) {
   for (;; ++fault_count) {
     co_await model.fault_page(model.simulator.get_driver().get_random_number() % kPageCount);
