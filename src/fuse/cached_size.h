@@ -2,6 +2,8 @@
 
 #include <linux/fuse.h>
 
+#include <list>
+
 #include "runtime/synchronization.h"
 
 namespace gyrefs::fuse {
@@ -23,6 +25,12 @@ struct UnappliedReply : ListHook {
   std::optional<uint64_t> truncated_size;
 };
 
+// A size that the kernel may have had at `time`, although the file no longer had it, or never has.
+struct ObsoleteSize {
+  uint64_t size = 0;
+  TimePoint time;
+};
+
 // The newest known size of a file, and the bounds of the size that the kernel has cached for one node id.
 class CachedSize {
  public:
@@ -34,6 +42,8 @@ class CachedSize {
   uint64_t get_locked_size() const { return locked_size_; }
   bool may_be_too_low() const { return lower_bound_ < size_; }
   bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
+  // Remains true if the file has grown beyond that size again, until the kernel has been told.
+  bool may_be_obsolete() const { return predates_truncation_; }
 
   // The file has had `size` in `generation`. Ignores what is older than the known size.
   void record_size(uint64_t generation, uint64_t size) {
@@ -60,7 +70,10 @@ class CachedSize {
     raise_upper_bound(size);
   }
   // The kernel's size is at least `size`.
-  void record_lower_bound(uint64_t size) { lower_bound_ = std::max(lower_bound_, size); }
+  void record_lower_bound(uint64_t size) {
+    lower_bound_ = std::max(lower_bound_, size);
+    predates_truncation_ &= lower_bound_ != size_ || upper_bound_ != size_;
+  }
   // The kernel's size is at least `size` when the current holder of its inode lock releases it.
   void record_locked_size(uint64_t generation, uint64_t size) {
     if (generation == generation_ && !is_size_marker(size)) locked_size_ = std::max(locked_size_, size);
@@ -79,6 +92,8 @@ class CachedSize {
   }
 
   IntrusiveList<UnappliedReply> unapplied_replies;
+  // Oldest first. A copy_file_range call that is still in progress may have taken one as its limit.
+  std::list<ObsoleteSize> obsolete_sizes;
   // Includes the corrections that were deferred.
   uint64_t refresh_failure_count = 0;
   // A truncation, fallocate or copy_file_range may be in progress. The kernel then applies no other reply

@@ -1,6 +1,7 @@
 #include "fuse/data_requests.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "fuse/conversions.h"
@@ -73,6 +74,7 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle target, context_.files.find_handle(input.fh_out));
   const NodeReference target_node = context_.nodes.find_node(input.nodeid_out);
   target_node->size.may_be_unstable = true;
+  CO_ASSIGN_OR_RETURN(const uint64_t length, co_await get_copy_length(request));
   // A chunk is held as it was read, and in one buffer.
   CO_ASSIGN_OR_RETURN(
       const UserMemory::Permit permit,
@@ -81,7 +83,6 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
   CO_RETURN_IF_ERROR(
       co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, target));
   const uint64_t generation = target_node->size.get_generation();
-  const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
   const TimePoint deadline = context_.runtime.get_time() + kMaxCopyDuration;
   uint64_t copied_size = 0;
   do {
@@ -97,6 +98,26 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
     co_await context_.cache.finish_extension(request, target_node, generation, input.off_out + copied_size);
   }
   co_return make_reply(fuse_write_out{.size = static_cast<uint32_t>(copied_size)});
+}
+
+// The kernel cuts the caller's length at its cached size, and the reply cannot exceed the result. If that
+// size was obsolete and the file is longer, the copy would end where the file never has. It then fails with
+// EINTR.
+Task<Result<uint64_t>> DataRequests::get_copy_length(const Request& request) {
+  constexpr size_t kLengthArgumentIndex = 4;
+  const auto input = request.get_argument<fuse_copy_file_range_in>();
+  const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
+  if (!context_.cache.has_had_obsolete_size(*request.node, input.off_in + length)) co_return length;
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context_.call(request, &fs::FileSystem::get_attributes, request.inode));
+  if (attributes.size <= input.off_in + length) co_return Range{input.off_in, attributes.size}.get_length();
+  const Result<SystemCall> call =
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+  if (!call.ok() || call->number != SYS_copy_file_range || call->arguments[kLengthArgumentIndex] == length)
+    co_return length;
+  co_await context_.cache.update_size(request.inode, attributes.generation, attributes.size);
+  context_.count_event("refused_copy_count");
+  co_return make_error(EINTR);
 }
 
 Task<Result<uint64_t>> DataRequests::copy_chunk(const Request& request, fs::FileHandle source,

@@ -23,6 +23,7 @@ class DataRequests {
   void forget_file(uint64_t number);
 
  private:
+  Task<Result<uint64_t>> get_copy_length(const Request& request);
   Task<Result<uint64_t>> copy_chunk(const Request& request, fs::FileHandle source, fs::FileHandle target,
                                     Range range, uint64_t target_offset);
 

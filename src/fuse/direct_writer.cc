@@ -65,6 +65,9 @@ auto DirectWriter::begin_call(const Request& request, Transfer transfer) -> Task
   }
   CO_ASSIGN_OR_RETURN(std::optional<uint64_t> position,
                       co_await commit_data(request, transfer, call->is_append, data));
+  // The offset of this append precedes a truncation, even if the request has arrived after that.
+  if (position && *position < transfer.offset + size)
+    request.node->size.record_excessive_size(transfer.offset + size);
   if (!call->position_descriptor) position.reset();
   if (size > transfer.size) {
     context_.split_calls.add_call(request.header.pid,

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "base/timeouts.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
@@ -101,6 +102,7 @@ Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
   while (true) {
     bool is_refreshed = true;
     if (size.may_be_too_high() && size.is_watched) is_refreshed = co_await refresh_attributes(node);
+    if (size.may_be_too_high()) record_obsolete_size(*node, size.get_upper_bound());
     if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
     if (!size.may_be_too_low()) co_return is_refreshed;
     if (co_await raise_size(node)) co_return is_refreshed;
@@ -154,6 +156,7 @@ Task<> KernelCache::repeat_correction(NodeReference node, uint64_t generation, u
   co_await raised->wait();
   if (generation == node->size.get_generation()) co_return;
   node->size.record_extension(generation, size);
+  record_obsolete_size(*node, size);
   start_size_correction(node);
 }
 
@@ -273,9 +276,9 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
                                      uint64_t end) {
   // A WRITE has the kernel's inode lock, so the calls that make the size unstable have ended.
   if (request.header.opcode == FUSE_WRITE) node->size.may_be_unstable = false;
+  co_await synchronize_readers(node->attributes.inode, node->id);
   // The kernel computes the end of an append from its cached size.
-  const bool has_remote_growth = node->size.get_size() > end;
-  co_await synchronize_readers(node->attributes.inode, has_remote_growth ? 0 : node->id);
+  if (node->reader_count > 0 && node->size.get_size() > end) co_await synchronize_or_defer_size(node);
   node->size.record_extension(generation, end);
   if (end > node->size.get_size()) co_await invalidate_short_pages(node, end);
   threads_.get_state(request).add_unapplied_reply(request, *node, SizeEffect::kRaise);
@@ -288,8 +291,22 @@ Task<> KernelCache::finish_extension(const Request& request, NodeReference node,
 Task<> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
   node->size.record_excessive_size(end);
+  record_obsolete_size(*node, end);
   if (end <= node->size.get_size()) co_return;
   co_await pages_.invalidate_pages(node->attributes.inode, {node->size.get_size(), end});
+}
+
+void KernelCache::record_obsolete_size(KernelNode& node, uint64_t size) {
+  const TimePoint now = environment_.runtime.get_time();
+  std::list<ObsoleteSize>& sizes = node.size.obsolete_sizes;
+  while (!sizes.empty() && sizes.front().time + kMaxSystemCallDuration < now) sizes.pop_front();
+  if (node.reader_count > 0 && !is_size_marker(size)) sizes.push_back({size, now});
+}
+
+bool KernelCache::has_had_obsolete_size(const KernelNode& node, uint64_t size) const {
+  return std::ranges::any_of(node.size.obsolete_sizes, [&](const ObsoleteSize& obsolete) {
+    return obsolete.size == size && environment_.runtime.get_time() <= obsolete.time + kMaxSystemCallDuration;
+  });
 }
 
 fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
@@ -340,6 +357,13 @@ Task<bool> KernelCache::is_zeroed_by_truncation(KernelNode& node, Range range) {
   }
 }
 
+// An invalidation can cancel a READ at any point, and must not cancel the correction with it.
+std::shared_ptr<Event> KernelCache::start_synchronization(NodeReference node) {
+  auto finished = std::make_shared<Event>();
+  tasks_.spawn(set_event_after(synchronize_or_defer_size(std::move(node)), finished));
+  return finished;
+}
+
 Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
                                                          PageCacheTracker::ReadFunction read) {
   Runtime& runtime = environment_.runtime;
@@ -348,8 +372,13 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
     const uint64_t previous_bound = node->size.get_upper_bound();
     CO_ASSIGN_OR_RETURN(BufferList data, co_await read());
     const uint64_t end = range.begin + get_total_size(data);
-    // The reply to a local truncation has lowered the bound, but its thread may not have run yet.
-    if (end < range.end) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    // The file has grown beyond an obsolete size, at which splice would end.
+    if (node->size.may_be_obsolete() && node->size.may_be_too_low()) {
+      const std::shared_ptr<Event> raised = start_synchronization(node);
+      co_await raised->wait();
+    }
+    // The reply to a local truncation has changed the bounds, but its thread may not have run yet.
+    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
     if (co_await is_zeroed_by_truncation(*node, {range.begin, end}))
       co_return make_error(EIO, "the file was truncated and extended during the READ");
     if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;
@@ -357,8 +386,7 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
     if (end >= previous_bound) continue;
 
     const uint64_t failure_count = node->size.refresh_failure_count;
-    const auto corrected = std::make_shared<Event>();
-    tasks_.spawn(set_event_after(synchronize_or_defer_size(node), corrected));
+    const std::shared_ptr<Event> corrected = start_synchronization(node);
     if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
     co_await corrected->wait_until(*deadline);
     if (end >= node->size.get_upper_bound()) continue;

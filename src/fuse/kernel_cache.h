@@ -50,6 +50,9 @@ class KernelCache : public fs::KernelCacheListener {
   // Precedes any other reply with the size of `node`. If that changed the kernel's size, its thread would
   // later zero the rest of the last page, which a READ may have filled with appended bytes by then.
   Task<> prepare_size_reply(NodeReference node);
+  // True if a call in progress may have found `size` in the kernel at a time when a local disk could not show
+  // it.
+  bool has_had_obsolete_size(const KernelNode& node, uint64_t size) const;
 
   // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
   bool is_agent_request(const Request& request) const { return agents_.is_sender_of(request); }
@@ -82,6 +85,8 @@ class KernelCache : public fs::KernelCacheListener {
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
   Task<> wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect);
+  void record_obsolete_size(KernelNode& node, uint64_t size);
+  std::shared_ptr<Event> start_synchronization(NodeReference node);
   Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);
   Task<Result<BufferList>> read_checked_pages(NodeReference node, Range range,
                                               PageCacheTracker::ReadFunction read);

@@ -25,7 +25,18 @@ Task<Reply> PageReadRequests::read_pages(const Request& request) {
 Task<Reply> PageReadRequests::read_data(const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
-  co_return co_await context_.call(request, &fs::FileSystem::read, file, input.offset, input.size);
+  CO_ASSIGN_OR_RETURN(BufferList data,
+                      co_await context_.call(request, &fs::FileSystem::read, file, input.offset, input.size));
+  // KernelCache replaces an obsolete size that the file has outgrown, and the announcement may still be in
+  // transit.
+  CachedSize& size = request.node->size;
+  if (size.may_be_obsolete() && input.offset + get_total_size(data) >= size.get_lower_bound()) {
+    context_.count_event("probe_page_read_at_obsolete_size");
+    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                        co_await context_.call(request, &fs::FileSystem::get_attributes, request.inode));
+    size.record_size(attributes.generation, attributes.size);
+  }
+  co_return data;
 }
 
 bool PageReadRequests::remove_size_markers() {
