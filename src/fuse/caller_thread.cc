@@ -135,7 +135,7 @@ Result<bool> CallerThread::wait_until_scheduled() const {
   constexpr size_t kStateIndex = 0;
   constexpr size_t kUserTimeIndex = 11;
   constexpr size_t kSystemTimeIndex = 12;
-  std::optional<uint64_t> first_tick_count;
+  std::optional<std::pair<uint64_t, uint64_t>> first_ticks;
   return poll_thread<bool>([&]() -> Result<std::optional<bool>> {
     // A thread that has ended has no file.
     const std::string text = read_file(absl::StrCat("task/", thread_id_, "/stat")).value_or("");
@@ -148,8 +148,10 @@ Result<bool> CallerThread::wait_until_scheduled() const {
         !absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks)) {
       return std::optional(fields[kStateIndex] == "D");
     }
-    if (!first_tick_count) first_tick_count = user_ticks + system_ticks;
-    return user_ticks + system_ticks >= *first_tick_count + 2 ? std::optional(false) : std::nullopt;
+    if (!first_ticks) first_ticks = {user_ticks, system_ticks};
+    // Each time is rounded down, so one tick of both proves nothing.
+    const bool has_run = user_ticks >= first_ticks->first + 2 || system_ticks >= first_ticks->second + 2;
+    return has_run ? std::optional(false) : std::nullopt;
   });
 }
 

@@ -56,7 +56,8 @@ def splice_page(descriptor):
 
 
 def get_tick_count(pid):
-    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+    """The file of the whole process rounds the user and system times differently."""
+    return sum(map(int, Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
 @pytest.mark.parametrize("writer_index, origin", [(0, "inherited"), (1, "inherited"), (1, "orphaned"),
@@ -72,4 +73,5 @@ def test_append_to_a_cached_page_waits_for_each_runnable_holder_of_the_file(clus
             assert splice_page(reader) == b"x" * size
             tick_count = get_tick_count(pid)
             os.write(writer, b"x")
-            assert get_tick_count(pid) >= tick_count + 2 or "splice_barrier_timeout_count" in cluster.get_stats(0)
+            assert (get_tick_count(pid) >= tick_count + 2
+                    or "splice_barrier_timeout_count" in cluster.get_stats(0))
