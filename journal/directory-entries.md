@@ -95,6 +95,21 @@ We planned to let the supervisor invalidate the watched entries before the lease
 
 The audit used to discard these results. It now requires a path that was current at some time since the node's fault.
 
+## A daemon without `CAP_DAC_READ_SEARCH`
+
+`open_by_handle_at` needs that capability, which an unprivileged mount lacks, and root in a default container too. Such a node kept every old path.
+
+| Option | Verdict |
+|---|---|
+| Refuse to mount | Exact, but `d6dd66b` mounts there. |
+| A user namespace for the agent | Linux 6.10 relaxes `may_decode_fh` only for directories whose ancestors' owners are mapped, so not below a directory of root. |
+| A reserved name that the daemon resolves to a node id | The lookup would move the directory's only entry to that name. |
+| Walk the cached path, with replies from the node table | A reply could move an entry back that a local rename has just moved. |
+| **Bring the ancestors up to date, and walk the path with real lookups** | Kept. All tests of `test_directory_moves.py` then passed once with the capability removed from every node. |
+
+A removed directory has no path, so the agent cannot poll `getcwd` in it. It waits until its lookup has ended or sleeps for the parent's lock, which comes after the drop.
+The name is that of the node table, which a lookup during a concurrent rename of the same directory can have outdated.
+
 ## Found by tests
 
 - A thread that polled the old name got ENOENT, and dropped the entry *after* the agent had moved it. `getcwd` then failed

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <climits>
 #include <string>
 
 #include "base/types.h"
@@ -15,6 +16,10 @@ struct AgentEntry {
   uint64_t directory_id = 0;
   // NUL-terminated. If it is empty, the entry is the node `directory_id` itself, which may be of any type.
   std::array<char, 256> name{};
+  // If this is not 0, the directory is opened by `directory_path`, which needs no capability.
+  InodeId directory_inode = 0;
+  // NUL-terminated, and relative to the root of the mount.
+  std::array<char, PATH_MAX> directory_path{};
 };
 
 enum class AgentOperation : uint8_t { kStat, kReadCachedAttributes, kRename, kDrop };
@@ -38,7 +43,7 @@ struct AgentResult {
 };
 
 // Executes the commands that arrive on the standard input, a socket, until it is closed. `device` is the
-// "MAJOR:MINOR" of the mount at `mount_path`.
+// "MAJOR:MINOR" of the mount that was made at `mount_path`.
 void run_agent_process(const std::string& mount_path, const std::string& device);
 
 }  // namespace gyrefs::fuse

@@ -125,7 +125,9 @@ Task<> DirectoryTracker::drop_entry(InodeId inode) {
 Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
   while (const NodeReference node = nodes_.find_current_node(inode)) {
     node->is_removed = true;
-    const Status status = co_await removal_agent_.drop_entry(node->location, node->id);
+    const bool used_paths = uses_paths_;
+    const Status status = co_await removal_agent_.drop_entry(make_agent_entry(node->location), node->id);
+    if (switch_to_paths(status, used_paths)) continue;
     if (has_error(status, ClusterError::kConflict) || has_error(status, ETIMEDOUT)) continue;
     // Without its parent, the kernel has no entry for the directory.
     if (!status.ok() && !has_error(status, EBADF)) environment_.count_event("directory_update_failure_count");
@@ -150,7 +152,7 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const NodeReference node = nodes_.find_current_node(inode);
   if (attributes.ok() ? attributes->link_count == 0 : has_error(attributes, ESTALE)) {
     // The lookup waits for a local rename that adds the entry of the removed directory again.
-    if (node != nullptr) (co_await agent_.stat_entry(node->location)).IgnoreError();
+    if (node != nullptr) (co_await agent_.stat_entry(make_agent_entry(node->location))).IgnoreError();
     co_await run_removal_agent(inode);
     co_return Status();
   }
@@ -163,7 +165,12 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
   if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice) co_return Status();
 
-  const Status status = parent == nullptr ? make_error(EBADF) : co_await agent_.stat_entry(target);
+  // The lookup of an outdated path would drop the entry of an ancestor.
+  const bool used_paths = uses_paths_;
+  if (used_paths) CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
+  Status status = make_error(EBADF);
+  if (parent != nullptr) status = co_await agent_.stat_entry(make_agent_entry(target));
+  if (switch_to_paths(status, used_paths)) co_return make_error(ClusterError::kConflict);
   switch (get_error_number(status)) {
     case 0:
       co_return node == nullptr ? status : co_await confirm_location(*node, target);
@@ -177,7 +184,8 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       if (node == nullptr) break;
       environment_.count_event("probe_directory_moved_by_rename");
       move_ = {node, target};
-      (co_await agent_.rename_entry(node->location, target)).IgnoreError();
+      (co_await agent_.rename_entry(make_agent_entry(node->location), make_agent_entry(target)))
+          .IgnoreError();
       move_.reset();
       break;
     case ENOENT:
@@ -207,6 +215,29 @@ Task<Status> DirectoryTracker::update_path(InodeId inode) {
   co_return Status();
 }
 
+AgentEntry DirectoryTracker::make_agent_entry(const Location& location) const {
+  AgentEntry entry{.directory_id = location.parent};
+  location.name.copy(entry.name.data(), entry.name.size() - 1);
+  NodeReference node = nodes_.find_node(location.parent);
+  if (!uses_paths_ || node == nullptr) return entry;
+  const InodeId inode = node->attributes.inode;
+  // The bound also ends a cycle of outdated locations.
+  std::string path;
+  for (; node != nullptr && node->id != FUSE_ROOT_ID && path.size() < entry.directory_path.size();
+       node = nodes_.find_node(node->location.parent)) {
+    path.insert(0, node->location.name + "/");
+  }
+  entry.directory_inode = inode;
+  path.copy(entry.directory_path.data(), entry.directory_path.size() - 1);
+  return entry;
+}
+
+bool DirectoryTracker::switch_to_paths(const Status& status, bool used_paths) {
+  if (used_paths || !has_error(status, EPERM)) return false;
+  uses_paths_ = true;
+  return true;
+}
+
 // Fails with kConflict if a lookup of the previous location may have made the kernel drop the moved entry.
 Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location location) {
   nodes_.set_location(node, std::move(location));
@@ -229,6 +260,7 @@ std::optional<Reply> DirectoryTracker::answer_move_request(const Request& reques
   }
   if (request.header.opcode != FUSE_LOOKUP || !move_) return std::nullopt;
   const Location location{request.header.nodeid, request.get_string()};
+  if (location != move_->node->location && location != move_->target && uses_paths_) return std::nullopt;
   if (location != move_->node->location || move_->node->lookup_count == 0) return make_error(ENOENT);
   ++move_->node->lookup_count;
   return make_reply(encode_entry(move_->node->id, move_->node->get_attributes()));

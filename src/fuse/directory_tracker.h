@@ -63,6 +63,9 @@ class DirectoryTracker {
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
   // From the root down to `inode`.
   Task<Status> update_path(InodeId inode);
+  AgentEntry make_agent_entry(const Location& location) const;
+  // Returns true if a command that was made under `used_paths` has failed for lack of a path.
+  bool switch_to_paths(const Status& status, bool used_paths);
   Task<Status> confirm_location(KernelNode& node, Location location);
   Task<Result<std::string>> find_name(InodeId directory, InodeId inode, std::vector<std::string> candidates);
 
@@ -72,6 +75,8 @@ class DirectoryTracker {
   KernelAgent agent_;
   // For the notices of rmdir. Unlike agent_, it never waits for a kernel lock.
   KernelAgent removal_agent_;
+  // The daemon lacks CAP_DAC_READ_SEARCH, so the agents open each directory by its path.
+  bool uses_paths_ = false;
   absl::flat_hash_map<InodeId, Watch> watches_;
   uint64_t sequence_ = 0;
   // Of the last renew_watches call, or null.

@@ -7,15 +7,6 @@
 #include "fuse/child_process.h"
 
 namespace gyrefs::fuse {
-namespace {
-
-AgentEntry make_agent_entry(const Location& location) {
-  AgentEntry entry{.directory_id = location.parent};
-  location.name.copy(entry.name.data(), entry.name.size() - 1);
-  return entry;
-}
-
-}  // namespace
 
 Task<Result<AgentResult>> KernelAgent::stat_node(NodeId id) {
   return execute_command({.entry = {.directory_id = id}});
@@ -25,21 +16,19 @@ Task<Result<AgentResult>> KernelAgent::read_cached_attributes(NodeId id) {
   return execute_command({.operation = AgentOperation::kReadCachedAttributes, .entry = {.directory_id = id}});
 }
 
-Task<Status> KernelAgent::stat_entry(Location location) {
-  co_return (co_await execute_command({.entry = make_agent_entry(location)})).status();
-}
-
-Task<Status> KernelAgent::rename_entry(Location source, Location target) {
-  const AgentCommand command{.operation = AgentOperation::kRename,
-                             .entry = make_agent_entry(source),
-                             .target = make_agent_entry(target)};
+Task<Status> KernelAgent::stat_entry(AgentEntry entry) {
+  const AgentCommand command{.entry = entry};
   co_return (co_await execute_command(command)).status();
 }
 
-Task<Status> KernelAgent::drop_entry(Location location, NodeId directory) {
-  const AgentCommand command{.operation = AgentOperation::kDrop,
-                             .entry = make_agent_entry(location),
-                             .target = {.directory_id = directory}};
+Task<Status> KernelAgent::rename_entry(AgentEntry source, AgentEntry target) {
+  const AgentCommand command{.operation = AgentOperation::kRename, .entry = source, .target = target};
+  co_return (co_await execute_command(command)).status();
+}
+
+Task<Status> KernelAgent::drop_entry(AgentEntry entry, NodeId directory) {
+  const AgentCommand command{
+      .operation = AgentOperation::kDrop, .entry = entry, .target = {.directory_id = directory}};
   co_return (co_await execute_command(command)).status();
 }
 

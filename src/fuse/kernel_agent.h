@@ -20,8 +20,8 @@ struct MountIdentity {
 // a request does, and the agent causes such requests. It is a process because a thread that waits for its own
 // process could be neither stopped nor killed.
 //
-// The calls fail with EBADF if the kernel has no inode for a node id, with EPERM if the daemon lacks
-// CAP_DAC_READ_SEARCH, and with ENODEV if the mount is no longer at its path.
+// The calls fail with EBADF if the kernel has no inode for a node id, with EPERM if that has no path and the
+// daemon lacks CAP_DAC_READ_SEARCH, and with ENODEV if the mount has left the daemon's mount namespace.
 class KernelAgent {
  public:
   KernelAgent(const Environment& environment, MountIdentity mount)
@@ -33,12 +33,12 @@ class KernelAgent {
   // Returns the attributes that the kernel has. Causes no request for `id`, and waits for no page.
   Task<Result<AgentResult>> read_cached_attributes(NodeId id);
   // Causes a LOOKUP.
-  Task<Status> stat_entry(Location location);
+  Task<Status> stat_entry(AgentEntry entry);
   // Causes a LOOKUP of each location, and a RENAME.
-  Task<Status> rename_entry(Location source, Location target);
+  Task<Status> rename_entry(AgentEntry source, AgentEntry target);
   // Makes the kernel drop the entry of the removed `directory`, without waiting for an inode lock. Fails with
   // ETIMEDOUT if the entry may still exist. Its LOOKUP comes from a thread that is_sender_of does not know.
-  Task<Status> drop_entry(Location location, NodeId directory);
+  Task<Status> drop_entry(AgentEntry entry, NodeId directory);
 
  private:
   Task<Result<AgentResult>> execute_command(AgentCommand command);

@@ -107,20 +107,34 @@ fuse_session* mount_session(const std::string& directory, std::string options) {
   return nullptr;
 }
 
+// Calls visit(path, entry, is_whole) for each line of `table`. A whole mount shows the root of its file
+// system.
+void visit_mounts(std::istream& table, const auto& visit) {
+  for (std::string line; std::getline(table, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const auto separator = std::ranges::find(fields, "-");
+    std::string path;
+    if (separator - fields.begin() >= 6 && fields.end() - separator >= 2 && absl::CUnescape(fields[4], &path))
+      visit(path, MountTableEntry{fields[2], separator[1]}, fields[3] == "/");
+  }
+}
+
 }  // namespace
 
 std::optional<MountTableEntry> find_mount(std::istream& table, const std::string& path) {
   std::optional<MountTableEntry> result;
-  for (std::string line; std::getline(table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    const auto separator = std::ranges::find(fields, "-");
-    std::string mount_path;
-    if (separator - fields.begin() >= 6 && fields.end() - separator >= 2 &&
-        absl::CUnescape(fields[4], &mount_path) && mount_path == path) {
-      result = {fields[2], separator[1]};
-    }
-  }
+  visit_mounts(table, [&](const std::string& mount_path, const MountTableEntry& entry, bool /*is_whole*/) {
+    if (mount_path == path) result = entry;
+  });
   return result;
+}
+
+std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device) {
+  std::vector<std::string> paths;
+  visit_mounts(table, [&](const std::string& path, const MountTableEntry& entry, bool is_whole) {
+    if (entry.device == device && is_whole) paths.push_back(path);
+  });
+  return paths;
 }
 
 Status check_mount_point(const std::string& path, spdlog::logger& logger) {

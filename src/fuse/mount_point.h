@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -23,6 +24,8 @@ struct MountTableEntry {
 
 // Returns the topmost mount at the canonical `path`. `table` has the format of /proc/self/mountinfo.
 std::optional<MountTableEntry> find_mount(std::istream& table, const std::string& path);
+// Returns the paths at which the root of the file system `device` is mounted.
+std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device);
 
 // Runs the checks of MountPoint::create, so that a daemon can fail before it waits for its cluster.
 Status check_mount_point(const std::string& path, spdlog::logger& logger);

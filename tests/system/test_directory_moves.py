@@ -9,8 +9,8 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
-from system_calls import RENAME_EXCHANGE, expect_error, rename_with_flags
+from harness import make_command, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from system_calls import RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_error, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
 
@@ -18,6 +18,16 @@ pytestmark = pytest.mark.sanitizer
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(nodes=3)
+
+
+def restart_without_capabilities(cluster, names, capabilities=("dac_read_search",)):
+    """Without CAP_DAC_READ_SEARCH, the agent of a node cannot open a node id."""
+    removals = ",".join(f"-{capability}" for capability in capabilities)
+    for name in names:
+        cluster.terminate(name)
+        subprocess.run(["setpriv", f"--bounding-set={removals}", f"--inh-caps={removals}",
+                        *make_command("cluster", "start", cluster.directory, name)], check=True)
+    cluster.run_command("status")
 
 
 def get_cached_path(descriptor):
@@ -313,3 +323,53 @@ def test_killed_agent_is_replaced(cluster):
             agent = int(subprocess.check_output(
                 ["pgrep", "--parent", str(cluster.pids["node-0"]), "--full", "kernel-agent"]))
             os.kill(agent, signal.SIGKILL)
+
+
+def test_entries_follow_remote_changes_without_the_capability_for_handles(cluster):
+    restart_without_capabilities(cluster, ["node-0"])
+    local, remote, _ = cluster.mounts
+    (remote / "first/run/output").mkdir(parents=True)
+    (remote / "new/unknown").mkdir(parents=True)
+    with contextlib.chdir(local / "first/run/output"):
+        for source, target in [("first/run", "first/renamed"), ("first/renamed", "new/unknown/moved")]:
+            (remote / source).rename(remote / target)
+            (remote / source / "output").mkdir(parents=True)
+            assert os.getcwd() == str(local / target / "output")
+        (remote / "new/unknown/moved/output").rmdir()
+        with expect_error(errno.ENOENT):
+            os.getcwd()
+    assert "directory_update_failure_count" not in cluster.get_stats(0)
+
+
+def test_concurrent_removals_need_no_capability_for_handles(cluster):
+    restart_without_capabilities(cluster, ["node-0", "node-1", "node-2"])
+    test_concurrent_removals_reach_every_node_before_they_return(cluster)
+
+
+def test_entry_stays_if_the_daemon_may_not_search_the_new_parent(cluster):
+    """A known limit: the kernel moves an entry only for a lookup in its new parent."""
+    restart_without_capabilities(cluster, ["node-0"], ["dac_read_search", "dac_override"])
+    local, remote, _ = cluster.mounts
+    (remote / "run").mkdir()
+    (remote / "private").mkdir(0o700)
+    os.chown(remote / "private", UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    with open_descriptor(local / "run", os.O_PATH) as descriptor:
+        (remote / "run").rename(remote / "private/run")
+        assert get_cached_path(descriptor) == str(local / "run")
+        assert cluster.get_stats(0)["directory_update_failure_count"] == 1
+        os.stat(local / "private/run")
+        assert get_cached_path(descriptor) == str(local / "private/run")
+
+
+def test_entries_follow_remote_renames_in_a_bind_mount_of_a_covered_mount(cluster, tmp_path):
+    local, remote, _ = cluster.mounts
+    bound = tmp_path / "bound"
+    bound.mkdir()
+    (remote / "first").mkdir()
+    with contextlib.ExitStack() as stack:
+        for arguments in (["--bind", "--make-private", local, bound], ["--types", "tmpfs", "test", local]):
+            subprocess.run(["mount", *arguments], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", arguments[-1]], check=True)
+        with open_descriptor(bound / "first", os.O_PATH) as descriptor:
+            (remote / "first").rename(remote / "second")
+            assert get_cached_path(descriptor) == str(bound / "second")

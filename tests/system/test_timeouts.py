@@ -87,7 +87,7 @@ def test_stalls_of_a_path_with_many_parent_components_share_its_timeout(make_clu
     root.chmod(0o751)
     with expect_error(errno.EIO):
         run_with_alternating_stalls(cluster, path.stat)
-    assert path.is_dir()
+    assert (root / "0").is_dir()
 
 
 def test_repeated_call_gets_a_new_watch_and_the_last_one_is_released(make_cluster):
