@@ -22,11 +22,12 @@ from harness import find_supervisor_of, list_mount_points, make_command, open_de
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
-FUSE_LOOKUP, FUSE_GETATTR, FUSE_UNLINK, FUSE_OPEN, FUSE_INIT, FUSE_OPENDIR = 1, 3, 10, 14, 26, 27
+FUSE_LOOKUP, FUSE_GETATTR, FUSE_UNLINK, FUSE_OPEN, FUSE_RELEASE, FUSE_INIT, FUSE_OPENDIR = 1, 3, 10, 14, 18, 26, 27
 FUSE_POSIX_LOCKS, FUSE_FLOCK_LOCKS = 1 << 1, 1 << 10
 FUSE_NOTIFY_INVAL_ENTRY = 3
 FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
 MNT_DETACH = 2
+IN_CREATE = 0x100
 USER_ID = 1001
 LEASE_SETTING = Path("/proc/sys/fs/leases-enable")
 # The errors that come from the kernel's configuration. A faulty program gives EACCES or EINVAL.
@@ -341,3 +342,23 @@ def test_call_waits_for_an_inode_lock_without_a_request(tmp_path):
         holder.join()
         waiter.join()
         assert server.opcodes.count(FUSE_UNLINK) == 2
+
+
+def test_inotify_watch_has_the_requests_of_access(tmp_path):
+    """So the daemon can neither serve nor refuse a watch."""
+    with mount_recording_server(tmp_path, "test") as server, open(LIBC.inotify_init(), "rb") as instance:
+        server.opcodes.clear()
+        assert os.access(tmp_path, os.R_OK)
+        access_opcodes = server.opcodes.copy()
+        server.opcodes.clear()
+        assert LIBC.inotify_add_watch(instance.fileno(), bytes(tmp_path), IN_CREATE) > 0
+        assert server.opcodes == access_opcodes
+
+
+def test_last_close_returns_before_its_release_is_answered(tmp_path):
+    """That request ends the flock and OFD locks of the file."""
+    with mount_recording_server(tmp_path, "test") as server:
+        server.unanswered_opcodes.add(FUSE_RELEASE)
+        os.close(os.open(tmp_path / "file", os.O_RDONLY))
+        wait_until(lambda: server.unanswered_uniques)
+        server.send_message(0, server.unanswered_uniques.pop(), b"")
