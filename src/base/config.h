@@ -96,6 +96,9 @@ struct Config {
   uint64_t data_cache_size = 256 * kMiB;
   uint64_t page_cache_size = 64 * kMiB;
   uint64_t block_server_cache_size = 1 * kGiB;
+  // A block server keeps this many bytes of objects in its disk log and index, and the others in pages. 0
+  // derives it from the disk size. Only tests set it.
+  uint64_t resident_metadata_size = 0;
   // Number of unused inodes for which a node keeps tokens.
   uint64_t inode_cache_count = 16384;
   // Once this many appends to a file share a commit, their senders use relays.

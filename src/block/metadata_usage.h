@@ -3,7 +3,7 @@
 #include "block/versioned_store.h"
 #include "proto/block.pb.h"
 
-// The levels of a metadata area, which its block server and the clients compute alike.
+// The levels of a disk log, which its block server and the clients compute alike.
 // See docs/internals/metadata-space.md.
 namespace gyrefs::block {
 
@@ -26,6 +26,15 @@ constexpr uint64_t kTombstoneLevel = 63;
 
 inline uint64_t get_level_bytes(const proto::MetadataUsage& usage, uint64_t level) {
   return usage.capacity() / kMetadataUnitCount * level;
+}
+
+// Returns the bytes of metadata that the disk could hold beside its current file data.
+inline uint64_t get_total_capacity(const proto::MetadataUsage& usage) {
+  return get_level_bytes(usage, kNearlyFullLevel) + usage.page_bytes() + usage.free_page_bytes();
+}
+// Returns the part of get_total_capacity that is in use.
+inline uint64_t get_total_used_bytes(const proto::MetadataUsage& usage) {
+  return usage.live_bytes() - usage.log_bytes() + usage.page_bytes();
 }
 
 // Returns a lower bound of the bytes that remain when every log is trimmed and every checkpoint has ended.

@@ -9,6 +9,9 @@ namespace gyrefs::block {
 
 using ReplicaSetId = uint32_t;
 
+// The number of replica sets doubles only while it is not a multiple of this.
+constexpr uint32_t kSplitLimit = 128;
+
 // A fixed 64-bit mixing function (the SplitMix64 finalizer), equal in every process.
 constexpr uint64_t mix_bits(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;

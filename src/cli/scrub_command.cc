@@ -52,6 +52,7 @@ class ScrubDriver {
       add_count("corrupt_metadata_entry_count", reply->corrupt_entry_count());
       add_count("rewritten_structure_count", reply->rewritten_structure_count());
       request.set_batch_position(reply->batch_position());
+      *request.mutable_next_page() = reply->next_page();
       request.set_position(reply->position());
       request.set_end_position(reply->end_position());
       if (is_progress_due()) {

@@ -183,9 +183,8 @@ class StatusCollector {
            {"metadata_used_bytes", nullptr}});
       if (!disks_[disk].ok() || server.is_data_only) continue;
       const proto::MetadataUsage& usage = disks_[disk]->metadata_usage();
-      report_["disks"].back()["metadata_capacity_bytes"] =
-          block::get_level_bytes(usage, block::kNearlyFullLevel);
-      report_["disks"].back()["metadata_used_bytes"] = usage.live_bytes() - usage.log_bytes();
+      report_["disks"].back()["metadata_capacity_bytes"] = block::get_total_capacity(usage);
+      report_["disks"].back()["metadata_used_bytes"] = block::get_total_used_bytes(usage);
     }
     if (std::ranges::any_of(disks_,
                             [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {

@@ -145,8 +145,9 @@ Task<> GroupMover::start_move(DiskTable& table, MoveProposal proposal) {
     const auto status = co_await fetch_status(target, proposal.group);
     if (!status.ok()) continue;
     const uint64_t level = proposal.is_required ? block::kDeallocationLevel : kBalancingLevel;
-    if (status->usage().live_bytes() - status->live_bytes() + *group_bytes >=
-        block::get_level_bytes(status->usage(), level))
+    const proto::MetadataUsage& usage = status->usage();
+    if (usage.live_bytes() + *group_bytes >=
+        block::get_level_bytes(usage, level) + usage.free_page_bytes() + status->live_bytes())
       continue;
     group.move = {proposal.slot, group.slots[proposal.slot].disk, target};
     log_move(table, proposal.group, "starting");

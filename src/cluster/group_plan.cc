@@ -6,6 +6,7 @@
 #include <set>
 
 #include "block/disk_layout.h"
+#include "block/placement.h"
 
 namespace gyrefs::cluster {
 namespace {
@@ -109,7 +110,7 @@ std::vector<MoveProposal> propose_moves(const Config& config, const ClusterView&
 
 bool should_split_groups(const ClusterView& view) {
   const std::vector<PlacementGroup>& groups = view.disk_table.groups;
-  if (groups.empty()) return false;
+  if (groups.size() % block::kSplitLimit == 0) return false;
   size_t disk_count = 0;
   for (DiskId disk = 0; disk < view.disk_table.entries.size(); ++disk)
     disk_count += can_receive_replica(view, disk) ? 1 : 0;

@@ -15,6 +15,8 @@ class FillScenario {
 
   ScenarioResult run() {
     simulator_.get_config().fault_tolerance = 1;
+    // No entry leaves the disk logs, as if file data had filled the disks.
+    simulator_.get_config().resident_metadata_size = 1 * kGiB;
     // Each node's share of an area is about one page.
     const uint64_t disk_size = std::max(32 * kMiB, node_count_ * 256 * kKiB);
     const SimulatedCluster cluster(simulator_, 3 + simulator_.get_random_below(3), disk_size, 3);

@@ -74,10 +74,13 @@ class Scenario {
     config.inode_cache_count = pick({4U, 32U, 1024U});
     config.append_relay_threshold = pick({1U, 2U, 32U});
     config.append_group_size = pick({2U, 32U});
+    config.resident_metadata_size = pick({uint64_t{512}, 4 * kKiB, 64 * kKiB, 1 * kGiB});
     fills_disks_ = simulator_.get_random_bool(0.03);
     options_.fills_metadata |= options_.seed % 16 == 0;
-    return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3),
-            fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB,
+    uint64_t disk_size = fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB;
+    // Metadata pages have to fill the data area before the log fills.
+    if (options_.fills_metadata && config.resident_metadata_size < disk_size) disk_size = 8 * kMiB;
+    return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3), disk_size,
             1 + simulator_.get_random_below(3)};
   }
 

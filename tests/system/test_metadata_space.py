@@ -14,7 +14,7 @@ from system_calls import expect_error
 from test_disk_format import extract_archive
 
 RECORD_SIZE = 1000
-ATTRIBUTE_VALUE = b"v" * (3 * KIB)
+ATTRIBUTE_VALUE = b"v" * (48 * KIB)
 FULL_IMAGE_PATH = Path(__file__).parent / "images" / "version-1-full-metadata.tar.xz"
 FULL_IMAGE_SHA256 = "b10895ccd78cc11e851683e17b83c87d78e3b52c609d5fdac0f8031a10825334"
 FULL_IMAGE_RECORD_COUNT = 3634
@@ -22,6 +22,12 @@ FULL_IMAGE_RECORD_COUNT = 3634
 
 def get_report(cluster):
     return json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+
+
+def add_attributes_until_full(path):
+    with expect_error(errno.ENOSPC):
+        for index in itertools.count():
+            os.setxattr(path, f"user.last-{index}", ATTRIBUTE_VALUE)
 
 
 def fill_metadata(path):
@@ -38,6 +44,8 @@ def fill_metadata(path):
                 contents += bytes(max(0, offset + RECORD_SIZE - len(contents)))
                 contents[offset:offset + RECORD_SIZE] = record
             os.setxattr(descriptor, f"user.{index}", ATTRIBUTE_VALUE)
+    # The data area is full before the disk log is.
+    add_attributes_until_full(path)
     return bytes(contents)
 
 
@@ -90,9 +98,7 @@ def test_metadata_use_is_reported(make_cluster):
     wait_until(lambda: 201 <= count_used_inodes() <= 202)
     assert 100 < initial_usage.f_ffree - os.statvfs(mount).f_ffree < 400
 
-    with expect_error(errno.ENOSPC):
-        for index in itertools.count():
-            os.setxattr(mount / "0", f"user.{index}", ATTRIBUTE_VALUE)
+    add_attributes_until_full(mount / "0")
     start_time = time.monotonic()
     with expect_error(errno.ENOSPC):
         (mount / "new").touch()
@@ -103,6 +109,27 @@ def test_metadata_use_is_reported(make_cluster):
     assert any(disk["metadata_used_bytes"] >= disk["metadata_capacity_bytes"] for disk in report["disks"])
     (mount / "0").unlink()
     wait_until(lambda: can_create_file(mount / "new"))
+
+
+def test_small_files_outgrow_the_disk_log_and_return_their_space(make_cluster):
+    """The files take 37 MB on each disk, whose log has room for 3.7 MB."""
+    cluster = make_cluster(nodes=1, block_servers=3, disk_size="64MiB", lease_duration="4s")
+    mount = cluster.mounts[0]
+    initial_free_count = os.statvfs(mount).f_bfree
+    values = {mount / str(index): b"%04d" % index * (6 * KIB) for index in range(1500)}
+    for path, value in values.items():
+        os.mknod(path)
+        os.setxattr(path, "user.value", value)
+    wait_until(lambda: os.statvfs(mount).f_bfree < 0.5 * initial_free_count)
+    for index in range(3):
+        cluster.restart(f"block-server-{index}")
+    # The new node has no file in its cache.
+    cluster.unmount(0)
+    cluster.start("node-0")
+    for path, value in values.items():
+        assert os.getxattr(path, "user.value") == value
+        path.unlink()
+    wait_until(lambda: os.statvfs(mount).f_bfree > 0.95 * initial_free_count)
 
 
 def test_cluster_that_format_1_has_deadlocked_starts(make_cluster):

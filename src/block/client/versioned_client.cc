@@ -177,8 +177,8 @@ bool VersionedClient::is_nearly_full() const {
 
 Task<InodeUsage> VersionedClient::fetch_inode_usage() {
   constexpr Duration kProbeTimeout = 1s;
-  // The object of an empty file, and its two directory entries with a short name.
-  constexpr uint64_t kBytesPerFile = 200;
+  // The object of an empty file, and its directory entries with a short name, in pages.
+  constexpr uint64_t kBytesPerFile = 70;
   std::vector<Task<std::optional<std::vector<Reply>>>> probes;
   probes.reserve(quorum_->get_groups().size());
   for (ReplicaSetId replica_set = 0; replica_set < quorum_->get_groups().size(); ++replica_set) {
@@ -196,7 +196,7 @@ Task<InodeUsage> VersionedClient::fetch_inode_usage() {
   }
   std::optional<uint64_t> bytes_per_set;
   for (const auto& [disk, usage] : quorum_->get_usage_monitor().get_usages()) {
-    const Range unused{usage.live_bytes() - usage.log_bytes(), get_level_bytes(usage, kNearlyFullLevel)};
+    const Range unused{get_total_used_bytes(usage), get_total_capacity(usage)};
     if (set_counts.contains(disk))
       bytes_per_set = std::min(bytes_per_set.value_or(kInfinity), unused.get_length() / set_counts[disk]);
   }

@@ -29,8 +29,9 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
         gauges.add("metadata_lost", has_loss());
         const proto::MetadataUsage usage = store_.get_usage();
         gauges.add("metadata_nearly_full", usage.is_nearly_full());
-        gauges.add("metadata_capacity_bytes", get_level_bytes(usage, kNearlyFullLevel));
-        gauges.add("metadata_used_bytes", usage.live_bytes());
+        gauges.add("metadata_capacity_bytes", get_total_capacity(usage));
+        gauges.add("metadata_used_bytes", usage.live_bytes() + usage.page_bytes());
+        gauges.add("metadata_page_bytes", usage.page_bytes());
         gauges.add("metadata_log_bytes", usage.log_bytes());
         gauges.add("metadata_reserved_bytes",
                    usage.call_reserved_bytes() + usage.transaction_reserved_bytes());
@@ -104,8 +105,12 @@ Task<proto::ScrubMetadataReply> AdminService::run_scrub_step(proto::ScrubMetadat
     scrubber_.forget_unreadable_data_sectors();
     rewritten_count += co_await scrubber_.scrub_headers();
   }
-  proto::ScrubMetadataReply reply =
-      co_await scrub_entries({request.position(), request.end_position()}, deadline);
+  proto::ScrubMetadataReply reply;
+  reply.set_end_position(request.end_position());
+  *reply.mutable_next_page() = request.next_page();
+  // An entry that leaves the log is verified then, so the pages need not come last.
+  if (request.position() > 0 || co_await scrub_pages(*reply.mutable_next_page(), deadline, reply))
+    reply.set_position(co_await scrub_entries({request.position(), request.end_position()}, deadline, reply));
   Range batches{request.batch_position(),
                 std::min(request.end_position(), store_.get_log().get_durable_end())};
   if (reply.position() >= reply.end_position()) {
@@ -117,10 +122,38 @@ Task<proto::ScrubMetadataReply> AdminService::run_scrub_step(proto::ScrubMetadat
   co_return reply;
 }
 
+Task<bool> AdminService::scrub_pages(proto::PageCursor& cursor, TimePoint deadline,
+                                     proto::ScrubMetadataReply& reply) {
+  const auto& buckets = store_.get_index().get_buckets();
+  const auto& corrupt_page_count = environment_.metrics.get_counter("metadata_page_loss_count");
+  while (environment_.runtime.get_time() < deadline) {
+    StoreKey key = StoreKey::decode_cursor(cursor.replica_set(), cursor.key());
+    const auto next = buckets.lower_bound(key.get_bucket_id());
+    if (next == buckets.end()) co_return true;
+    const BucketId id = next->first;
+    const auto pages = next->second.get_pages({id == key.get_bucket_id() ? key.get_entry_key() : EntryKey()});
+    if (pages.empty()) {
+      key = {id.replica_set, static_cast<uint16_t>(id.bucket + 1)};
+    } else {
+      key = StoreKey::make(id, pages.front().first.get_successor());
+      const uint64_t previous_count = corrupt_page_count;
+      const std::optional<PageContents> contents =
+          co_await store_.read_page(id, pages.front().second.descriptor, /*use_cache=*/false);
+      reply.set_verified_entry_count(reply.verified_entry_count() +
+                                     (contents ? contents->entries.size() : 0));
+      if (!contents && corrupt_page_count != previous_count)
+        reply.set_corrupt_entry_count(reply.corrupt_entry_count() + 1);
+    }
+    cursor.set_replica_set(key.replica_set);
+    key.encode(*cursor.mutable_key());
+  }
+  co_return false;
+}
+
 // The log compactor verifies each entry that it moves beyond positions.end meanwhile.
-Task<proto::ScrubMetadataReply> AdminService::scrub_entries(Range positions, TimePoint deadline) {
+Task<uint64_t> AdminService::scrub_entries(Range positions, TimePoint deadline,
+                                           proto::ScrubMetadataReply& reply) {
   const auto& keys = store_.get_index().get_keys_by_position();
-  proto::ScrubMetadataReply reply;
   while (environment_.runtime.get_time() < deadline) {
     const auto entry = keys.lower_bound(positions.begin);
     if (entry == keys.end() || entry->first >= positions.end) {
@@ -128,13 +161,13 @@ Task<proto::ScrubMetadataReply> AdminService::scrub_entries(Range positions, Tim
       break;
     }
     positions.begin = entry->first + 1;
-    if (!co_await store_.read(entry->second)) reply.set_corrupt_entry_count(reply.corrupt_entry_count() + 1);
+    const StoreKey key = entry->second.get_store_key();
+    if (store_.get_index().find(key) == nullptr) continue;
+    if (!co_await store_.read(key)) reply.set_corrupt_entry_count(reply.corrupt_entry_count() + 1);
     reply.set_verified_entry_count(reply.verified_entry_count() + 1);
     co_await environment_.runtime.yield();
   }
-  reply.set_position(positions.begin);
-  reply.set_end_position(positions.end);
-  co_return reply;
+  co_return positions.begin;
 }
 
 Task<> AdminService::run_background_scrubs() {

@@ -7,7 +7,7 @@
 namespace gyrefs::block {
 
 // Reports the state of a block server, and scrubs its metadata area on request and once in each
-// Config::scrub_interval. Each start of the block server verifies the metadata area too.
+// Config::scrub_interval. Each start of the block server verifies the disk log too.
 class AdminService {
  public:
   AdminService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
@@ -28,8 +28,11 @@ class AdminService {
     return disk_.get_unreadable_ranges().get_total_length() / kSectorSize;
   }
   Task<proto::ScrubMetadataReply> run_scrub_step(proto::ScrubMetadataRequest request, TimePoint deadline);
-  // Verifies the entries at the log `positions`, one at a time, until `deadline`.
-  Task<proto::ScrubMetadataReply> scrub_entries(Range positions, TimePoint deadline);
+  // Verifies the pages from `cursor` on until `deadline`, and advances it. Returns true after the last one.
+  Task<bool> scrub_pages(proto::PageCursor& cursor, TimePoint deadline, proto::ScrubMetadataReply& reply);
+  // Verifies the resident entries at the log `positions`, one at a time, until `deadline`.
+  // Returns the position that it has reached.
+  Task<uint64_t> scrub_entries(Range positions, TimePoint deadline, proto::ScrubMetadataReply& reply);
   Task<> run_background_scrubs();
 
   Environment environment_;

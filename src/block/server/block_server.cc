@@ -3,6 +3,7 @@
 #include "base/timeouts.h"
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
+#include "block/server/page_evictor.h"
 #include "block/server/peer_service.h"
 #include "block/server/replica_host.h"
 #include "block/server/salvage_service.h"
@@ -21,8 +22,7 @@ struct BlockServer::Components {
         store(environment, disk, identity.layout, std::bind_front(&Components::handle_lost_entry, this)),
         scrubber(environment, disk, store, identity),
         access(environment, store),
-        allocator(identity.layout.data_sector_count),
-        shards(environment, store, allocator),
+        shards(environment, store),
         rpc(environment, kNoIncarnation),
         boot_id(environment.runtime.get_random_number()),
         host(environment, rpc, disk, store, config_index) {}
@@ -32,7 +32,7 @@ struct BlockServer::Components {
   // Never returns if the disk fails.
   Task<Status> store_boot_records();
   void start_services(rpc::RpcServer& server, const DiskLayout& layout);
-  void handle_lost_entry(const StoreKey& key, Version version);
+  void handle_lost_entry(const StoreKey& key, const proto::StoreEntry& entry);
   Task<> run_disk_probes();
 
   TaskGroup tasks;
@@ -41,7 +41,6 @@ struct BlockServer::Components {
   MetadataStore store;
   StructureScrubber scrubber;
   AccessControl access;
-  SectorAllocator allocator;
   ShardTable shards;
   rpc::RpcClient rpc;
   uint64_t boot_id;
@@ -49,6 +48,7 @@ struct BlockServer::Components {
   bool is_state_loaded = false;
   ReplicaHost host;
   ReplicaTable& replicas = host.get_replicas();
+  std::optional<PageEvictor> evictor;
   std::optional<DataService> data_service;
   std::optional<ShardService> shard_service;
   std::optional<PeerService> peer_service;
@@ -93,6 +93,7 @@ Task<Status> BlockServer::Components::store_boot_records() {
 }
 
 void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
+  evictor.emplace(environment, disk, store);
   host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access, shards);
   shard_service.emplace(environment, server, store, access, shards);
@@ -115,7 +116,7 @@ Task<> BlockServer::Components::run_disk_probes() {
   }
 }
 
-void BlockServer::Components::handle_lost_entry(const StoreKey& key, Version version) {
+void BlockServer::Components::handle_lost_entry(const StoreKey& key, const proto::StoreEntry& entry) {
   if (ShardTable::owns_key(key)) return shards.store_entry(key);
   if (!is_state_loaded) return;
   if (key == AccessControl::kFenceTableKey) {
@@ -125,7 +126,7 @@ void BlockServer::Components::handle_lost_entry(const StoreKey& key, Version ver
   } else if (key.replica_set == MetadataStore::kLocalSet) {
     replicas.at(key.index).store_state();
   } else if (replicas.contains(key.replica_set)) {
-    replicas.at(key.replica_set).record_lost_entry(key, version);
+    replicas.at(key.replica_set).record_lost_entry(entry);
   }
 }
 

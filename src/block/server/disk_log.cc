@@ -47,7 +47,7 @@ Status visit_records(std::string_view contents, uint64_t position, const DiskLog
     const auto header = load_structure<RecordHeader>(contents.substr(offset));
     const auto type = static_cast<MetadataRecord::Type>(header.type);
     const uint32_t value_offset = offset + sizeof header;
-    const bool is_known = type >= MetadataRecord::Type::kPut && type <= MetadataRecord::Type::kSplit;
+    const bool is_known = type >= MetadataRecord::Type::kPut && type <= MetadataRecord::Type::kErasePage;
     if (!is_known && type != MetadataRecord::Type::kIndexDigest) break;
     if (header.value_size > contents.size() - value_offset) break;
     visit({type,
@@ -203,15 +203,18 @@ void DiskLog::set_index_digest(uint64_t digest) {
   if (!queued_batches_.empty()) queued_batches_.back().index_digest = digest;
 }
 
-ValueLocation DiskLog::append(const MetadataRecord& record) {
-  GYREFS_CHECK(record.value.size() <= get_max_value_size());
-  const uint64_t record_size = sizeof(RecordHeader) + record.value.size();
+void DiskLog::reserve_batch_space(uint64_t size) {
+  GYREFS_CHECK(size <= sizeof(RecordHeader) + get_max_value_size());
   if (queued_batches_.empty() ||
-      get_padded_size(queued_batches_.back().contents.size() + record_size) > get_max_batch_size()) {
+      get_padded_size(queued_batches_.back().contents.size() + size) > get_max_batch_size()) {
     queued_batches_.push_back(
         {end_, std::string(sizeof(BatchHeader) + sizeof(RecordHeader), '\0'), index_digest_});
     batch_queued_.notify_all();
   }
+}
+
+ValueLocation DiskLog::append(const MetadataRecord& record) {
+  reserve_batch_space(sizeof(RecordHeader) + record.value.size());
   Batch& batch = queued_batches_.back();
   const RecordHeader header{static_cast<uint8_t>(record.type),
                             record.key.space,

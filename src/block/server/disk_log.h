@@ -25,6 +25,11 @@ struct MetadataRecord {
     kErase = 5,
     // Moves the entries of key.replica_set to their sets among version.epoch sets.
     kSplit = 6,
+    // A StoredPage that replaces the entries and pages from {version.epoch, version.counter}, as owner and
+    // index, to `key`.
+    kPage = 7,
+    // Removes the page whose last key is `key`.
+    kErasePage = 8,
     // The first record of a batch. key.index identifies the live records at the end of the batch.
     kIndexDigest = 15,
   };
@@ -71,6 +76,8 @@ class DiskLog {
 
   // Queues `record`. The caller ensures that get_end() stays within get_capacity() of get_tail().
   ValueLocation append(const MetadataRecord& record);
+  // Makes the next records, of `size` bytes in total, share one batch, so that a crash keeps all or none.
+  void reserve_batch_space(uint64_t size);
   Task<> wait_until_durable(uint64_t end);
   // Reads durable bytes, without verification.
   Task<Result<Buffer>> read(Range positions);

@@ -3,16 +3,23 @@
 namespace gyrefs::block {
 namespace {
 
-uint64_t hash_entry(const StoreKey& key, Version version) {
-  uint64_t hash = key.space;
-  for (const uint64_t field : {key.owner, key.index, version.epoch, version.counter}) {
-    hash = mix_bits(mix_bits(hash + 1) ^ field);
-  }
-  return hash;
+void add_sums(MetadataIndex::Sums& total, const MetadataIndex::Sums& sums, int64_t sign) {
+  total.digest += sign * sums.digest;
+  total.position_digest += sign * sums.position_digest;
+  total.stored_bytes += sign * sums.stored_bytes;
+  total.object_count += sign * sums.object_count;
+  total.tombstone_record_count += sign * sums.tombstone_record_count;
 }
 
-bool is_tombstone_of(const StoreKey& key, ReplicaSetId replica_set) {
-  return key.replica_set == replica_set && key.is_tombstone();
+// Returns the bucket and the keys of the values that a tombstone covers.
+std::pair<BucketId, KeyRange> get_covered_keys(const StoreKey& tombstone, Version version) {
+  const StoreKey first =
+      tombstone.with_space_and_index(tombstone.space & ~StoreKey::kTombstoneFlag, version.counter);
+  return {first.get_bucket_id(), {first.get_entry_key(), {first.space, first.owner, tombstone.index - 1}}};
+}
+
+bool is_valid_tombstone(const StoreKey& key, Version version) {
+  return key.is_tombstone() && version.counter < key.index;
 }
 
 }  // namespace
@@ -20,54 +27,115 @@ bool is_tombstone_of(const StoreKey& key, ReplicaSetId replica_set) {
 void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) {
   const StoreKey& key = record.key;
   switch (record.type) {
+    case MetadataRecord::Type::kPut:
+      return apply_put(record, location);
+    case MetadataRecord::Type::kPage:
+      return apply_page(record, location);
+    case MetadataRecord::Type::kErase:
+    case MetadataRecord::Type::kErasePage:
+      return remove(key);
     case MetadataRecord::Type::kPurge:
       return purge_tombstones(key.replica_set, record.version.epoch);
     case MetadataRecord::Type::kDiscard:
-      return remove_entries({key.replica_set}, {key.replica_set, StoreKey::kBucketCount});
+      return discard_set(key.replica_set);
     case MetadataRecord::Type::kSplit:
       return split_set(key.replica_set, record.version.epoch);
     case MetadataRecord::Type::kSectors:
     case MetadataRecord::Type::kIndexDigest:
       return;
-    case MetadataRecord::Type::kErase:
-      if (find(key) != nullptr) remove(key);
-      return;
-    case MetadataRecord::Type::kPut:
-      break;
   }
-  if (key.is_tombstone()) {
-    const uint64_t begin = record.version.counter;
-    const uint8_t space = key.space & ~StoreKey::kTombstoneFlag;
-    remove_entries(key.with_space_and_index(key.space, begin), key);
-    remove_entries(key.with_space_and_index(space, begin), key.with_space_and_index(space, key.index));
+}
+
+void MetadataIndex::remove(const StoreKey& key) {
+  remove_overlapping_records(open_bucket(key.get_bucket_id()), {key.get_entry_key(), key.get_entry_key()});
+}
+
+// The first entry of a promoted page removes the page.
+void MetadataIndex::apply_put(const MetadataRecord& record, ValueLocation location) {
+  if (is_valid_tombstone(record.key, record.version)) {
+    const auto [bucket, range] = get_covered_keys(record.key, record.version);
+    remove_contained_records(open_bucket(bucket), range);
   }
-  if (const auto previous = entries_.find(key); previous != entries_.end()) remove_entry(previous);
-  insert_entry(key, {record.version, location, compute_crc32c(record.value.data(), record.value.size())});
+  Bucket& bucket = open_bucket(record.key.get_bucket_id());
+  const EntryKey key = record.key.get_entry_key();
+  remove_overlapping_records(bucket, get_key_range(key, record.version));
+  const Entry entry{record.version, location, compute_crc32c(record.value.data(), record.value.size())};
+  bucket.entries.emplace(key, entry);
+  count_entry(bucket, key, entry, 1);
+}
+
+void MetadataIndex::apply_page(const MetadataRecord& record, ValueLocation location) {
+  std::optional<PageDescriptor> descriptor = PageDescriptor::decode(record);
+  if (!descriptor) return;
+  const bool is_relocation = has_page(record.key.get_bucket_id(), *descriptor);
+  const size_t released_count = released_sectors_.size();
+  Bucket& bucket = open_bucket(record.key.get_bucket_id());
+  remove_overlapping_records(bucket, descriptor->keys);
+  if (is_relocation) released_sectors_.resize(released_count);
+  const auto page = bucket.pages.emplace(record.key.get_entry_key(), Page{*std::move(descriptor), location});
+  count_page(bucket, page.first->second, 1);
+}
+
+const MetadataIndex::Bucket& MetadataIndex::get_bucket(BucketId id) const {
+  static const Bucket empty_bucket;
+  const auto bucket = buckets_.find(id);
+  return bucket == buckets_.end() ? empty_bucket : bucket->second;
 }
 
 const MetadataIndex::Entry* MetadataIndex::find(const StoreKey& key) const {
-  const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  const auto& entries = get_bucket(key.get_bucket_id()).entries;
+  const auto entry = entries.find(key.get_entry_key());
+  return entry == entries.end() ? nullptr : &entry->second;
+}
+
+const MetadataIndex::Page* MetadataIndex::find_page(const StoreKey& key) const {
+  const auto pages = get_bucket(key.get_bucket_id()).get_pages({key.get_entry_key(), key.get_entry_key()});
+  return pages.empty() ? nullptr : &pages.front().second;
+}
+
+bool MetadataIndex::has_page(BucketId bucket, const PageDescriptor& page) const {
+  const Page* current = find_page(StoreKey::make(bucket, page.keys.last));
+  return current != nullptr && current->descriptor == page;
+}
+
+std::vector<std::pair<BucketId, PageDescriptor>> MetadataIndex::list_affected_pages(const StoreKey& key,
+                                                                                    Version version) const {
+  std::vector<std::pair<BucketId, PageDescriptor>> pages;
+  if (!StoreKey::is_object_bucket(key.bucket)) return pages;
+  const auto add_pages = [&](BucketId bucket, const KeyRange& range) {
+    for (const auto& [last_key, page] : get_bucket(bucket).get_pages(range)) {
+      if (!key.is_tombstone() || !range.contains(page.descriptor.keys))
+        pages.emplace_back(bucket, page.descriptor);
+    }
+  };
+  add_pages(key.get_bucket_id(), get_key_range(key.get_entry_key(), version));
+  if (is_valid_tombstone(key, version)) {
+    std::apply(add_pages, get_covered_keys(key, version));
+  } else if (!key.is_tombstone()) {
+    const StoreKey tombstone = key.get_tombstone_key();
+    add_pages(tombstone.get_bucket_id(), {tombstone.get_entry_key(), tombstone.get_entry_key()});
+  }
+  return pages;
 }
 
 bool MetadataIndex::is_deleted(const StoreKey& key) const {
-  const StoreKey tombstone_key = key.with_space_and_index(key.space | StoreKey::kTombstoneFlag, key.index);
-  const auto tombstone = entries_.upper_bound(tombstone_key);
-  return tombstone != entries_.end() && tombstone->first.has_same_owner(tombstone_key) &&
-         tombstone->second.version.counter <= key.index;
-}
-
-bool MetadataIndex::has_tombstones(ReplicaSetId replica_set) const {
-  const auto first = entries_.lower_bound(StoreKey{replica_set});
-  return first != entries_.end() && is_tombstone_of(first->first, replica_set);
+  const StoreKey tombstone_key = key.get_tombstone_key();
+  const auto& entries = get_bucket(tombstone_key.get_bucket_id()).entries;
+  const auto next = entries.upper_bound(tombstone_key.get_entry_key());
+  return next != entries.end() &&
+         get_key_range(next->first, next->second.version).contains(tombstone_key.get_entry_key());
 }
 
 MetadataRecord MetadataIndex::merge_tombstone(MetadataRecord tombstone) const {
   StoreKey& key = tombstone.key;
   Version& version = tombstone.version;
-  for (auto other = entries_.lower_bound(key.with_space_and_index(key.space, version.counter));
-       other != entries_.end() && other->first.has_same_owner(key) &&
-       other->second.version.counter <= key.index;
+  const Bucket& bucket = get_bucket(key.get_bucket_id());
+  const KeyRange range = get_key_range(key.get_entry_key(), version);
+  for (const auto& [last_key, page] : bucket.get_pages(range))
+    version.epoch = std::max(version.epoch, page.descriptor.purge_round);
+  for (auto other = bucket.entries.lower_bound(range.first);
+       other != bucket.entries.end() &&
+       get_key_range(other->first, other->second.version).first <= range.last;
        ++other) {
     key.index = std::max(key.index, other->first.index);
     version = {std::max(version.epoch, other->second.version.epoch),
@@ -76,21 +144,45 @@ MetadataRecord MetadataIndex::merge_tombstone(MetadataRecord tombstone) const {
   return tombstone;
 }
 
+MetadataIndex::Sums MetadataIndex::get_sums(ReplicaSetId replica_set) const {
+  const auto sums = set_sums_.find(replica_set);
+  return sums == set_sums_.end() ? Sums() : sums->second;
+}
+
 uint64_t MetadataIndex::get_transaction_bytes(Incarnation owner) const {
   const auto entry = transaction_bytes_by_owner_.find(owner);
   return entry == transaction_bytes_by_owner_.end() ? 0 : entry->second;
 }
 
-void MetadataIndex::update_sums(const StoreKey& key, const Entry& entry, int64_t sign) {
-  digests_[key.replica_set][key.bucket] += sign * hash_entry(key, entry.version);
-  content_digest_ += sign * mix_bits(mix_bits(key.replica_set) + entry.location.get_position());
+void MetadataIndex::count_in_set(ReplicaSetId replica_set, const Sums& sums, int64_t sign) {
+  add_sums(set_sums_[replica_set], sums, sign);
+  content_digest_ += sign * sums.position_digest * (mix_bits(replica_set) | 1);
+}
+
+void MetadataIndex::count_record(Bucket& bucket, const EntryKey& key, ValueLocation location, Sums sums,
+                                 int64_t sign) {
+  if (sign > 0) {
+    keys_by_position_.emplace_hint(keys_by_position_.end(), location.get_position(), RecordKey{&bucket, key});
+  } else {
+    keys_by_position_.erase(location.get_position());
+  }
+  const uint64_t size = MetadataRecord::kHeaderSize + location.size;
+  live_bytes_ += sign * size;
+  sums.stored_bytes += size;
+  sums.position_digest = mix_bits(location.get_position());
+  sums.tombstone_record_count = (key.space & StoreKey::kTombstoneFlag) != 0 ? 1 : 0;
+  add_sums(bucket.sums, sums, sign);
+  count_in_set(bucket.id.replica_set, sums, sign);
+}
+
+void MetadataIndex::count_entry(Bucket& bucket, const EntryKey& key, const Entry& entry, int64_t sign) {
+  count_record(bucket, key, entry.location,
+               {.digest = hash_entry(key, entry.version), .object_count = is_object_root(key) ? 1U : 0U},
+               sign);
   const uint64_t size = sign * (MetadataRecord::kHeaderSize + entry.location.size);
-  live_bytes_ += size;
-  SetSums& sums = set_sums_[key.replica_set];
-  sums.live_bytes += size;
+  if (StoreKey::is_object_bucket(bucket.id.bucket)) resident_bytes_ += size;
   const auto space = KeySpace(key.space);
   if (space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog) log_bytes_ += size;
-  if (space == KeySpace::kObject && key.index == 0) sums.object_count += sign;
   if (space != KeySpace::kReservation || key.owner >= reserved_bytes_.size() || entry.version.counter == 0)
     return;
   const uint64_t reserved_bytes = sign * entry.version.counter;
@@ -102,42 +194,86 @@ void MetadataIndex::update_sums(const StoreKey& key, const Entry& entry, int64_t
   if (owner_bytes == 0) transaction_bytes_by_owner_.erase(key.index);
 }
 
-void MetadataIndex::insert_entry(const StoreKey& key, const Entry& entry) {
-  entries_.emplace(key, entry);
-  keys_by_position_.emplace_hint(keys_by_position_.end(), entry.location.get_position(), key);
-  update_sums(key, entry, 1);
+void MetadataIndex::count_page(Bucket& bucket, const Page& page, int64_t sign) {
+  const PageDescriptor& descriptor = page.descriptor;
+  count_record(bucket, descriptor.keys.last, page.location,
+               {.digest = descriptor.digest,
+                .stored_bytes = descriptor.get_sector_count() * kSectorSize,
+                .object_count = descriptor.object_count},
+               sign);
 }
 
-MetadataIndex::Entries::iterator MetadataIndex::remove_entry(Entries::iterator entry) {
-  keys_by_position_.erase(entry->second.location.get_position());
-  update_sums(entry->first, entry->second, -1);
-  return entries_.erase(entry);
+MetadataIndex::EntryIterator MetadataIndex::remove_entry(Bucket& bucket, EntryIterator entry) {
+  count_entry(bucket, entry->first, entry->second, -1);
+  return bucket.entries.erase(entry);
 }
 
-void MetadataIndex::remove_entries(const StoreKey& first, const StoreKey& end) {
-  auto entry = entries_.lower_bound(first);
-  while (entry != entries_.end() && entry->first < end) entry = remove_entry(entry);
+MetadataIndex::PageIterator MetadataIndex::remove_page(Bucket& bucket, PageIterator page) {
+  count_page(bucket, page->second, -1);
+  std::ranges::copy(page->second.descriptor.sectors, std::back_inserter(released_sectors_));
+  return bucket.pages.erase(page);
+}
+
+void MetadataIndex::remove_contained_records(Bucket& bucket, const KeyRange& range) {
+  for (auto entry = bucket.entries.lower_bound(range.first);
+       entry != bucket.entries.end() && entry->first <= range.last;)
+    entry = remove_entry(bucket, entry);
+  for (auto page = bucket.pages.lower_bound(range.first);
+       page != bucket.pages.end() && page->first <= range.last;)
+    page = range.contains(page->second.descriptor.keys) ? remove_page(bucket, page) : std::next(page);
+}
+
+void MetadataIndex::remove_overlapping_records(Bucket& bucket, KeyRange range) {
+  if (const auto pages = bucket.get_pages(range); !pages.empty()) {
+    range = {std::min(range.first, pages.front().second.descriptor.keys.first),
+             std::max(range.last, pages.back().first)};
+  }
+  remove_contained_records(bucket, range);
+}
+
+void MetadataIndex::discard_set(ReplicaSetId replica_set) {
+  auto bucket = buckets_.lower_bound({replica_set});
+  for (; bucket != buckets_.end() && bucket->first.replica_set == replica_set;
+       bucket = buckets_.erase(bucket))
+    remove_contained_records(bucket->second, {});
 }
 
 void MetadataIndex::split_set(ReplicaSetId replica_set, uint64_t set_count) {
   if (set_count == 0 || set_count > std::numeric_limits<uint32_t>::max()) return;
-  std::vector<std::pair<StoreKey, Entry>> moved_entries;
-  auto entry = entries_.lower_bound(StoreKey{replica_set});
-  while (entry != entries_.end() && entry->first.replica_set == replica_set) {
-    StoreKey key = entry->first;
-    key.replica_set = key.select_set(set_count);
-    if (key.replica_set != replica_set) moved_entries.emplace_back(key, entry->second);
-    entry = key.replica_set == replica_set ? std::next(entry) : remove_entry(entry);
-  }
-  for (const auto& [key, moved_entry] : moved_entries) {
-    if (!entries_.contains(key)) insert_entry(key, moved_entry);
+  auto next = buckets_.lower_bound({replica_set});
+  while (next != buckets_.end() && next->first.replica_set == replica_set) {
+    Bucket& bucket = (next++)->second;
+    if (bucket.entries.empty() && bucket.pages.empty()) continue;
+    const EntryKey key = bucket.entries.empty() ? bucket.pages.begin()->first : bucket.entries.begin()->first;
+    const BucketId target{StoreKey::make(bucket.id, key).select_set(set_count), bucket.id.bucket};
+    if (target == bucket.id) continue;
+    // The target has records only if the record of an earlier split was lost. They are the newer ones.
+    if (get_bucket(target).sums.stored_bytes != 0) {
+      remove_contained_records(bucket, {});
+      continue;
+    }
+    // The bucket keeps its address.
+    auto node = buckets_.extract(bucket.id);
+    count_in_set(replica_set, bucket.sums, -1);
+    node.key() = bucket.id = target;
+    count_in_set(target.replica_set, bucket.sums, 1);
+    buckets_.erase(target);
+    buckets_.insert(std::move(node));
+    next = buckets_.upper_bound({replica_set, target.bucket});
   }
 }
 
+// A page is purged together with its newest tombstone.
 void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit) {
-  auto entry = entries_.lower_bound(StoreKey{replica_set});
-  while (entry != entries_.end() && is_tombstone_of(entry->first, replica_set)) {
-    entry = entry->second.version.epoch < purge_round_limit ? remove_entry(entry) : std::next(entry);
+  const auto end = buckets_.lower_bound({replica_set, StoreKey::kReservationBucket});
+  for (auto& [id, bucket] : std::ranges::subrange(buckets_.lower_bound({replica_set}), end)) {
+    for (auto entry = bucket.entries.begin(); entry != bucket.entries.end();)
+      entry =
+          entry->second.version.epoch < purge_round_limit ? remove_entry(bucket, entry) : std::next(entry);
+    for (auto page = bucket.pages.begin(); page != bucket.pages.end();) {
+      const bool is_expired = page->second.descriptor.purge_round < purge_round_limit;
+      page = is_expired ? remove_page(bucket, page) : std::next(page);
+    }
   }
 }
 

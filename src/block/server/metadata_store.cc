@@ -1,22 +1,47 @@
 #include "block/server/metadata_store.h"
 
+#include <numeric>
+
+#include "base/check.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
 namespace {
 
-constexpr int kMaxPageEntries = 1024;
+// The removal of a record or page cannot be undone, so a transient fault must not cause it.
+constexpr int kMaxCorruptReadCount = 3;
 constexpr Duration kCorruptValueRetryDelay = 100ms;
+
+// Returns the value of `entry` from `bytes`, which were read at `position`, unless it is corrupt.
+std::optional<std::string> verify_value(const MetadataIndex::Entry& entry, const Result<Buffer>& bytes,
+                                        uint64_t position) {
+  const ValueLocation& location = entry.location;
+  if (location.size == 0) return std::string();
+  if (!bytes.ok()) return std::nullopt;
+  const std::string_view value = bytes->get_view().substr(location.get_position() - position, location.size);
+  if (compute_crc32c(value.data(), value.size()) != entry.value_checksum) return std::nullopt;
+  return std::string(value);
+}
+
+proto::StoreEntry make_store_entry(const StoreKey& key, Version version, std::string value) {
+  proto::StoreEntry entry;
+  key.encode(entry);
+  encode_version(version, entry);
+  entry.set_value(std::move(value));
+  return entry;
+}
 
 }  // namespace
 
 MetadataStore::MetadataStore(const Environment& environment, Disk& disk, const DiskLayout& layout,
-                             std::function<void(const StoreKey&, Version)> on_entry_lost)
+                             LossHandler on_loss)
     : environment_(environment),
-      on_entry_lost_(std::move(on_entry_lost)),
+      on_loss_(std::move(on_loss)),
       capacity_(layout.get_metadata_capacity()),
       log_(environment, disk, layout),
       sector_log_(environment, disk, layout, log_),
+      allocator_(layout.data_sector_count),
+      page_area_(environment, disk, layout, log_, sector_log_, allocator_),
       tasks_(environment.tasks) {}
 
 Task<Status> MetadataStore::recover(std::function<void(const MetadataRecord&)> visit_local) {
@@ -24,19 +49,41 @@ Task<Status> MetadataStore::recover(std::function<void(const MetadataRecord&)> v
     if (record.type == MetadataRecord::Type::kSectors) sector_log_.restore_record(record, location);
     if (visit_local && record.key.replica_set == kLocalSet) visit_local(record);
     index_.apply(record, location);
+    index_.take_released_sectors();
   }));
   sector_log_.start_write_back();
   damage_end_ = log_.get_damage_end();
   const uint64_t digest = index_.get_content_digest();
   has_lost_records_ = damage_end_ != 0 && GYREFS_GUARD(index_digest) &&
                       (digest == 0 || digest != log_.get_durable_index_digest());
-  log_.set_index_digest(digest);
+  co_await occupy_page_sectors();
+  log_.set_index_digest(index_.get_content_digest());
   co_return Status();
+}
+
+// Two pages have a common sector only if a record is lost. The newer page keeps it.
+Task<> MetadataStore::occupy_page_sectors() {
+  constexpr uint64_t kMaxCountPerTurn = 8192;
+  std::vector<std::pair<StoreKey, uint64_t>> dropped_pages;
+  for (uint64_t count = 0;
+       const auto& [position, key] : index_.get_keys_by_position() | std::views::reverse) {
+    const auto page = key.bucket->pages.find(key.key);
+    if (page != key.bucket->pages.end() && !page_area_.occupy_sectors(page->second.descriptor))
+      dropped_pages.emplace_back(key.get_store_key(), position);
+    if (++count % kMaxCountPerTurn == 0) co_await environment_.runtime.yield();
+  }
+  for (const auto& [key, position] : dropped_pages) {
+    has_lost_records_ = true;
+    discard_damage_before(position);
+    index_.remove(key);
+  }
+  index_.take_released_sectors();
 }
 
 void MetadataStore::append(const MetadataRecord& record) {
   index_.apply(record, log_.append(record));
   log_.set_index_digest(index_.get_content_digest());
+  page_area_.release_sectors(index_.take_released_sectors());
 }
 
 void MetadataStore::discard_damage_before(uint64_t position) {
@@ -61,6 +108,79 @@ bool MetadataStore::can_log_sectors(uint64_t size) const {
          log_.get_end() - log_.get_durable_end() + size <= log_.get_max_batch_size() / 4;
 }
 
+uint64_t MetadataStore::get_resident_limit() const {
+  const uint64_t size = environment_.config.resident_metadata_size;
+  return size != 0 ? size : std::min(16 * kMiB, capacity_ / 12);
+}
+
+Task<Status> MetadataStore::prepare_merge(StoreKey key, Version version) {
+  while (true) {
+    co_await wait_for_space();
+    const auto pages = index_.list_affected_pages(key, version);
+    if (pages.empty()) co_return Status();
+    // All pages are promoted in one turn, so that eviction cannot undo a part of that.
+    std::vector<std::optional<PageContents>> contents;
+    for (const auto& [bucket, page] : pages) contents.push_back(co_await read_page(bucket, page));
+    while (promoted_bytes_ >= std::min(get_unit_size(), get_resident_limit()))
+      co_await log_.get_progress_condition().wait();
+    for (size_t index = 0; index < pages.size(); ++index) {
+      co_await wait_for_space();
+      const auto& [bucket, page] = pages[index];
+      if (const std::optional<PageContents>& entries = contents[index];
+          entries && index_.has_page(bucket, page))
+        CO_RETURN_IF_ERROR(promote_page(bucket, page, *entries));
+    }
+  }
+}
+
+Status MetadataStore::promote_page(BucketId bucket, const PageDescriptor& page,
+                                   const PageContents& contents) {
+  if (index_.get_live_bytes() + page.record_bytes > get_unit_size() * kTombstoneLevel) {
+    page_area_.raise_quota(kInfinity);
+    return make_error(ENOSPC, "the disk log has no space for the entries of a page");
+  }
+  const bool is_eviction_behind =
+      index_.get_resident_bytes() > 4 * get_resident_limit() || index_.get_live_bytes() > capacity_ / 2;
+  if (is_eviction_behind && GYREFS_GUARD(promoted_range_eviction)) {
+    promoted_ranges_.push_back({bucket, page.keys, page.record_bytes, page.get_sector_count()});
+    promoted_bytes_ += page.record_bytes;
+  }
+  environment_.count_event("metadata_page_promotion_count");
+  if (GYREFS_GUARD(atomic_promotion)) log_.reserve_batch_space(page.record_bytes);
+  for (const PageEntry& entry : contents.entries)
+    append({.key = StoreKey::make(bucket, entry.key), .version = entry.version, .value = entry.value});
+  return {};
+}
+
+void MetadataStore::finish_promoted_ranges(size_t count) {
+  for (size_t index = 0; index < count; ++index) promoted_bytes_ -= promoted_ranges_[index].record_bytes;
+  promoted_ranges_.erase(promoted_ranges_.begin(), promoted_ranges_.begin() + count);
+  log_.get_progress_condition().notify_all();
+}
+
+bool MetadataStore::store_page(BucketId id, const PageDescriptor& page) {
+  const MetadataIndex::Bucket& bucket = index_.get_bucket(id);
+  uint64_t digest = 0;
+  for (const auto& [key, entry] : bucket.get_entries(page.keys)) digest += hash_entry(key, entry.version);
+  for (const auto& [key, other] : bucket.get_pages(page.keys)) digest += other.descriptor.digest;
+  if (digest != page.digest && GYREFS_GUARD(page_digest)) return false;
+  std::string value;
+  append(page.encode(id, value));
+  return true;
+}
+
+Task<bool> MetadataStore::lacks_entry(StoreKey key, Version version) {
+  if (const MetadataIndex::Page* page = index_.find_page(key)) {
+    // Most listed entries are equal, and cause no promotion.
+    const std::optional<PageContents> contents = co_await read_page(key.get_bucket_id(), page->descriptor);
+    const PageEntry* entry = contents ? contents->find_lower_bound(key.get_entry_key()) : nullptr;
+    if (entry != nullptr && entry->key == key.get_entry_key() && entry->version == version) co_return false;
+  }
+  if (!index_.list_affected_pages(key, version).empty() && !(co_await prepare_merge(key, version)).ok())
+    co_return true;
+  co_return is_newer(key, version);
+}
+
 bool MetadataStore::is_newer(const StoreKey& key, Version version) const {
   if (key.is_tombstone()) {
     const MetadataRecord merged = index_.merge_tombstone({.key = key, .version = version});
@@ -79,6 +199,7 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
   if (key.is_tombstone() && (version.counter >= key.index || !value.empty())) {
     return make_error(EINVAL, "malformed tombstone");
   }
+  GYREFS_CHECK(index_.list_affected_pages(key, version).empty());
   if (!is_newer(key, version)) return {};
 
   // Reservations keep the area below these levels. Deletions, elections, catch-up, and the first
@@ -87,7 +208,10 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
   const bool is_log = space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog;
   const bool is_urgent = is_catch_up || space == KeySpace::kClusterRecord || (is_log && key.index == 0);
   const uint64_t level = key.is_tombstone() ? kTombstoneLevel : is_urgent ? kCatchUpLevel : kWriteLevel;
-  const uint64_t limit = capacity_ / kMetadataUnitCount * level;
+  const uint64_t limit = get_unit_size() * level;
+  // The peers have these entries, so this disk needs them more than the file data that the leader plans.
+  if (is_catch_up && index_.get_live_bytes() > get_unit_size() * kWriteLevel)
+    page_area_.raise_quota(kInfinity);
   const MetadataIndex::Entry* previous = index_.find(key);
   const bool is_growing = previous == nullptr || previous->location.size < value.size();
   if (is_growing && index_.get_live_bytes() + value.size() > limit) {
@@ -112,6 +236,8 @@ proto::MetadataUsage MetadataStore::get_usage() {
       is_nearly_full_ ? usage.live_bytes() - usage.log_bytes() : get_permanent_bytes(usage);
   is_nearly_full_ = byte_count >= get_level_bytes(usage, kNearlyFullLevel);
   usage.set_is_nearly_full(is_nearly_full_);
+  usage.set_page_bytes(page_area_.get_used_count() * kSectorSize);
+  usage.set_free_page_bytes(is_nearly_full_ ? 0 : page_area_.get_free_count() * kSectorSize);
   return usage;
 }
 
@@ -147,76 +273,139 @@ bool MetadataStore::is_current(const LiveRecord& record) const {
   return entry != nullptr && entry->location.get_position() == record.entry.location.get_position();
 }
 
-std::optional<std::string_view> MetadataStore::verify_value(const LiveRecord& record,
-                                                            const Result<Buffer>& bytes, uint64_t position) {
-  const ValueLocation& location = record.entry.location;
-  if (location.size == 0) return std::string_view();
-  if (bytes.ok()) {
-    const std::string_view value =
-        bytes->get_view().substr(location.get_position() - position, location.size);
-    if (compute_crc32c(value.data(), value.size()) == record.entry.value_checksum) return value;
-  }
-  return std::nullopt;
-}
-
 void MetadataStore::remove_corrupt_record(const LiveRecord& record) {
   const uint64_t position = record.entry.location.get_position();
   environment_.count_event("probe_metadata_entry_corrupt");
   environment_.logger.error("corrupt metadata record at log position {}", position);
   discard_damage_before(position);
   index_.remove(record.key);
-  on_entry_lost_(record.key, record.entry.version);
+  on_loss_(record.key, make_store_entry(record.key, record.entry.version, {}));
 }
 
-Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
-  // The removal of a record cannot be undone, so a transient fault must not cause it.
-  constexpr int kMaxFailureCount = 3;
-  int failure_count = 0;
-  while (const MetadataIndex::Entry* entry = index_.find(key)) {
-    const LiveRecord record{key, *entry};
-    const uint64_t position = record.entry.location.get_position();
-    co_await log_.wait_until_durable(position);
-    const Result<Buffer> bytes = co_await log_.read({position, position + record.entry.location.size});
-    const std::optional<std::string_view> value = verify_value(record, bytes, position);
-    if (!value) {
-      // The space of a superseded record may have been reused during the read.
-      if (!is_current(record)) continue;
-      if (++failure_count >= kMaxFailureCount) {
-        remove_corrupt_record(record);
-      } else {
-        co_await environment_.runtime.sleep_for(kCorruptValueRetryDelay);
-      }
-      continue;
+void MetadataStore::remove_corrupt_page(BucketId bucket, const PageDescriptor& page) {
+  environment_.count_event("metadata_page_loss_count");
+  environment_.logger.error("corrupt metadata page at sector {} of the data area",
+                            page.sectors.front().begin);
+  const StoreKey first_key = StoreKey::make(bucket, page.keys.first);
+  proto::StoreEntry loss = make_store_entry(first_key, {}, {});
+  page.keys.last.encode(*loss.mutable_lost_range()->mutable_last_key());
+  loss.mutable_lost_range()->set_digest(page.digest);
+  // The record of the loss precedes the removal in the log.
+  on_loss_(first_key, loss);
+  append({MetadataRecord::Type::kErasePage, StoreKey::make(bucket, page.keys.last), {}, {}});
+}
+
+Task<std::optional<std::string>> MetadataStore::reread_value(LiveRecord record) {
+  const uint64_t position = record.entry.location.get_position();
+  // The space of a superseded record may have been reused during a read.
+  for (int failure_count = 1; is_current(record); ++failure_count) {
+    if (failure_count == kMaxCorruptReadCount) {
+      remove_corrupt_record(record);
+      break;
     }
-    proto::StoreEntry result;
-    key.encode(result);
-    encode_version(record.entry.version, result);
-    result.mutable_value()->assign(*value);
-    co_return result;
+    co_await environment_.runtime.sleep_for(kCorruptValueRetryDelay);
+    const Result<Buffer> bytes = co_await log_.read({position, position + record.entry.location.size});
+    if (std::optional<std::string> value = verify_value(record.entry, bytes, position)) co_return value;
   }
   co_return std::nullopt;
 }
 
-proto::StorePage MetadataStore::list(const StoreKey& first, uint32_t end_bucket) const {
-  proto::StorePage page;
-  const MetadataIndex::Entries& entries = index_.get_entries();
-  for (auto entry = entries.lower_bound(first); entry != entries.end(); ++entry) {
-    const StoreKey& key = entry->first;
-    if (key.replica_set != first.replica_set || key.bucket >= end_bucket) break;
-    if (page.entries_size() == kMaxPageEntries) {
-      key.encode(*page.mutable_next_key());
-      break;
+Task<std::vector<std::optional<std::string>>> MetadataStore::read_values(
+    std::span<const LiveRecord> records) {
+  constexpr uint64_t kMaxReadSize = 1 * kMiB;
+  const auto get_position = [&](size_t index) { return records[index].entry.location.get_position(); };
+  std::vector<size_t> order(records.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, get_position);
+  std::vector<std::optional<std::string>> values(records.size());
+  for (size_t begin = 0, end = 0; begin < order.size();) {
+    // Records with less than two sectors between them share a read.
+    std::vector<Range> ranges;
+    uint64_t read_size = 0;
+    for (; end < order.size(); ++end) {
+      const uint64_t position = get_position(order[end]);
+      if (read_size >= kMaxReadSize) break;
+      if (ranges.empty() || position > ranges.back().end + 2 * kSectorSize) {
+        ranges.push_back({position, position});
+        read_size += kSectorSize;
+      }
+      const uint64_t value_end = position + records[order[end]].entry.location.size;
+      read_size += value_end - std::exchange(ranges.back().end, value_end);
     }
-    proto::StoreEntry& listed = *page.add_entries();
-    key.encode(listed);
-    encode_version(entry->second.version, listed);
+    std::vector<Task<Result<Buffer>>> reads;
+    reads.reserve(ranges.size());
+    for (const Range& range : ranges) reads.push_back(log_.read(range));
+    const std::vector<Result<Buffer>> contents = co_await collect_all(environment_.runtime, std::move(reads));
+    for (size_t read = 0; begin < end; ++begin) {
+      const size_t index = order[begin];
+      while (get_position(index) > ranges[read].end) ++read;
+      values[index] = verify_value(records[index].entry, contents[read], ranges[read].begin);
+    }
   }
-  return page;
+  std::erase_if(order, [&](size_t index) { return values[index].has_value(); });
+  std::vector<Task<std::optional<std::string>>> retries;
+  retries.reserve(order.size());
+  for (const size_t index : order) retries.push_back(reread_value(records[index]));
+  std::vector<std::optional<std::string>> results =
+      co_await collect_all(environment_.runtime, std::move(retries));
+  for (size_t index = 0; index < order.size(); ++index) values[order[index]] = std::move(results[index]);
+  co_return values;
+}
+
+Task<std::optional<PageContents>> MetadataStore::read_page(BucketId bucket, PageDescriptor page,
+                                                           bool use_cache) {
+  if (const MetadataIndex::Page* current = index_.find_page(StoreKey::make(bucket, page.keys.last)))
+    co_await log_.wait_until_durable(current->location.get_position());
+  for (int failure_count = 1;; ++failure_count) {
+    if (std::optional<PageContents> contents = co_await page_area_.read_page(page, use_cache))
+      co_return contents;
+    // The sectors of a replaced page may have been reused during the read.
+    if (!index_.has_page(bucket, page)) co_return std::nullopt;
+    if (failure_count == kMaxCorruptReadCount) break;
+    co_await environment_.runtime.sleep_for(kCorruptValueRetryDelay);
+  }
+  remove_corrupt_page(bucket, page);
+  co_return std::nullopt;
+}
+
+Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
+  while (true) {
+    if (const MetadataIndex::Entry* resident = index_.find(key)) {
+      const MetadataIndex::Entry entry = *resident;
+      const uint64_t position = entry.location.get_position();
+      co_await log_.wait_until_durable(position);
+      const Result<Buffer> bytes = co_await log_.read({position, position + entry.location.size});
+      std::optional<std::string> value = verify_value(entry, bytes, position);
+      if (!value) value = co_await reread_value({key, entry});
+      if (value) co_return make_store_entry(key, entry.version, *std::move(value));
+      continue;
+    }
+    const MetadataIndex::Page* page = index_.find_page(key);
+    if (page == nullptr) co_return std::nullopt;
+    const std::optional<PageContents> contents = co_await read_page(key.get_bucket_id(), page->descriptor);
+    if (!contents) continue;
+    const PageEntry* entry = contents->find_lower_bound(key.get_entry_key());
+    if (entry == nullptr || entry->key != key.get_entry_key()) co_return std::nullopt;
+    co_return make_store_entry(key, entry->version, std::string(entry->value));
+  }
+}
+
+Task<bool> MetadataStore::is_deleted(StoreKey key) {
+  const StoreKey tombstone_key = key.get_tombstone_key();
+  while (const MetadataIndex::Page* page = index_.find_page(tombstone_key)) {
+    const std::optional<PageContents> contents =
+        co_await read_page(tombstone_key.get_bucket_id(), page->descriptor);
+    if (!contents) continue;
+    const PageEntry* next = contents->find_lower_bound(tombstone_key.get_entry_key().get_successor());
+    co_return next !=
+        nullptr&& get_key_range(next->key, next->version).contains(tombstone_key.get_entry_key());
+  }
+  co_return index_.is_deleted(key);
 }
 
 uint64_t MetadataStore::get_first_live_position() const {
   const auto& keys = index_.get_keys_by_position();
-  return keys.empty() ? log_.get_durable_end() : index_.find(keys.begin()->second)->location.batch_position;
+  return keys.empty() ? log_.get_durable_end() : keys.begin()->second.get_location().batch_position;
 }
 
 // A short log makes recovery quick, and a long one makes compaction cheap. When the area is well filled, the
@@ -238,54 +427,53 @@ bool MetadataStore::needs_anchors() const {
 
 // Selects whole batches whose live records fit into one new batch, so that relocation never needs more space
 // than it frees.
-std::vector<std::vector<MetadataStore::LiveRecord>> MetadataStore::select_oldest_batches() const {
+uint64_t MetadataStore::select_oldest_batches() const {
   constexpr size_t kMaxBatchCount = 256;
-  std::vector<std::vector<LiveRecord>> batches;
+  constexpr size_t kMaxRecordCount = 2048;
+  // A batch with many records would take too long for one turn. Each part of it can cost a sector.
+  const bool may_divide_batch = log_.get_end() - log_.get_tail() < get_used_limit() / 2;
+  const uint64_t first_position = get_first_live_position();
+  uint64_t batch_position = first_position;
+  size_t batch_count = 1;
   uint64_t live_bytes = 0;
-  for (const auto& [position, key] : index_.get_keys_by_position()) {
-    const MetadataIndex::Entry& entry = *index_.find(key);
-    const uint64_t batch_position = entry.location.batch_position;
-    if (batches.empty() || batches.back().back().entry.location.batch_position != batch_position) {
-      const bool is_too_far =
-          !batches.empty() && batch_position - batches[0][0].entry.location.batch_position > 4 * kMiB;
-      if (batches.size() == kMaxBatchCount || is_too_far || position > log_.get_durable_end()) break;
-      batches.emplace_back();
-    }
-    batches.back().push_back({key, entry});
-    live_bytes += MetadataRecord::kHeaderSize + entry.location.size;
-    if (live_bytes > log_.get_max_value_size() && batches.size() > 1) {
-      batches.pop_back();
-      break;
-    }
+  for (size_t record_count = 0; const auto& [position, key] : index_.get_keys_by_position()) {
+    const ValueLocation location = key.get_location();
+    if (std::exchange(batch_position, location.batch_position) != location.batch_position &&
+        (++batch_count > kMaxBatchCount || record_count >= kMaxRecordCount ||
+         batch_position - first_position > 4 * kMiB))
+      return std::min(batch_position, log_.get_durable_end());
+    if (++record_count == kMaxRecordCount && may_divide_batch)
+      return std::min(position, log_.get_durable_end());
+    live_bytes += MetadataRecord::kHeaderSize + location.size;
+    if (live_bytes > log_.get_max_value_size() && batch_count > 1)
+      return std::min(batch_position, log_.get_durable_end());
   }
-  return batches;
+  return log_.get_durable_end();
 }
 
 Task<> MetadataStore::relocate_oldest_batches() {
-  const std::vector<std::vector<LiveRecord>> batches = select_oldest_batches();
-  std::vector<Task<Result<Buffer>>> reads;
-  reads.reserve(batches.size());
-  for (const std::vector<LiveRecord>& records : batches) {
-    const ValueLocation& last = records.back().entry.location;
-    reads.push_back(
-        log_.read({records.front().entry.location.get_position(), last.get_position() + last.size}));
+  const auto& keys = index_.get_keys_by_position();
+  const uint64_t end = select_oldest_batches();
+  std::vector<LiveRecord> records;
+  for (const auto& [position, key] : std::ranges::subrange(keys.begin(), keys.upper_bound(end))) {
+    if (const auto entry = key.bucket->entries.find(key.key); entry != key.bucket->entries.end())
+      records.push_back({key.get_store_key(), entry->second});
   }
-  const std::vector<Result<Buffer>> contents = co_await collect_all(environment_.runtime, std::move(reads));
-  // Each of these removes a corrupt record, or leaves an intact one for the next round.
-  std::vector<Task<std::optional<proto::StoreEntry>>> retries;
-  for (size_t index = 0; index < batches.size(); ++index) {
-    const uint64_t position = batches[index].front().entry.location.get_position();
-    for (const LiveRecord& record : batches[index]) {
-      if (!is_current(record)) continue;
-      if (const std::optional<std::string_view> value = verify_value(record, contents[index], position)) {
-        append({.key = record.key, .version = record.entry.version, .value = *value});
-        environment_.metrics.get_counter("metadata_relocated_bytes") += value->size();
-      } else {
-        retries.push_back(read(record.key));
-      }
-    }
+  const std::vector<std::optional<std::string>> values = co_await read_values(records);
+  for (size_t index = 0; index < records.size(); ++index) {
+    const std::optional<std::string>& value = values[index];
+    if (!value || !is_current(records[index])) continue;
+    append({.key = records[index].key, .version = records[index].entry.version, .value = *value});
+    environment_.metrics.get_counter("metadata_relocated_bytes") += value->size();
   }
-  co_await collect_all(environment_.runtime, std::move(retries));
+  // A page record is rewritten from the index.
+  for (auto next = keys.begin(); next != keys.end() && next->first <= end;) {
+    const auto [position, key] = *next;
+    std::string value;
+    if (const auto page = key.bucket->pages.find(key.key); page != key.bucket->pages.end())
+      append(page->second.descriptor.encode(key.bucket->id, value));
+    next = keys.upper_bound(position);
+  }
   co_await flush();
 }
 

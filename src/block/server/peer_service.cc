@@ -1,5 +1,6 @@
 #include "block/server/peer_service.h"
 
+#include "block/server/key_listing.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -28,8 +29,8 @@ Task<Result<proto::CompareReplicaReply>> PeerService::compare_replica(
   // A caller that catches up may discard its entries, so it needs the digests even if they are equal now.
   const bool is_equal = request.digest() == replica->get_digest();
   if (!is_equal || !request.is_caught_up()) {
-    const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(request.replica_set());
-    reply.mutable_bucket_digests()->Add(digests.begin(), digests.end());
+    for (uint16_t bucket = 0; bucket < StoreKey::kBucketCount; ++bucket)
+      reply.add_bucket_digests(store_.get_index().get_bucket({request.replica_set(), bucket}).sums.digest);
   }
   if (!is_equal || request.state().purge_round() > reply.state().purge_round()) {
     replica->request_synchronization();
@@ -44,11 +45,16 @@ Status PeerService::check_boot_number(ReplicaSetId replica_set, uint64_t boot_nu
   return make_error(ClusterError::kSuperseded, "the replica has restarted since the comparison");
 }
 
-Task<Result<proto::StorePage>> PeerService::list_entries(const proto::ListReplicaRequest& request,
-                                                         rpc::CallContext& /*context*/) {
+Task<Result<proto::ListReplicaReply>> PeerService::list_entries(const proto::ListReplicaRequest& request,
+                                                                rpc::CallContext& /*context*/) {
   CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
   const StoreKey first = StoreKey::decode_cursor(request.replica_set(), request.first_key());
-  co_return store_.list(first, first.bucket + 1);
+  const KeyRange range{first.get_entry_key(), EntryKey::decode(request.last_key())};
+  if (range.first > range.last) co_return make_error(EINVAL, "first_key is above last_key");
+  proto::ListReplicaReply reply = co_await describe_range(store_, first.get_bucket_id(), range);
+  // The loss of a corrupt page has changed the boot number.
+  CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
+  co_return reply;
 }
 
 Task<Result<proto::FetchReplicaReply>> PeerService::fetch_entries(const proto::FetchReplicaRequest& request,
@@ -57,11 +63,14 @@ Task<Result<proto::FetchReplicaReply>> PeerService::fetch_entries(const proto::F
   CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
   std::vector<Task<std::optional<proto::StoreEntry>>> reads;
   uint64_t read_size = 0;
+  const MetadataIndex::Page* previous_page = nullptr;
   for (const proto::StoreEntry& encoded_key : request.keys()) {
     if (read_size >= kMaxReadSize) break;
     const StoreKey key = StoreKey::decode(request.replica_set(), encoded_key);
     const MetadataIndex::Entry* entry = store_.get_index().find(key);
+    const MetadataIndex::Page* page = store_.get_index().find_page(key);
     read_size += kSectorSize + (entry == nullptr ? 0 : entry->location.size);
+    if (page != nullptr && std::exchange(previous_page, page) != page) read_size += page->descriptor.size;
     reads.push_back(store_.read(key));
   }
   proto::FetchReplicaReply reply;

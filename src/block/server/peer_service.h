@@ -14,8 +14,8 @@ class PeerService {
  private:
   Task<Result<proto::CompareReplicaReply>> compare_replica(const proto::CompareReplicaRequest& request,
                                                            rpc::CallContext& context);
-  Task<Result<proto::StorePage>> list_entries(const proto::ListReplicaRequest& request,
-                                              rpc::CallContext& context);
+  Task<Result<proto::ListReplicaReply>> list_entries(const proto::ListReplicaRequest& request,
+                                                     rpc::CallContext& context);
   Task<Result<proto::FetchReplicaReply>> fetch_entries(const proto::FetchReplicaRequest& request,
                                                        rpc::CallContext& context);
   Status check_boot_number(ReplicaSetId replica_set, uint64_t boot_number);

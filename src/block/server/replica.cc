@@ -1,6 +1,6 @@
 #include "block/server/replica.h"
 
-#include <numeric>
+#include "block/server/key_listing.h"
 
 namespace gyrefs::block {
 namespace {
@@ -122,7 +122,7 @@ void Replica::set_integrity(Integrity integrity) {
   state_.clear_lost_entries();
 }
 
-void Replica::record_lost_entry(const StoreKey& key, Version version) {
+void Replica::record_lost_entry(const proto::StoreEntry& entry) {
   if (state_.integrity() == proto::ReplicaState::INCOMING) return start_boot();
   // The state is stored without a reservation of space.
   constexpr int kMaxLostEntryCount = 32;
@@ -130,20 +130,27 @@ void Replica::record_lost_entry(const StoreKey& key, Version version) {
       state_.integrity() == proto::ReplicaState::COMPLETE || !state_.lost_entries().empty();
   if (is_loss_known && state_.lost_entries_size() < kMaxLostEntryCount) {
     state_.set_integrity(proto::ReplicaState::DAMAGED);
-    proto::StoreEntry& entry = *state_.add_lost_entries();
-    key.encode(entry);
-    encode_version(version, entry);
+    *state_.add_lost_entries() = entry;
   } else {
     set_integrity(proto::ReplicaState::DAMAGED);
   }
   start_boot();
 }
 
-void Replica::check_lost_entries() {
-  const auto is_missing = [this](const proto::StoreEntry& entry) {
-    return store_.is_newer(StoreKey::decode(replica_set_, entry), decode_version(entry));
-  };
-  if (state_.lost_entries().empty() || std::ranges::any_of(state_.lost_entries(), is_missing)) return;
+Task<> Replica::check_lost_entries() {
+  const uint64_t run_number = run_number_;
+  const auto lost_entries = state_.lost_entries();
+  for (const proto::StoreEntry& entry : lost_entries) {
+    const StoreKey key = StoreKey::decode(replica_set_, entry);
+    if (entry.has_lost_range()) {
+      const KeyRange range{key.get_entry_key(), EntryKey::decode(entry.lost_range().last_key())};
+      if (co_await compute_digest(store_, key.get_bucket_id(), range) != entry.lost_range().digest())
+        co_return;
+    } else if (co_await store_.lacks_entry(key, decode_version(entry))) {
+      co_return;
+    }
+  }
+  if (state_.lost_entries().empty() || run_number != run_number_) co_return;
   environment_.count_event("probe_lost_entries_restored");
   set_integrity(proto::ReplicaState::COMPLETE);
   // The peers that are catching up compare again only with a new boot.
@@ -243,10 +250,7 @@ void Replica::request_synchronization() {
   if (!std::exchange(needs_synchronization_, true)) changed_.notify_all();
 }
 
-uint64_t Replica::get_digest() const {
-  const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(replica_set_);
-  return std::accumulate(digests.begin(), digests.end(), uint64_t{0});
-}
+uint64_t Replica::get_digest() const { return store_.get_index().get_sums(replica_set_).digest; }
 
 Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set) {
   const auto replica = replicas.find(replica_set);

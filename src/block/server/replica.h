@@ -34,11 +34,11 @@ class Replica {
   void store_state();
   // Stops counting toward majorities, and takes a boot number above all known ones, which starts a catch-up.
   void start_boot();
-  // Records that an entry, which may have been acknowledged, is lost, and starts a boot.
-  void record_lost_entry(const StoreKey& key, Version version);
+  // Records that an entry or a page, which may have been acknowledged, is lost, and starts a boot.
+  void record_lost_entry(const proto::StoreEntry& entry);
   // If all lost entries are known, and peers have supplied them, makes the replica complete and starts a
   // boot.
-  void check_lost_entries();
+  Task<> check_lost_entries();
   void finish_catch_up();
   // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
   void record_loss(bool is_total);

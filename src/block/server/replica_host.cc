@@ -47,12 +47,11 @@ Task<> ReplicaHost::load_replicas(uint64_t cluster_id) {
     if (const auto slot = placement_.get_group(initial_table, replica_set).find_slot(config_index_))
       initial_slots[replica_set] = *slot;
   }
-  const MetadataIndex::Entries& entries = store_.get_index().get_entries();
   const StoreKey first_key = Replica::get_state_key(0);
-  for (auto state = entries.lower_bound(first_key);
-       state != entries.end() && state->first.has_same_owner(first_key); ++state) {
-    initial_slots.try_emplace(state->first.index, 0);
-  }
+  const KeyRange state_keys{first_key.get_entry_key(), {first_key.space, first_key.owner, kInfinity}};
+  for (const auto& [key, state] :
+       store_.get_index().get_bucket(first_key.get_bucket_id()).get_entries(state_keys))
+    initial_slots.try_emplace(key.index, 0);
   for (const auto& [replica_set, slot] : initial_slots)
     co_await get_replica(replica_set).load_state(cluster_id, slot, initial_count);
 }
@@ -136,7 +135,7 @@ Task<Result<proto::ReplicaStatusReply>> ReplicaHost::report_replica(
     const proto::ReplicaStatusRequest& request, rpc::CallContext&) {
   proto::ReplicaStatusReply reply;
   *reply.mutable_usage() = store_.get_usage();
-  reply.set_live_bytes(store_.get_index().get_live_bytes(request.replica_set()));
+  reply.set_live_bytes(store_.get_index().get_sums(request.replica_set()).stored_bytes);
   if (const auto entry = replicas_.find(request.replica_set()); entry != replicas_.end()) {
     const Replica& replica = entry->second;
     reply.set_term(replica.get_state().term());

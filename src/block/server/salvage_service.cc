@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "block/server/key_listing.h"
+
 namespace gyrefs::block {
 
 bool needs_salvage(const ReplicaTable& replicas) {
@@ -35,12 +37,13 @@ Task<Result<proto::SurveyMetadataReply>> SalvageService::survey_identifiers(
   std::set<Incarnation> log_owners;
   for (const auto& [replica_set, replica] : replicas_) {
     for (std::optional<StoreKey> cursor = StoreKey{replica_set}; cursor; co_await runtime_.yield()) {
-      const proto::StorePage page = store_.list(*std::exchange(cursor, std::nullopt), StoreKey::kBucketCount);
+      const proto::StorePage page = co_await list_keys(store_, *cursor);
+      cursor.reset();
       if (page.has_next_key()) cursor = StoreKey::decode_cursor(replica_set, page.next_key());
       for (const proto::StoreEntry& entry : page.entries()) {
         const auto space = static_cast<KeySpace>(entry.space());
         const bool is_log = space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog;
-        if (!is_log && space != KeySpace::kObject) continue;
+        if (!is_log && space != KeySpace::kObject && space != KeySpace::kObjectPage) continue;
         if (is_log) log_owners.insert(entry.owner());
         max_incarnation = std::max(max_incarnation, is_log ? entry.owner() : entry.owner() >> 32);
         max_epoch = std::max(max_epoch, entry.epoch());

@@ -29,6 +29,15 @@ bool SectorAllocator::occupy(Range run) {
   return true;
 }
 
+bool SectorAllocator::occupy_all(std::span<const Range> runs) {
+  for (size_t count = 0; count < runs.size(); ++count) {
+    if (occupy(runs[count])) continue;
+    for (const Range& run : runs.first(count)) free(run);
+    return false;
+  }
+  return true;
+}
+
 void SectorAllocator::free(Range run) {
   if (run.is_empty()) return;
   GYREFS_CHECK(!free_sectors_.overlaps(run));

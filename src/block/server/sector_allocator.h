@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <span>
+
 #include "base/range_set.h"
 
 namespace gyrefs::block {
@@ -16,6 +18,8 @@ class SectorAllocator {
   std::vector<Range> allocate(uint64_t sector_count);
   // Takes exactly `run`. Returns false, and takes nothing, unless all of it is free.
   bool occupy(Range run);
+  // The same for all of `runs`.
+  bool occupy_all(std::span<const Range> runs);
   void free(Range run);
 
  private:

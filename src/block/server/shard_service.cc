@@ -14,6 +14,7 @@ ShardService::ShardService(const Environment& environment, rpc::RpcServer& serve
   service_.add_method(this, &ShardService::adopt_shards);
   service_.add_method(this, &ShardService::complete_shard_table);
   service_.add_method(this, &ShardService::list_shards);
+  service_.add_method(this, &ShardService::exchange_page_quota);
 }
 
 auto ShardService::allocate_shards(const proto::AllocateShardsRequest& request, rpc::CallContext& context)
@@ -89,6 +90,24 @@ Task<Result<proto::ListShardsReply>> ShardService::list_shards(const proto::List
   for (const ShardRows& shard : table_.list_shards(decode_shard_id(request.first()))) {
     encode_shard_rows(shard, *reply.add_shards());
   }
+  co_return reply;
+}
+
+Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const proto::PageQuotaRequest& request,
+                                                                      rpc::CallContext& context) {
+  co_await access_.wait_for_lease(context.caller);
+  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  PageArea& area = store_.get_page_area();
+  area.raise_quota(request.sector_count());
+  // Each request ends the wait of the previous one, whose caller may be gone.
+  const uint64_t request_number = ++quota_request_count_;
+  area.get_quota_condition().notify_all();
+  while (request_number == quota_request_count_ && area.get_quota() == request.sector_count() &&
+         area.get_needed_quota() == area.get_quota())
+    co_await area.get_quota_condition().wait();
+  proto::PageQuotaReply reply;
+  reply.set_sector_count(area.get_quota());
+  reply.set_needed_sector_count(area.get_needed_quota());
   co_return reply;
 }
 

@@ -6,7 +6,7 @@
 
 namespace gyrefs::block {
 
-// Serves the leader's requests that change and list the ShardTable.
+// Serves the leader's requests that change and list the ShardTable, and grant the quota of the PageArea.
 class ShardService {
  public:
   ShardService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
@@ -22,6 +22,8 @@ class ShardService {
                                           rpc::CallContext& context);
   Task<Result<proto::ListShardsReply>> list_shards(const proto::ListShardsRequest& request,
                                                    rpc::CallContext& context);
+  Task<Result<proto::PageQuotaReply>> exchange_page_quota(const proto::PageQuotaRequest& request,
+                                                          rpc::CallContext& context);
   // After a success, `caller` may make one change of the table before its next suspension.
   Task<Status> admit_change(Incarnation caller);
   // Returns once the changes are durable.
@@ -38,6 +40,7 @@ class ShardService {
   // Keeps the changes of different requests in the order of their arrival.
   Mutex change_mutex_;
   std::map<Incarnation, uint64_t> highest_sequences_;
+  uint64_t quota_request_count_ = 0;
   rpc::RpcService service_;
 };
 

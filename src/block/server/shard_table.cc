@@ -58,16 +58,13 @@ Task<> ShardTable::finish_recovery() {
     co_await store_.wait_for_space();
     replace_map(id, {});
   }
+  if (is_complete()) store_.get_page_area().enable_allocation();
 }
 
 bool ShardTable::occupy_sectors(const ShardMap& map) {
-  const std::vector<ShardRun> runs = map.get_runs();
-  for (size_t count = 0; count < runs.size(); ++count) {
-    if (allocator_.occupy(runs[count].get_sectors())) continue;
-    for (size_t index = 0; index < count; ++index) allocator_.free(runs[index].get_sectors());
-    return false;
-  }
-  return !runs.empty();
+  std::vector<Range> runs;
+  for (const ShardRun& run : map.get_runs()) runs.push_back(run.get_sectors());
+  return !runs.empty() && allocator_.occupy_all(runs);
 }
 
 void ShardTable::store_entry(const StoreKey& key) {
@@ -82,6 +79,7 @@ void ShardTable::store_header(uint64_t reconciled_boot_id) {
   header_.emplace().set_reconciled_boot_id(reconciled_boot_id);
   store_.write_local(StoreKey::make(MetadataStore::kLocalSet, kShardHeaderKeySpace, 0, 0),
                      header_->SerializeAsString());
+  store_.get_page_area().enable_allocation();
 }
 
 std::vector<ShardRun> ShardTable::get_runs(ShardId id, Range rows) const {
@@ -119,9 +117,9 @@ RangeSet ShardTable::get_missing_rows(const ShardRows& shard) const {
 
 Status ShardTable::allocate_rows(const ShardRows& shard) {
   RangeSet rows = get_missing_rows(shard);
-  if (rows.get_total_length() > allocator_.get_free_count()) {
+  if (rows.get_total_length() > get_free_sector_count()) {
     return make_error(ENOSPC, fmt::format("{} rows do not fit into {} free sectors", rows.get_total_length(),
-                                          allocator_.get_free_count()));
+                                          get_free_sector_count()));
   }
   std::vector<ShardRun> runs;
   for (Range sectors : allocator_.allocate(rows.get_total_length())) {

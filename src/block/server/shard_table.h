@@ -1,7 +1,6 @@
 #pragma once
 
 #include "block/server/metadata_store.h"
-#include "block/server/sector_allocator.h"
 #include "block/server/shard_map.h"
 #include "block/shard_id.h"
 
@@ -24,15 +23,15 @@ class ShardTable {
     std::vector<ShardRun> runs_;
   };
 
-  ShardTable(const Environment& environment, MetadataStore& store, SectorAllocator& allocator)
-      : environment_(environment), store_(store), allocator_(allocator) {}
+  ShardTable(const Environment& environment, MetadataStore& store)
+      : environment_(environment), store_(store), allocator_(store.get_allocator()) {}
 
   // True for the keys of this table's entries.
   static bool owns_key(const StoreKey& key);
   // Takes each record that the recovery of the log finds, and ignores those of other entries.
   void restore_record(const MetadataRecord& record);
-  // Occupies the sectors of the restored shards. Drops a shard whose sectors another one has, which follows
-  // from the loss of a record.
+  // Occupies the sectors of the restored shards. Drops a shard whose sectors a page or another shard has,
+  // which follows from the loss of a record.
   Task<> finish_recovery();
   // Writes the entry `key` again, whose record was corrupt.
   void store_entry(const StoreKey& key);
@@ -55,7 +54,10 @@ class ShardTable {
   std::vector<ShardRows> list_shards(ShardId first) const;
   // Returns the rows of `shard` that are not allocated.
   RangeSet get_missing_rows(const ShardRows& shard) const;
-  uint64_t get_free_sector_count() const { return allocator_.get_free_count(); }
+  // Excludes the quota of the metadata pages.
+  uint64_t get_free_sector_count() const {
+    return allocator_.get_free_count() - store_.get_page_area().get_spare_count();
+  }
 
   // Allocates the missing rows. Fails with ENOSPC and changes nothing if they or the entry do not fit.
   Status allocate_rows(const ShardRows& shard);

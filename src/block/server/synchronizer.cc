@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "block/disk_peer.h"
+#include "block/server/key_listing.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::block {
@@ -168,7 +169,7 @@ Task<Status> Synchronizer::merge_for_catch_up(size_t slot, const PeerReport& rep
   CO_RETURN_IF_ERROR(co_await merge_entries(slot, report));
   if (!is_boot_current()) co_return Status();
   replica_.raise_purge_round(report.state().purge_round());
-  replica_.check_lost_entries();
+  co_await replica_.check_lost_entries();
   co_return Status();
 }
 
@@ -241,7 +242,8 @@ Task<bool> Synchronizer::run_anti_entropy_round() {
     is_behind |= report->state().purge_round() > purge_round;
     is_equal &= report->bucket_digests().empty();
   }
-  const bool should_advance = is_behind || store_.get_index().has_tombstones(replica_.get_set());
+  const bool should_advance =
+      is_behind || store_.get_index().get_sums(replica_.get_set()).tombstone_record_count > 0;
   co_await store_.wait_for_space();
   if (can_advance && should_advance && is_boot_current()) replica_.raise_purge_round(purge_round + 1);
   co_return can_advance&& is_equal && !should_advance;
@@ -284,54 +286,69 @@ bool Synchronizer::is_rolled_back(const PeerReport& report) const {
 }
 
 Task<Status> Synchronizer::merge_entries(size_t slot, const PeerReport& report) {
-  const MetadataIndex::BucketDigests& digests = store_.get_index().get_digests(replica_.get_set());
-  for (int bucket = 0; bucket < report.bucket_digests_size(); ++bucket) {
-    const uint64_t peer_digest = report.bucket_digests(bucket);
-    if (peer_digest == 0 || peer_digest == digests[bucket]) continue;
-    CO_RETURN_IF_ERROR(co_await merge_bucket(slot, report.state().boot_numbers(slot), bucket));
+  for (int index = 0; index < report.bucket_digests_size(); ++index) {
+    const BucketId bucket{replica_.get_set(), static_cast<uint16_t>(index)};
+    const uint64_t peer_digest = report.bucket_digests(index);
+    if (peer_digest == 0 || peer_digest == store_.get_index().get_bucket(bucket).sums.digest) continue;
+    CO_RETURN_IF_ERROR(co_await merge_range(slot, report.state().boot_numbers(slot), bucket, {}));
   }
   co_return Status();
 }
 
-Task<Status> Synchronizer::merge_bucket(size_t slot, uint64_t peer_boot_number, uint32_t bucket) {
-  proto::ListReplicaRequest list;
-  list.set_replica_set(replica_.get_set());
-  list.set_boot_number(peer_boot_number);
-  list.mutable_first_key()->set_bucket(bucket);
+Task<Status> Synchronizer::merge_range(size_t slot, uint64_t peer_boot_number, BucketId bucket,
+                                       KeyRange range) {
+  proto::ListReplicaRequest request;
+  request.set_replica_set(bucket.replica_set);
+  request.set_boot_number(peer_boot_number);
+  StoreKey::make(bucket, range.first).encode(*request.mutable_first_key());
+  range.last.encode(*request.mutable_last_key());
+  CO_ASSIGN_OR_RETURN(const proto::ListReplicaReply reply,
+                      co_await call_peer<proto::ListReplicaReply>(slot, request, Lane::kBulk));
+  EntryKey first_key = range.first;
+  for (const proto::RangeDigest& part : reply.parts()) {
+    const KeyRange keys{first_key, EntryKey::decode(part.last_key())};
+    if (keys.first > keys.last || keys == range || !range.contains(keys))
+      co_return make_error(EPROTO, "the parts do not divide the key range");
+    first_key = keys.last.get_successor();
+    if (part.digest() != 0 && co_await compute_digest(store_, bucket, keys) != part.digest())
+      CO_RETURN_IF_ERROR(co_await merge_range(slot, peer_boot_number, bucket, keys));
+  }
+  co_return co_await merge_listed_entries(slot, peer_boot_number, reply);
+}
+
+Task<Status> Synchronizer::merge_listed_entries(size_t slot, uint64_t peer_boot_number,
+                                                const proto::ListReplicaReply& list) {
   proto::FetchReplicaRequest fetch;
   fetch.set_replica_set(replica_.get_set());
   fetch.set_boot_number(peer_boot_number);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const proto::StorePage page,
-                        co_await call_peer<proto::StorePage>(slot, list, Lane::kBulk));
-    for (const proto::StoreEntry& entry : page.entries()) {
-      const StoreKey key = StoreKey::decode(replica_.get_set(), entry);
-      if (!store_.is_newer(key, decode_version(entry))) continue;
-      if (!key.is_tombstone()) {
-        *fetch.add_keys() = entry;
-      } else if (!replica_.is_tombstone_expired(entry.epoch())) {
-        CO_RETURN_IF_ERROR(co_await merge_entry(entry));
-      }
+  for (const proto::StoreEntry& entry : list.entries()) {
+    const StoreKey key = StoreKey::decode(replica_.get_set(), entry);
+    if (key.is_tombstone() && replica_.is_tombstone_expired(entry.epoch())) continue;
+    if (!co_await store_.lacks_entry(key, decode_version(entry))) continue;
+    if (key.is_tombstone()) {
+      CO_RETURN_IF_ERROR(co_await merge_entry(entry));
+    } else {
+      *fetch.add_keys() = entry;
     }
-    while (!fetch.keys().empty()) {
-      CO_ASSIGN_OR_RETURN(const proto::FetchReplicaReply reply,
-                          co_await call_peer<proto::FetchReplicaReply>(slot, fetch, Lane::kBulk));
-      if (reply.key_count() == 0 || std::cmp_greater(reply.key_count(), fetch.keys_size())) {
-        co_return make_error(EPROTO, "wrong number of fetched keys");
-      }
-      for (const proto::StoreEntry& entry : reply.entries()) CO_RETURN_IF_ERROR(co_await merge_entry(entry));
-      fetch.mutable_keys()->DeleteSubrange(0, reply.key_count());
-    }
-    if (!page.has_next_key()) co_return Status();
-    *list.mutable_first_key() = page.next_key();
   }
+  while (!fetch.keys().empty()) {
+    CO_ASSIGN_OR_RETURN(const proto::FetchReplicaReply reply,
+                        co_await call_peer<proto::FetchReplicaReply>(slot, fetch, Lane::kBulk));
+    if (reply.key_count() == 0 || std::cmp_greater(reply.key_count(), fetch.keys_size())) {
+      co_return make_error(EPROTO, "wrong number of fetched keys");
+    }
+    for (const proto::StoreEntry& entry : reply.entries()) CO_RETURN_IF_ERROR(co_await merge_entry(entry));
+    fetch.mutable_keys()->DeleteSubrange(0, reply.key_count());
+  }
+  co_return Status();
 }
 
 Task<Status> Synchronizer::merge_entry(const proto::StoreEntry& entry) {
-  co_await store_.wait_for_space();
+  const StoreKey key = StoreKey::decode(replica_.get_set(), entry);
+  CO_RETURN_IF_ERROR(co_await store_.prepare_merge(key, decode_version(entry)));
   if (!is_boot_current()) co_return make_error(ClusterError::kSuperseded, "the boot has ended");
   environment_.count_event("synchronized_entry_count");
-  co_return store_.merge(StoreKey::decode(replica_.get_set(), entry), decode_version(entry), entry.value(),
+  co_return store_.merge(key, decode_version(entry), entry.value(),
                          /*is_catch_up=*/true);
 }
 

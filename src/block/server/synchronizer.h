@@ -46,7 +46,11 @@ class Synchronizer {
   Task<Result<PeerReport>> compare_with_peer(size_t slot);
   bool is_rolled_back(const PeerReport& report) const;
   Task<Status> merge_entries(size_t slot, const PeerReport& report);
-  Task<Status> merge_bucket(size_t slot, uint64_t peer_boot_number, uint32_t bucket);
+  // Merges the parts of `range` whose digests differ from those of the peer.
+  Task<Status> merge_range(size_t slot, uint64_t peer_boot_number, BucketId bucket, KeyRange range);
+  // Merges the newer ones of the entries that the peer has listed.
+  Task<Status> merge_listed_entries(size_t slot, uint64_t peer_boot_number,
+                                    const proto::ListReplicaReply& list);
   Task<Status> merge_entry(const proto::StoreEntry& entry);
   template <typename Reply, typename Request>
   Task<Result<Reply>> call_peer(size_t slot, const Request& request, Lane lane);

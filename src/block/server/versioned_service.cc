@@ -1,6 +1,7 @@
 #include "block/server/versioned_service.h"
 
 #include "base/invariant.h"
+#include "block/server/key_listing.h"
 
 namespace gyrefs::block {
 namespace {
@@ -50,7 +51,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   *call.reply.mutable_usage() = store_.get_usage();
   call.reply.set_slot(replica->get_own_slot());
-  call.reply.set_object_count(store_.get_index().get_object_count(request.replica_set()));
+  call.reply.set_object_count(store_.get_index().get_sums(request.replica_set()).object_count);
 
   call.reply.set_loss_count(replica->get_state().loss_count());
   call.reply.set_total_loss_count(replica->get_total_loss_count());
@@ -67,8 +68,8 @@ Status VersionedService::check_call(const Call& call) const {
   return make_error(ClusterError::kUnavailable, "the block server is catching up");
 }
 
-Task<Status> VersionedService::admit_change(Call& call) {
-  co_await store_.wait_for_space();
+Task<Status> VersionedService::admit_change(Call& call, StoreKey key, Version version) {
+  CO_RETURN_IF_ERROR(co_await store_.prepare_merge(key, version));
   CO_RETURN_IF_ERROR(check_call(call));
   call.replica.request_synchronization();
   co_return Status();
@@ -88,8 +89,8 @@ Task<Status> VersionedService::run_operation(Call& call) {
     case Request::ERASE:
       co_return co_await erase_blocks(call);
     case Request::LIST:
-      *call.reply.mutable_page() = store_.list(
-          StoreKey::decode_cursor(call.key.replica_set, call.request.first_key()), StoreKey::kBucketCount);
+      *call.reply.mutable_page() =
+          co_await list_keys(store_, StoreKey::decode_cursor(call.key.replica_set, call.request.first_key()));
       co_return Status();
     default:
       co_return make_error(EINVAL, "unknown versioned block operation");
@@ -99,7 +100,7 @@ Task<Status> VersionedService::run_operation(Call& call) {
 Task<> VersionedService::read_block(Call& call) {
   if (std::optional<proto::StoreEntry> entry = co_await store_.read(call.key)) {
     *call.reply.mutable_entry() = *std::move(entry);
-  } else if (store_.get_index().is_deleted(call.key)) {
+  } else if (co_await store_.is_deleted(call.key)) {
     call.reply.set_outcome(Reply::DELETED);
     co_await store_.flush();
   }
@@ -132,7 +133,7 @@ bool VersionedService::can_reserve_space(const Call& call) {
 }
 
 Task<Status> VersionedService::write_block(Call& call) {
-  CO_RETURN_IF_ERROR(co_await admit_change(call));
+  CO_RETURN_IF_ERROR(co_await admit_change(call, call.key));
   if (call.request.operation() == Request::WRITE_RESERVED && refuse_if_superseded(call)) co_return Status();
   // The tombstone of an absent key may have been purged since the write was sent.
   if (call.replica.is_obsolete(call.request.purge_round()) && store_.get_index().find(call.key) == nullptr &&
@@ -152,7 +153,7 @@ Task<Status> VersionedService::write_block(Call& call) {
 }
 
 Task<Status> VersionedService::reserve_block(Call& call) {
-  CO_RETURN_IF_ERROR(co_await admit_change(call));
+  CO_RETURN_IF_ERROR(co_await admit_change(call, call.key));
   if (refuse_if_superseded(call)) co_return Status();
   CO_RETURN_IF_ERROR(store_.merge(get_promise_key(call.key), decode_version(call.request.entry()), {}));
   co_await store_.flush();
@@ -163,9 +164,9 @@ Task<Status> VersionedService::reserve_block(Call& call) {
 Task<Status> VersionedService::erase_blocks(Call& call) {
   const auto& bounds = call.request.range_bounds();
   for (int index = 0; index < bounds.size(); index += 2) {
-    CO_RETURN_IF_ERROR(co_await admit_change(call));
     const StoreKey key =
         call.key.with_space_and_index(call.key.space | StoreKey::kTombstoneFlag, bounds[index + 1]);
+    CO_RETURN_IF_ERROR(co_await admit_change(call, key, {0, bounds[index]}));
     CO_RETURN_IF_ERROR(store_.merge(key, {call.replica.get_state().purge_round(), bounds[index]}, {}));
   }
   co_await store_.flush();

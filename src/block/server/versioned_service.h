@@ -28,8 +28,8 @@ class VersionedService {
   Task<Result<proto::VersionedReply>> serve_request(const proto::VersionedRequest& request,
                                                     rpc::CallContext& context);
   Status check_call(const Call& call) const;
-  // Waits for log space. After success, the caller may make one change before its next suspension.
-  Task<Status> admit_change(Call& call);
+  // After success, the caller may merge `key` before its next suspension.
+  Task<Status> admit_change(Call& call, StoreKey key, Version version = {});
   Task<Status> run_operation(Call& call);
   Task<> read_block(Call& call);
   // True if the metadata area has space for the reservation that `call` writes.

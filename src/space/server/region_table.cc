@@ -86,7 +86,8 @@ uint64_t RegionTable::get_capacity_sectors(DiskId disk) const {
 }
 
 uint64_t RegionTable::get_unoccupied_sectors(DiskId disk) const {
-  return Range{get_disk_totals(disk).sector_count, get_capacity_sectors(disk)}.get_length();
+  return Range{get_disk_totals(disk).sector_count + page_quotas_[disk], get_capacity_sectors(disk)}
+      .get_length();
 }
 
 uint64_t RegionTable::get_available_sectors(DiskId disk) const {

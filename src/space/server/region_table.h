@@ -95,6 +95,8 @@ class RegionTable {
   uint64_t get_capacity_sectors(DiskId disk) const;
   uint64_t get_unoccupied_sectors(DiskId disk) const;
   uint64_t get_available_sectors(DiskId disk) const;
+  // Makes `sector_count` sectors of `disk` count as occupied, by metadata pages.
+  void set_page_quota(DiskId disk, uint64_t sector_count) { page_quotas_[disk] = sector_count; }
   SpaceHold hold_space(std::vector<DiskId> disks, uint64_t sector_count) {
     return {held_sector_counts_, std::move(disks), sector_count};
   }
@@ -168,6 +170,7 @@ class RegionTable {
   std::vector<uint64_t> open_shard_counts_ = std::vector<uint64_t>(kMaxDiskCount);
   std::vector<uint64_t> move_target_counts_ = std::vector<uint64_t>(kMaxDiskCount);
   std::vector<uint64_t> held_sector_counts_ = std::vector<uint64_t>(kMaxDiskCount);
+  std::vector<uint64_t> page_quotas_ = std::vector<uint64_t>(kMaxDiskCount);
   Condition changed_;
 };
 

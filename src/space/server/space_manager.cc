@@ -3,6 +3,7 @@
 #include "cluster/damage_reporting.h"
 #include "runtime/backoff.h"
 #include "space/server/lookup_service.h"
+#include "space/server/page_quota_granter.h"
 #include "space/server/reclamation_service.h"
 #include "space/server/reservation_service.h"
 #include "space/server/shard_confirmer.h"
@@ -20,6 +21,7 @@ struct SpaceManager::Components {
         placement(environment.config, membership.get_view(), *table),
         disk_watcher(environment, membership),
         confirmer(environment, membership, *table),
+        page_quotas(environment, membership, *table, placement),
         allocator(environment, membership, *table),
         mover(environment, membership, server, *table, placement, allocator, disk_watcher),
         usage(environment, membership, server, *table, placement),
@@ -100,6 +102,7 @@ struct SpaceManager::Components {
   RegionPlacement placement;
   DiskWatcher disk_watcher;
   ShardConfirmer confirmer;
+  PageQuotaGranter page_quotas;
   ShardAllocator allocator;
   DataMover mover;
   UsageService usage;

@@ -63,6 +63,19 @@ void BlockCluster::allocate_data_area(DiskId disk) {
   EXPECT_OK(simulator.run(clients.sectors.allocate_shards(disk, 1, {shard})));
 }
 
+void BlockCluster::grant_page_quotas() {
+  quota_rpc_.emplace(simulator.get_environment(), 1);
+  for (DiskId disk = 0; disk < servers.size(); ++disk) tasks_.spawn(grant_page_quota(disk));
+}
+
+Task<> BlockCluster::grant_page_quota(DiskId disk) {
+  const rpc::Peer peer{simulator.get_config().block_servers[disk].address};
+  for (proto::PageQuotaRequest request;; co_await simulator.sleep_for(5ms)) {
+    const auto reply = co_await quota_rpc_->call<proto::PageQuotaReply>(peer, request);
+    if (reply.ok()) request.set_sector_count(reply->needed_sector_count());
+  }
+}
+
 void BlockCluster::restart_all() {
   for (Server& server : servers) {
     if (!server.process.is_crashed()) server.process.crash(CrashKind::kPowerLoss);

@@ -48,6 +48,8 @@ struct BlockCluster {
   Task<> wait_until_caught_up();
   // Gives kTestShard every sector of the empty data area of `disk`, row r in sector r.
   void allocate_data_area(DiskId disk);
+  // From now on gives each server the page quota that it asks for, as the leader would.
+  void grant_page_quotas();
   // Crashes every running server with a power loss, and restarts all.
   void restart_all();
   void restart_with_snapshot(DiskId disk, SimulatedDisk::Snapshot snapshot);
@@ -63,6 +65,10 @@ struct BlockCluster {
 
  private:
   Task<> run_server(Environment environment, DiskId disk_id);
+  Task<> grant_page_quota(DiskId disk);
+
+  std::optional<rpc::RpcClient> quota_rpc_;
+  TaskGroup tasks_{simulator.get_driver()};
 };
 
 inline BlockKey make_object_key(uint64_t owner, uint64_t index = 0) {

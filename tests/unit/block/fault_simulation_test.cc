@@ -11,12 +11,16 @@ namespace {
 // linearizable if it returns an issued version that is not below any that was visible before it started.
 class FaultSimulation {
  public:
-  explicit FaultSimulation(uint64_t seed)
+  explicit FaultSimulation(uint64_t seed, bool uses_pages = false)
       : cluster_({.seed = seed,
                   .fault_tolerance = static_cast<uint32_t>(seed % 3),
                   .server_count = static_cast<DiskId>(2 * (seed % 3) + 1 + seed / 3 % 3)}) {
     network_.get_options() = {
         .long_delay_probability = 0.01, .maximum_long_delay = 100ms, .reset_probability = 0.001};
+    if (uses_pages) {
+      simulator_.get_config().resident_metadata_size = 1024 << (seed % 4 * 2);
+      cluster_.grant_page_quotas();
+    }
     for (Incarnation incarnation = 2; incarnation < 4; ++incarnation) {
       SimulatedProcess& process = simulator_.add_process(fmt::format("client-{}", incarnation));
       process.start(
@@ -228,6 +232,18 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
                              "probe_boot_number_forgotten", "probe_catch_up_by_timeout"}) {
       probe_totals[name] += simulation.get_cluster().get_counter(name);
     }
+  }
+  expect_probe_coverage(probe_totals);
+}
+
+TEST(FaultSimulationTest, RegistersInPagesAreLinearizable) {
+  std::map<std::string, uint64_t> probe_totals;
+  for (const uint64_t seed : list_seeds(1, 6)) {
+    FaultSimulation simulation(seed, /*uses_pages=*/true);
+    EXPECT_EQ(simulation.run(), "") << "seed " << seed;
+    for (const char* name :
+         {"metadata_page_promotion_count", "probe_rollback_detected", "probe_disk_log_corrupt"})
+      probe_totals[name] += simulation.get_cluster().get_counter(name);
   }
   expect_probe_coverage(probe_totals);
 }

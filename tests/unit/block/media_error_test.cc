@@ -245,8 +245,9 @@ TEST(IndexDigestTest, RecoveryReportsALossExactlyIfALiveRecordIsMissing) {
   SimulatedDisk& disk = simulator.add_disk(16 * kMiB);
   ASSERT_OK(simulator.run(DiskLog::format(simulator.get_driver(), disk, proto::ReplicaState::COMPLETE)));
   const auto open_store = [&] {
-    auto store = std::make_unique<MetadataStore>(
-        simulator.get_environment(), disk, DiskLayout(disk.get_size()), [](const StoreKey&, Version) {});
+    auto store =
+        std::make_unique<MetadataStore>(simulator.get_environment(), disk, DiskLayout(disk.get_size()),
+                                        [](const StoreKey&, const proto::StoreEntry&) {});
     EXPECT_OK(simulator.run(store->recover()));
     return store;
   };
@@ -264,7 +265,13 @@ TEST(IndexDigestTest, RecoveryReportsALossExactlyIfALiveRecordIsMissing) {
   simulator.run(store->flush());
   ASSERT_OK(simulator.run(store->get_log().write_anchors(0)));
   const uint64_t sector_count = store->get_log().get_end() / kSectorSize;
-  const auto expected_records = store->get_index().get_keys_by_position();
+  const auto list_records = [&] {
+    std::map<uint64_t, StoreKey> records;
+    for (const auto& [position, key] : store->get_index().get_keys_by_position())
+      records[position] = key.get_store_key();
+    return records;
+  };
+  const auto expected_records = list_records();
   const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
   uint64_t loss_count = 0;
   for (uint64_t sector = kFirstLogSector; sector < kFirstLogSector + sector_count; ++sector) {
@@ -272,8 +279,7 @@ TEST(IndexDigestTest, RecoveryReportsALossExactlyIfALiveRecordIsMissing) {
     disk.restore_snapshot(snapshot);
     disk.write_now(sector * kSectorSize, std::string(kSectorSize, '?'));
     store = open_store();
-    EXPECT_EQ(store->has_lost_records(), store->get_index().get_keys_by_position() != expected_records)
-        << sector;
+    EXPECT_EQ(store->has_lost_records(), list_records() != expected_records) << sector;
     loss_count += store->has_lost_records() ? 1 : 0;
   }
   EXPECT_GT(loss_count, 0);

@@ -35,8 +35,9 @@ class StoreWorkload {
   }
 
   Task<> run_boot(Environment environment) {
-    MetadataStore store(environment, disk_, DiskLayout(disk_.get_size()),
-                        [](const StoreKey&, Version) { ADD_FAILURE() << "an entry was lost"; });
+    MetadataStore store(
+        environment, disk_, DiskLayout(disk_.get_size()),
+        [](const StoreKey&, const proto::StoreEntry&) { ADD_FAILURE() << "an entry was lost"; });
     CO_ASSERT_OK(co_await store.recover());
     EXPECT_EQ(store.get_log().get_damage_end(), 0);
     EXPECT_EQ(store.get_log().get_durable_index_digest(), store.get_index().get_content_digest());
@@ -125,12 +126,12 @@ TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByPurgeRound) {
   erase({8, 9}, 1);
   EXPECT_EQ(get_deleted_indexes(), ".xx.xx..x.");
   erase({3, 4}, 1);
-  EXPECT_EQ(index.get_entries().size(), 2);
+  EXPECT_EQ(index.get_keys_by_position().size(), 2);
   index.apply({.type = MetadataRecord::Type::kPurge, .version = {2, 0}}, {});
   EXPECT_EQ(get_deleted_indexes(), ".xxxxx....");
   index.apply({.type = MetadataRecord::Type::kPurge, .version = {3, 0}}, {});
   EXPECT_EQ(index.get_live_bytes(), 0);
-  EXPECT_EQ(index.get_digests(0), MetadataIndex::BucketDigests{});
+  EXPECT_EQ(index.get_sums(0).digest, 0);
 }
 
 }  // namespace

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "block/server/metadata_page.h"
+#include "block/server/sector_allocator.h"
+#include "block/server/sector_log.h"
+#include "runtime/range_cache.h"
+
+namespace gyrefs::block {
+
+// The sectors of the data area that hold metadata pages. They come from the allocator that the shards use.
+// The *quota* is the number of sectors that pages have or may take. The leader grants it, and keeps file
+// data from it.
+class PageArea {
+ public:
+  PageArea(const Environment& environment, Disk& disk, const DiskLayout& layout, DiskLog& log,
+           SectorLog& sector_log, SectorAllocator& allocator);
+
+  // Occupies the sectors of a recovered page. Returns false, and takes none, unless all are free.
+  bool occupy_sectors(const PageDescriptor& page);
+  // Called once no free sector can hold file data. Until then nothing is allocated.
+  void enable_allocation();
+  // Gives `page` its sectors. Returns false if they exceed the quota.
+  bool allocate_sectors(PageDescriptor& page);
+  // Frees `runs` once the current end of the log is durable.
+  void release_sectors(std::span<const Range> runs);
+  // Waits until the sectors that were released before the call are free.
+  Task<> wait_for_releases();
+
+  // `bytes` are durable after the next sync of the disk.
+  Task<Status> write_page(const PageDescriptor& page, std::string_view bytes);
+  // Returns nullopt if the sectors do not hold `page`.
+  Task<std::optional<PageContents>> read_page(const PageDescriptor& page, bool use_cache);
+
+  uint64_t get_used_count() const { return used_count_; }
+  uint64_t get_quota() const { return quota_; }
+  // Returns the number of sectors that pages can take within the quota.
+  uint64_t get_spare_count() const { return std::min(quota_ - used_count_, get_free_count()); }
+  // Returns the number of sectors that pages could take with any quota.
+  uint64_t get_free_count() const { return is_enabled_ ? allocator_.get_free_count() : 0; }
+  // Returns the quota to ask the leader for, which is the current one while that suffices.
+  uint64_t get_needed_quota() const;
+  // Raises the quota toward `sector_count`, as far as it is needed and sectors are free.
+  void raise_quota(uint64_t sector_count);
+  // Sets the number of spare sectors to ask for, and lowers the quota to at most `max_count` spare sectors.
+  void set_demand(uint64_t needed_count, uint64_t max_count);
+  // Notified when get_quota or get_needed_quota may have changed.
+  Condition& get_quota_condition() { return quota_changed_; }
+
+ private:
+  struct Release {
+    uint64_t position;
+    Range sectors;
+  };
+
+  Range get_byte_range(Range sectors) const;
+  Task<Result<RangeCache::Blocks>> read_bytes(Range bytes);
+  Task<> run_releases();
+
+  Environment environment_;
+  Disk& disk_;
+  uint64_t data_offset_;
+  DiskLog& log_;
+  SectorLog& sector_log_;
+  SectorAllocator& allocator_;
+  // By the digest of a page, and disk offset.
+  RangeCache cache_;
+  bool is_enabled_ = false;
+  uint64_t used_count_ = 0;
+  uint64_t quota_ = 0;
+  uint64_t needed_spare_count_ = 0;
+  std::deque<Release> releases_;
+  Condition release_queued_;
+  Condition quota_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::block

@@ -1,0 +1,58 @@
+#include "space/server/page_quota_granter.h"
+
+#include "block/disk_peer.h"
+#include "runtime/backoff.h"
+
+namespace gyrefs::space {
+
+PageQuotaGranter::PageQuotaGranter(const Environment& environment, cluster::Membership& membership,
+                                   RegionTable& table, const RegionPlacement& placement)
+    : environment_(environment),
+      membership_(membership),
+      table_(table),
+      placement_(placement),
+      rpc_(environment, membership.get_rpc_client().get_incarnation()),
+      tasks_(environment.tasks) {
+  tasks_.spawn(watch_disks());
+}
+
+Task<> PageQuotaGranter::watch_disks() {
+  for (DiskId disk = 0;; co_await membership_.get_view_condition().wait()) {
+    while (disk < membership_.get_view().disks.size()) tasks_.spawn(serve_disk(disk++));
+  }
+}
+
+// One call is always outstanding, and the block server answers it when something has changed.
+Task<> PageQuotaGranter::serve_disk(DiskId disk) {
+  proto::PageQuotaRequest request;
+  uint64_t known_count = 0;
+  Backoff backoff(environment_.runtime, kPeerRetry);
+  while (true) {
+    while (!membership_.get_view().disks[disk].is_up()) co_await membership_.get_view_condition().wait();
+    const Result<proto::PageQuotaReply> reply =
+        co_await rpc_.call<proto::PageQuotaReply>(block::get_disk_peer(environment_, disk), request);
+    const bool has_progress =
+        reply.ok() && std::exchange(known_count, reply->sector_count()) != reply->sector_count();
+    if (reply.ok())
+      request.set_sector_count(raise_quota(disk, reply->sector_count(), reply->needed_sector_count()));
+    if (has_progress) backoff.reset();
+    co_await backoff.wait_for_retry();
+  }
+}
+
+uint64_t PageQuotaGranter::raise_quota(DiskId disk, uint64_t sector_count, uint64_t needed_count) {
+  table_.set_page_quota(disk, sector_count);
+  const uint64_t withheld_bytes = placement_.count_withheld_bytes();
+  uint64_t added_count =
+      std::min(Range{sector_count, needed_count}.get_length(), table_.get_available_sectors(disk));
+  for (; added_count > 0; added_count /= 2) {
+    table_.set_page_quota(disk, sector_count + added_count);
+    if (withheld_bytes == 0 ||
+        placement_.count_available_bytes(placement_.get_usable_disks({})) >= withheld_bytes)
+      break;
+  }
+  table_.set_page_quota(disk, sector_count + added_count);
+  return sector_count + added_count;
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "space/region_placement.h"
+
+namespace gyrefs::space {
+
+// Gives each block server the sectors that it needs for metadata pages, as far as file data has no claim on
+// them, and takes back those that it returns. The block servers own the numbers, so nothing is stored.
+class PageQuotaGranter {
+ public:
+  PageQuotaGranter(const Environment& environment, cluster::Membership& membership, RegionTable& table,
+                   const RegionPlacement& placement);
+
+ private:
+  Task<> watch_disks();
+  Task<> serve_disk(DiskId disk);
+  // Returns the quota of `disk` after raising it from `sector_count` toward `needed_count`.
+  uint64_t raise_quota(DiskId disk, uint64_t sector_count, uint64_t needed_count);
+
+  Environment environment_;
+  cluster::Membership& membership_;
+  RegionTable& table_;
+  const RegionPlacement& placement_;
+  // Its calls wait, and must not delay a drain of the member's client.
+  rpc::RpcClient rpc_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::space
