@@ -28,28 +28,33 @@ class SparseCluster:
         self.config_path = directory / "cluster.toml"
         self.mount = directory / "mnt/0"
         self.turn_path = directory / "turns.txt"
-        self.manager_pids: set[int] = set()
+        self.known_pids: set[int] = set()
 
-    def start(self) -> None:
+    def start(self, disk_size: int, node_count: int) -> None:
         os.environ["TURN_TIMER_PATH"] = str(self.turn_path)
         library_path = self.options.build_directory / "libturn_timer.so"
         os.environ["LD_PRELOAD"] = str(library_path.resolve(strict=True))
         (self.directory / "disk").mkdir()
-        disk_size = self.options.disk_tebibytes * TIB
         for index in range(self.options.block_servers):
             with open(self.directory / f"disk/block-server-{index}.img", "wb") as disk:
                 disk.truncate(disk_size)
-        run_command(self.binary, "cluster", "up", self.directory, "--nodes=1", f"--disk-size={disk_size}",
-                    f"--block-servers={self.options.block_servers}", "--set=scrub_interval=0s")
+        run_command(self.binary, "cluster", "up", self.directory, f"--nodes={node_count}",
+                    f"--disk-size={disk_size}", f"--block-servers={self.options.block_servers}",
+                    "--set=scrub_interval=0s")
+
+    def remove(self) -> None:
+        if self.config_path.exists():
+            run_command(self.binary, "cluster", "down", self.directory)
+        run_command("rm", "--recursive", "--one-file-system", self.directory)
 
     def get_status(self) -> Any:
         return json.loads(run_command(self.binary, "status", "--json", self.config_path, allows_failure=True))
 
-    def get_manager_pids(self) -> dict[str, int]:
+    def get_pids(self, prefix: str) -> dict[str, int]:
         status = json.loads(run_command(self.binary, "cluster", "status", "--json", self.directory))
         pids = {process["name"]: process["pid"] for process in status["processes"]
-                if process["name"].startswith("manager")}
-        self.manager_pids.update(pids.values())
+                if process["name"].startswith(prefix)}
+        self.known_pids.update(pids.values())
         return pids
 
     def fill_table(self, terabytes: float, process_count: int, *arguments: str) -> None:
@@ -61,16 +66,16 @@ class SparseCluster:
                 raise BenchmarkError(f"space_benchmark exited with {filler.returncode}")
         print(f"fill: {time.monotonic() - start_time:.1f} s")
 
-    def report_managers(self, phase: str) -> None:
-        """Prints the peak memory of the running managers, and their longest turn since the last call."""
+    def report_processes(self, role: str, phase: str) -> None:
+        """Prints the peak memory of the processes of role, and their longest turn since the last call."""
         peak_kib = max(int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
-                       for pid in self.get_manager_pids().values())
+                       for pid in self.get_pids(role).values())
         self.turn_path.touch()
         turns = [line.split() for line in self.turn_path.read_text().splitlines()]
         self.turn_path.unlink()
-        longest = max((float(duration) for pid, duration in turns if int(pid) in self.manager_pids),
+        longest = max((float(duration) for pid, duration in turns if int(pid) in self.known_pids),
                       default=10)
-        print(f"{phase}: largest manager {peak_kib // 1024} MiB, longest turn at most {longest:.0f} CPU ms")
+        print(f"{phase}: largest {role} {peak_kib // 1024} MiB, longest turn at most {longest:.0f} CPU ms")
 
 
 def measure_failover(cluster: SparseCluster) -> None:
@@ -80,7 +85,7 @@ def measure_failover(cluster: SparseCluster) -> None:
     time.sleep(12)
     managers = cluster.get_status()["managers"]
     leader = next(manager["name"] for manager in managers if manager["state"] == "leader")
-    pid = cluster.get_manager_pids()[leader]
+    pid = cluster.get_pids("manager")[leader]
     start_time = time.monotonic()
     os.kill(pid, signal.SIGKILL)
     (cluster.mount / f"after-{pid}").write_bytes(os.urandom(16 << 20))
@@ -119,21 +124,19 @@ def parse_options() -> argparse.Namespace:
 def run_measurements(options: argparse.Namespace) -> None:
     cluster = SparseCluster(options, Path(tempfile.mkdtemp(prefix="gyrefs-", dir=options.directory)))
     try:
-        cluster.start()
+        cluster.start(options.disk_tebibytes * TIB, 1)
         for terabytes in options.terabytes:
             cluster.fill_table(terabytes, FILLER_COUNT, f"--min-write-size={options.min_write_size}",
                                f"--max-write-size={options.max_write_size}")
             print(f"{shutil.disk_usage(cluster.mount).used / 1e12:.0f} TB used, "
                   f"{cluster.get_status()['repair']['region_count']} regions, load {os.getloadavg()[0]:.0f}")
-            cluster.report_managers("fill")
+            cluster.report_processes("manager", "fill")
             measure_failover(cluster)
-            cluster.report_managers("failover")
+            cluster.report_processes("manager", "failover")
         measure_deletion(cluster)
-        cluster.report_managers("deletion")
+        cluster.report_processes("manager", "deletion")
     finally:
-        if cluster.config_path.exists():
-            run_command(cluster.binary, "cluster", "down", cluster.directory)
-        run_command("rm", "--recursive", "--one-file-system", cluster.directory)
+        cluster.remove()
 
 
 if __name__ == "__main__":
