@@ -8,7 +8,6 @@
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
@@ -17,6 +16,7 @@
 
 #include "base/types.h"
 #include "fuse/i386_calls.h"
+#include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -28,18 +28,13 @@ constexpr Duration kMaxPollInterval = 2ms;
 // Bounds what one process_vm_readv copies after a cancellation.
 constexpr size_t kMaxMemoryReadSize = 16 * kMiB;
 
-// These functions bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
-// the calling thread has a private descriptor table.
 int open_proc_file(uint32_t thread_id, std::string_view name) {
-  const std::string path = absl::StrCat("/proc/", thread_id, "/", std::string(name));
-  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC));
+  return open_raw(absl::StrCat("/proc/", thread_id, "/", std::string(name)).c_str(), O_RDONLY);
 }
-
-void close_proc_file(int descriptor) { syscall(SYS_close, descriptor); }
 
 Result<std::string> read_proc_file(int descriptor, size_t offset) {
   std::array<char, 4096> text;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const ssize_t size = syscall(SYS_pread64, descriptor, text.data(), text.size(), offset);
+  const ssize_t size = read_raw(descriptor, text, offset);
   if (size < 0) return make_error(errno);
   return std::string(text.data(), size);
 }
@@ -88,7 +83,7 @@ Result<std::string> CallerThread::read_file(std::string_view name) const {
   if (is_cancelled_) return make_error(ECANCELED);
   const int descriptor = open_proc_file(thread_id_, name);
   if (descriptor < 0) return make_error(errno);
-  const absl::Cleanup close_file = [descriptor] { close_proc_file(descriptor); };
+  const absl::Cleanup close_file = [descriptor] { close_raw(descriptor); };
   for (std::string text; !is_cancelled_;) {
     ASSIGN_OR_RETURN(const std::string part, read_proc_file(descriptor, text.size()));
     if (part.empty()) return text;
@@ -178,10 +173,10 @@ Result<std::string> CallerThread::read_system_call_file() const {
     Result<std::string> text = read_proc_file(entry->second, 0);
     if (text.ok()) return text;
     // The thread may have ended, and another may have its id.
-    close_proc_file(descriptors.extract(entry).mapped());
+    close_raw(descriptors.extract(entry).mapped());
   }
   if (descriptors.size() >= kMaxCachedDescriptorCount) {
-    for (const auto& [thread_id, descriptor] : std::exchange(descriptors, {})) close_proc_file(descriptor);
+    for (const auto& [thread_id, descriptor] : std::exchange(descriptors, {})) close_raw(descriptor);
   }
   const int descriptor = open_proc_file(thread_id_, "syscall");
   if (descriptor < 0) return make_error(errno);

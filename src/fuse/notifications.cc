@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -12,9 +11,8 @@
 #include "fs/types.h"
 #include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/event_loop.h"
+#include "runtime/linux/raw_calls.h"
 
-// The system calls bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
-// the calling thread has a private descriptor table.
 namespace gyrefs::fuse {
 namespace {
 
@@ -23,7 +21,7 @@ void write_notification(int descriptor, fuse_notify_code code, Body body, iovec 
   fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + data.iov_len),
                          .error = code};
   const std::array<iovec, 3> vectors{{{&header, sizeof(header)}, {&body, sizeof(body)}, data}};
-  syscall(SYS_writev, descriptor, vectors.data(), vectors.size());
+  write_raw(descriptor, vectors);
 }
 
 }  // namespace
@@ -50,9 +48,9 @@ void write_minimum_size(int descriptor, uint64_t node_id, uint64_t size) {
 Result<int> isolate_thread(int device_descriptor, std::vector<int> retained_descriptors) {
   retained_descriptors.push_back(device_descriptor);
   unshare_descriptor_table(retained_descriptors);
-  const int clone = static_cast<int>(syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR | O_CLOEXEC));
+  const int clone = open_raw("/dev/fuse", O_RDWR);
   uint32_t original = device_descriptor;
-  if (clone < 0 || syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &original) != 0) {
+  if (clone < 0 || send_raw_ioctl(clone, FUSE_DEV_IOC_CLONE, &original) != 0) {
     return make_system_error(errno, "cannot clone the descriptor of /dev/fuse");
   }
   retained_descriptors.back() = clone;

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "fuse/caller_thread.h"
+#include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::fuse {
 
@@ -27,22 +28,21 @@ constexpr size_t kMaxCorrectionCountPerUser = 4096;
 // pidfd_getfd came with Linux 5.6, and nothing older gives access to the descriptor of another process.
 bool can_duplicate_descriptors() { return syscall(__NR_pidfd_getfd, -1, -1, 0) < 0 && errno == EBADF; }
 
-// The system calls bypass the C library, for the reason given in caller_thread.cc.
 void seek_descriptor(const CallerThread& thread, int descriptor, uint64_t inode_number,
                      PositionCorrector::Target& target) {
   // Another thread may have closed the descriptor, and opened another file.
   if (thread.get_inode_number(descriptor).value_or(0) != inode_number) return;
   const auto process_id = find_labelled_number(thread.read_file("status").value_or(""), "Tgid:");
-  const long process = syscall(__NR_pidfd_open, process_id.value_or(0), 0);
+  const auto process = static_cast<int>(syscall(__NR_pidfd_open, process_id.value_or(0), 0));
   if (process < 0) return;
-  const long duplicate = syscall(__NR_pidfd_getfd, process, descriptor, 0);
-  syscall(SYS_close, process);
+  const auto duplicate = static_cast<int>(syscall(__NR_pidfd_getfd, process, descriptor, 0));
+  close_raw(process);
   if (duplicate < 0) return;
   {
     const std::lock_guard lock(target.mutex);
-    syscall(SYS_lseek, duplicate, target.position.load(), SEEK_SET);
+    seek_raw(duplicate, target.position.load());
   }
-  syscall(SYS_close, duplicate);
+  close_raw(duplicate);
 }
 
 // Returns nullopt if the traced thread has ended, and otherwise the signal that it was about to receive, or

@@ -2,9 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -13,6 +13,7 @@
 
 #include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -46,9 +47,8 @@ void UserThreadPool::Job::resume_waiter() {
     state_.finished_jobs.push_back(shared_from_this());
     if (state_.finished_jobs.size() > 1) return;
   }
-  const uint64_t increment = 1;
-  // Not write(), for the reason given in caller_thread.cc.
-  syscall(SYS_write, state_.completion_descriptor, &increment, sizeof(increment));
+  uint64_t increment = 1;
+  write_raw(state_.completion_descriptor, std::array{iovec{&increment, sizeof(increment)}});
 }
 
 void UserThreadPool::SharedState::serve_user(uint32_t user_id, std::unique_lock<std::mutex>& lock) {

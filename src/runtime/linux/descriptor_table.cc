@@ -4,7 +4,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,38 +11,37 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "runtime/linux/raw_calls.h"
 
-// The system calls bypass the C library, because ThreadSanitizer identifies a descriptor by its number, and
-// the calling thread may have a private descriptor table.
 namespace gyrefs::inline runtime {
 namespace {
 
 // Returns the names in the open `directory` that are decimal numbers, and closes it.
-std::vector<int> read_numbered_entries(long directory) {
+std::vector<int> read_numbered_entries(int directory) {
   std::vector<int> numbers;
   std::array<dirent64, 32> entries{};
-  const auto* const bytes = reinterpret_cast<const char*>(entries.data());
-  for (long size = 0; (size = syscall(SYS_getdents64, directory, entries.data(), sizeof(entries))) > 0;) {
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(entries));
+  for (long size = 0; (size = read_raw_directory(directory, bytes)) > 0;) {
     for (long offset = 0; offset < size;) {
-      const auto* const entry = reinterpret_cast<const dirent64*>(bytes + offset);
+      const auto* const entry = reinterpret_cast<const dirent64*>(&bytes[offset]);
       if (int number = 0; absl::SimpleAtoi(entry->d_name, &number)) numbers.push_back(number);
       offset += entry->d_reclen;
     }
   }
-  syscall(SYS_close, directory);
+  close_raw(directory);
   return numbers;
 }
 
 }  // namespace
 
 Result<std::vector<int>> list_numbered_entries(const std::string& path) {
-  const long directory = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int directory = open_raw(path.c_str(), O_RDONLY);
   if (directory < 0) return make_error(errno);
   return read_numbered_entries(directory);
 }
 
 std::vector<int> list_open_descriptors() {
-  const long directory = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_RDONLY | O_CLOEXEC);
+  const int directory = open_raw("/proc/thread-self/fd", O_RDONLY);
   GYREFS_CHECK(directory >= 0);
   std::vector<int> descriptors = read_numbered_entries(directory);
   std::erase_if(descriptors,
@@ -54,7 +52,7 @@ std::vector<int> list_open_descriptors() {
 void close_other_descriptors(const std::vector<int>& retained_descriptors) {
   const auto close_unless_retained = [&](int descriptor) {
     const bool is_retained = std::ranges::count(retained_descriptors, descriptor) > 0;
-    if (!is_retained) syscall(SYS_close, descriptor);
+    if (!is_retained) close_raw(descriptor);
     return !is_retained;
   };
   // The listing needs a free descriptor.
