@@ -8,6 +8,7 @@ namespace {
 
 // For a thread that may have needed no retry, and then holds a lock which the update needs.
 constexpr Duration kLockedUpdateTimeout = 200ms;
+constexpr Duration kPermitCheckInterval = 20ms;
 constexpr std::array kRenamingCalls{
 #ifdef SYS_rename
     SYS_rename,
@@ -73,6 +74,26 @@ Task<> RenameSerializer::reserve_permit(const Request& request, fs::KernelLocks 
   if (get_retry(request).has_move_permit()) co_return;
   const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, locks);
   get_retry(request).set_move_permit(permit.value_or(nullptr));
+  if (permit.ok()) tasks_.spawn(release_unused_permit(request.header, *permit));
+}
+
+// The kernel ends a rename without a request if its own checks fail, and the permit would then delay the
+// other nodes until it expires.
+Task<> RenameSerializer::release_unused_permit(fuse_in_header header, std::weak_ptr<fs::MovePermit> permit) {
+  const Request request{.header = header,
+                        .deadline = permit.expired() ? TimePoint::min() : permit.lock()->expiry_time};
+  while (true) {
+    co_await context_.runtime.sleep_for(kPermitCheckInterval);
+    if (permit.expired() || !get_retry(request).has_move_permit()) co_return;
+    const Result<SystemCall> call =
+        co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+    const bool has_ended = has_error(call, ENOENT) || has_error(call, ESRCH);
+    if (!call.ok() && !has_ended) co_return;
+    if (has_ended || std::ranges::count(kRenamingCalls, call->number) == 0) break;
+  }
+  if (permit.expired()) co_return;
+  context_.count_event("probe_unused_move_permit");
+  get_retry(request).end_call();
 }
 
 // After a successful lookup under a lock, the kernel checks the permissions of a parent next. That request

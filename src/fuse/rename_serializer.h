@@ -14,7 +14,7 @@ class RenameSerializer {
   // Attempts the rename. Its parameter is the value for fs::Credentials::movable_directories.
   using Attempt = std::function<Task<Status>(fs::MovableDirectories)>;
 
-  explicit RenameSerializer(const SessionContext& context) : context_(context) {}
+  explicit RenameSerializer(const SessionContext& context) : context_(context), tasks_(context.tasks) {}
 
   // Returns the result of `attempt`, under a permit for the directories that it moves. `entries` are the
   // source and the target of `request`.
@@ -27,11 +27,13 @@ class RenameSerializer {
                                                                fs::MovableDirectories directories);
   // Acquires the permit for the RENAME that follows `request`.
   Task<> reserve_permit(const Request& request, fs::KernelLocks locks);
+  Task<> release_unused_permit(fuse_in_header header, std::weak_ptr<fs::MovePermit> permit);
   Task<> wait_for_directory_update(const Request& request, std::shared_ptr<Event> update);
   // The reference is valid until the caller suspends.
   CallRetry& get_retry(const Request& request) { return context_.threads.get_state(request).retry; }
 
   SessionContext context_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fuse

@@ -1,6 +1,7 @@
 """A notice from another node must not wait for a kernel lock whose holder waits for the sender."""
 
 import contextlib
+import errno
 import json
 import os
 import signal
@@ -12,7 +13,7 @@ import pytest
 from harness import open_descriptor, wait_until
 from page_readers import PageReader
 from process_control import get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop
-from system_calls import RENAME_EXCHANGE, rename_with_flags
+from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, expect_error, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
 
@@ -29,9 +30,9 @@ def get_cached_path(descriptor):
     return os.readlink(f"/proc/self/fd/{descriptor}")
 
 
-def count_token_requests(mount):
+def get_counter(mount, name):
     """Starts no process, whose exec would flush the descriptors of a stopped node."""
-    return json.loads(os.getxattr(mount, "system.gyrefs.statistics"))["token_request_count"]
+    return json.loads(os.getxattr(mount, "system.gyrefs.statistics")).get(name, 0)
 
 
 @contextlib.contextmanager
@@ -81,6 +82,27 @@ def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster)
     assert cluster.get_stats(0)["expulsion_count"] == cluster.get_stats(1)["expulsion_count"] == 0
 
 
+def test_permit_of_a_retry_that_the_kernel_refuses_is_released(cluster):
+    local, remote = cluster.mounts
+    for name in ["initial", "a", "a/source"]:
+        (local / name).mkdir()
+        os.stat(remote / name)
+    os.stat(local / "a/source")
+    (local / "initial").rename(local / "first")
+    with ThreadPoolExecutor(2) as executor:
+        with stop_agent(cluster.pids["node-1"]):
+            holder = executor.submit(os.rename, local / "first", local / "second")
+            wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
+            retry = executor.submit(rename_with_flags, remote / "a/source", remote / "a/target",
+                                    RENAME_NOREPLACE)
+            wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
+            (remote / "a/target").touch()
+        holder.result()
+        with expect_error(errno.EEXIST):
+            retry.result()
+        wait_until(lambda: get_counter(remote, "probe_unused_move_permit") > 0)
+
+
 def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):
     """The kernel applies no other size until the local call has locked the page, which a READ holds."""
     local_path, remote_path = cluster.get_paths("file")
@@ -94,9 +116,9 @@ def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):
             truncations = [executor.submit(os.ftruncate, local, 50)]
             run_to_attribute_reply(pid)
             reader.start("sendfile", 0)
-            request_count = count_token_requests(cluster.mounts[1])
+            request_count = get_counter(cluster.mounts[1], "token_request_count")
             truncations.append(executor.submit(os.ftruncate, remote, 20))
-            wait_until(lambda: count_token_requests(cluster.mounts[1]) > request_count)
+            wait_until(lambda: get_counter(cluster.mounts[1], "token_request_count") > request_count)
         for truncation in truncations:
             truncation.result()
         assert reader.get_result() in ("abc", "EIO")
