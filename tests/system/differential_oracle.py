@@ -210,6 +210,13 @@ class CallSteps:
     def copy_prefix(self):
         return self.pread(len(self.record.outcome))
 
+    def copy_to_excessive_size(self):
+        """The kernel's size was too high. So the copy omits only bytes that the file has gained since."""
+        inode, _ = self.get_descriptor("reader")
+        if self.observe(Oracle.get_size, inode) > self.page_offset + len(self.record.outcome):
+            return self.pread()
+        return self.copy_prefix()
+
     def read_mapping(self):
         inode, _ = self.get_descriptor("reader")
         if self.observe(Oracle.get_size, inode) <= self.page_offset:

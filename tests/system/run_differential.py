@@ -99,50 +99,60 @@ def find_sizes_before(truncation, changes, initial_size, appends):
     return find_sizes(frozenset(changes), initial_size)
 
 
-def ends_at_stale_append(copy, changes, records, test_round):
-    """A local append that overlaps a truncation takes its offset from the size before the truncation, and
-    fuse_write_update_attr sets the cached size to that offset plus its length. True if `copy` ends exactly
-    there, and has started before the correction of that size."""
+def ends_at_stale_write(copy, changes, records, test_round):
+    """After each write, fuse_write_update_attr raises the cached size to the kernel's offset plus the length,
+    even if a truncation has lowered it meanwhile. An append takes that offset from the cached size. True if
+    `copy` ends exactly there, and has started before the correction of that size."""
     mount_index = get_mount_index(copy.process_index)
     appends = [change for change in changes if is_append(change, records, test_round)]
     truncations = [change for change in changes if change.call.is_truncation()]
-    # The correction has no Record. Each of these calls returns only when the kernel has a current size.
-    size_updates = truncations + [other for other in appends
-                                  if get_mount_index(other.process_index) != mount_index]
+    local_writes = [change for change in changes
+                    if change not in truncations and get_mount_index(change.process_index) == mount_index]
+    # The correction has no Record. Each of these calls returns only after it.
+    size_updates = truncations + appends
     size_updates += [other for other in records if other.call.operation == "fstat"
                      and get_mount_index(other.process_index) == mount_index
                      and may_share_file(copy, other, records)]
     initial_size = sum(len(inode.content) for inode in test_round.inodes if inode.path == copy.file[0])
-    end_offset = test_round.page_offset + len(copy.outcome)
-    return any(are_concurrent(change, copy) for change in changes) and any(
-        end_offset - append.outcome in find_sizes_before(
-            truncation, [change for change in changes if change != append], initial_size, appends)
-        for append in appends
-        if get_mount_index(append.process_index) == mount_index and append.start_time < copy.end_time
-        and not any(append.end_time < update.start_time and update.end_time < copy.start_time
+
+    def find_stale_sizes(call, writes):
+        """Returns the uncorrected sizes that `call` may get from `writes`."""
+        return {offset + write.outcome for write in writes
+                if write.start_time < call.end_time and not any(
+                    write.end_time < update.start_time and update.end_time < call.start_time
                     for update in size_updates)
-        for truncation in truncations if are_concurrent(truncation, append))
+                for offset in find_stale_offsets(write, [other for other in writes if other != write])}
+
+    def find_stale_offsets(write, other_writes):
+        overlapping = [truncation for truncation in truncations if are_concurrent(truncation, write)]
+        if write not in appends:
+            return {write.call.arguments[0]} if overlapping else set()
+        other_changes = [change for change in changes if change != write]
+        return find_stale_sizes(write, other_writes).union(
+            *(find_sizes_before(truncation, other_changes, initial_size, appends)
+              for truncation in overlapping))
+
+    return test_round.page_offset + len(copy.outcome) in find_stale_sizes(copy, local_writes)
 
 
 def permit_short_copy(record, records, test_round):
-    """During a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
+    """Around a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
     which these calls permit, and the bytes must be right."""
     if (record.call.operation not in ("copy_file_range", "sendfile", "splice")
             or not isinstance(record.outcome, bytes) or not record.outcome):
         return record
     changes = [other for other in records if (other.call.is_truncation() or other.call.operation == "write")
                and not isinstance(other.outcome, Failure) and may_share_file(record, other, records)]
-    mount_index = get_mount_index(record.process_index)
-    local_writes = [other for other in changes if other.call.operation == "write"
-                    and get_mount_index(other.process_index) == mount_index]
-    truncations = [other for other in changes if other.call.is_truncation()]
-    # A local truncation blocks corrections of the size, and a local append adds to an uncorrected one.
-    overlaps_truncation = any(
-        local_writes or get_mount_index(other.process_index) == mount_index
-        for other in truncations if are_concurrent(other, record))
-    if overlaps_truncation or ends_at_stale_append(record, changes, records, test_round):
-        return dataclasses.replace(record, call=dataclasses.replace(record.call, operation="copy_prefix"))
-    return record
+    # A local truncation blocks corrections of the size.
+    if any(other.call.is_truncation() and are_concurrent(other, record)
+           and get_mount_index(other.process_index) == get_mount_index(record.process_index)
+           for other in changes):
+        operation = "copy_prefix"
+    elif ends_at_stale_write(record, changes, records, test_round):
+        operation = "copy_to_excessive_size"
+    else:
+        return record
+    return dataclasses.replace(record, call=dataclasses.replace(record.call, operation=operation))
 
 
 def exchange_messages(connections, message):

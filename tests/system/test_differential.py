@@ -1,5 +1,6 @@
 """Racing calls of several users on several mounts, with a local disk as the oracle."""
 
+import dataclasses
 import os
 import subprocess
 import sys
@@ -61,6 +62,13 @@ def test_checker_allows_one_rename_of_a_file(tmp_path, outcome, final_name, is_a
     assert has_interleaving(tmp_path, calls, {final_name: ("-rw-r--r--", 1001, b"old")}) == is_allowed
 
 
+@pytest.mark.parametrize("start_time, is_allowed", [(1, True), (3, False)], ids=["overlapping", "later"])
+def test_copy_to_an_excessive_size_omits_no_finished_write(tmp_path, start_time, is_allowed):
+    calls = [(ROOT, "write", (0, b"new"), 3, 0, 2),
+             (ROOT, "copy_to_excessive_size", (), b"oldn", start_time, 4)]
+    assert has_interleaving(tmp_path, calls, {"f0": ("-rw-r--r--", 1001, b"oldnew")}) == is_allowed
+
+
 def is_short_copy_permitted(copy, other_records):
     """Initially f0 has 20 bytes, and every writer has O_APPEND. Processes 0 to 2 share a mount."""
     script = Script(ROOT, "f0", os.O_RDONLY, os.O_WRONLY | os.O_APPEND, False, ())
@@ -96,12 +104,14 @@ OPEN_WITHOUT_APPEND = Record(1, Call("open", ("f0", os.O_WRONLY, 0, "writer"), 0
     pytest.param([TRUNCATION, APPEND, make_write(4, 14, 15), EXTENSION], [], id="after_remote_append"),
     pytest.param([TRUNCATION, APPEND, Record(2, Call("fstat", ("reader",), 0), (), 14, 15, FILE), EXTENSION],
                  [], id="after_fstat"),
-    pytest.param([TRUNCATION, APPEND], [], id="no_concurrent_change"),
+    pytest.param([TRUNCATION, APPEND, make_write(2, 14, 15), EXTENSION], [24], id="second_append"),
+    pytest.param([make_write(1, 0, 1), dataclasses.replace(TRUNCATION, end_time=22), EXTENSION], [],
+                 id="earlier_local_write"),
     pytest.param([TRUNCATION, make_write(1, 13, 14), EXTENSION], [], id="append_after_truncation"),
     pytest.param([TRUNCATION, make_write(5, 11, 13), EXTENSION], [], id="append_on_other_mount"),
-    pytest.param([OPEN_WITHOUT_APPEND, TRUNCATION, APPEND, EXTENSION], [], id="positioned_write"),
+    pytest.param([OPEN_WITHOUT_APPEND, TRUNCATION, APPEND, EXTENSION], [2], id="positioned_write"),
 ])
-def test_copy_may_end_only_at_the_uncorrected_size_of_a_stale_append(other_records, permitted_lengths):
+def test_copy_may_end_only_at_the_uncorrected_size_of_a_stale_write(other_records, permitted_lengths):
     copies = [Record(0, Call("splice", (), 0), b"." * length, 21, 22, FILE) for length in range(40)]
     assert [len(copy.outcome) for copy in copies
             if is_short_copy_permitted(copy, other_records)] == permitted_lengths
