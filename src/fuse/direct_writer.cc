@@ -35,14 +35,17 @@ Task<Status> DirectWriter::write_file(Request& request) {
   if (!committed) {
     CO_ASSIGN_OR_RETURN(committed, co_await begin_call(request, std::move(transfer)));
   }
-  if (committed->corrected_position && !committed->has_further_requests) {
+  if (committed->corrected_position && committed->call->position_descriptor &&
+      !committed->has_further_requests) {
     co_await positions_.correct_position(request, {.file_number = input.fh,
                                                    .descriptor = committed->call->position_descriptor.value(),
                                                    .kernel_position = end,
                                                    .position = *committed->corrected_position});
   }
-  co_await context_.session.cache.finish_extension(request, request.node, generation, end);
-  request.node->size.record_locked_size(generation, end);
+  // The offset of such an append precedes a truncation, even if the request has arrived after that.
+  const bool is_excessive = committed->corrected_position.value_or(end) < end;
+  co_await context_.session.cache.finish_extension(request, request.node, generation, end, is_excessive);
+  if (!is_excessive) request.node->size.record_locked_size(generation, end);
   co_return Status();
 }
 
@@ -63,12 +66,8 @@ auto DirectWriter::begin_call(const Request& request, Transfer transfer) -> Task
     CO_ASSIGN_OR_RETURN(permit, co_await context_.memory.acquire(request.header.uid, size, request.deadline));
     CO_ASSIGN_OR_RETURN(data, co_await copy_call_data(request, call));
   }
-  CO_ASSIGN_OR_RETURN(std::optional<uint64_t> position,
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> position,
                       co_await commit_data(request, transfer, call->is_append, data));
-  // The offset of this append precedes a truncation, even if the request has arrived after that.
-  if (position && *position < transfer.offset + size)
-    request.node->size.record_excessive_size(transfer.offset + size);
-  if (!call->position_descriptor) position.reset();
   if (size > transfer.size) {
     context_.split_calls.add_call(request.header.pid,
                                   {.first_transfer = transfer,

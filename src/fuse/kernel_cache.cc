@@ -273,12 +273,13 @@ Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, SizeEffect mini
 }
 
 Task<> KernelCache::finish_extension(const Request& request, NodeReference node, uint64_t generation,
-                                     uint64_t end) {
+                                     uint64_t end, bool is_excessive) {
   // A WRITE has the kernel's inode lock, so the calls that make the size unstable have ended.
   if (request.header.opcode == FUSE_WRITE) node->size.may_be_unstable = false;
   co_await synchronize_readers(node->attributes.inode, node->id);
   // The kernel computes the end of an append from its cached size.
   if (node->reader_count > 0 && node->size.get_size() > end) co_await synchronize_or_defer_size(node);
+  if (is_excessive) node->size.record_excessive_size(end);
   node->size.record_extension(generation, end);
   if (end > node->size.get_size()) co_await invalidate_short_pages(node, end);
   threads_.get_state(request).add_unapplied_reply(request, *node, SizeEffect::kRaise);
