@@ -97,9 +97,18 @@ reply were already refused if they had data there. This one arrived after the re
 
 `test_truncation_reply.py` delays the truncating thread with a low priority, and fails without the change.
 
-## Open: a node that blocks others
+## A node that blocks others
 
-In 2 of 8 runs of seed 1 that lasted over 130 s, both after the change above, a healthy node was expelled about 128 s after the start, on a busy machine. The
-one run whose logs were kept shows that another node had reported it as stalled, which takes 20 s without an answer to an announcement or a
-directory notice. Its writers then got EIO. The equal times suggest one particular round, probably between 400 and 550. Three runs before that change did
-not show it, which is too few to blame the change. The cause is not known.
+In 2 of 8 runs of seed 1 that lasted over 130 s, a healthy node was expelled. Rounds 476 and 491 each close a [wait cycle](kernel-wait-cycles.md).
+
+## Review of the allowance for short copies
+
+A second model reviewed the narrowed allowance against `fuse_write_update_attr`.
+
+| Finding | Change |
+|---|---|
+| An older clause still accepted any prefix if the round had any local write, however early, and a remote truncation overlapped the copy. It covered most of what the narrow rule refused. | Removed |
+| The narrow rule accepted a copy that omitted a finished write, if some other change overlapped the copy. That is the fault for which the test exists. | The oracle must find a moment of the copy at which the file is no longer than the copy. |
+| A positioned write that overlaps a truncation raises the size in the same way, and a second append adds to the uncorrected size. Only the older clause had covered them. | Both give exact permitted ends now. |
+
+A copy that overlaps a truncation on its own mount may still end anywhere.
