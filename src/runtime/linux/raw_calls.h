@@ -37,7 +37,8 @@ inline off_t seek_raw(int descriptor, uint64_t offset) {
   return syscall(SYS_lseek, descriptor, offset, SEEK_SET);
 }
 
-inline long send_raw_ioctl(int descriptor, unsigned long request, void* argument) {
+template <typename Argument>
+long send_raw_ioctl(int descriptor, unsigned long request, Argument argument) {
   return syscall(SYS_ioctl, descriptor, request, argument);
 }
 
