@@ -111,4 +111,7 @@ A second model reviewed the narrowed allowance against `fuse_write_update_attr`.
 | The narrow rule accepted a copy that omitted a finished write, if some other change overlapped the copy. That is the fault for which the test exists. | The oracle must find a moment of the copy at which the file is no longer than the copy. |
 | A positioned write that overlaps a truncation raises the size in the same way, and a second append adds to the uncorrected size. Only the older clause had covered them. | Both give exact permitted ends now. |
 
-A copy that overlaps a truncation on its own mount may still end anywhere.
+That version was committed, and removed again. The allowance was not unavoidable after all: the daemon now ends no copy at an obsolete size, so the checker accepts no short copy.
+
+To test that, we ran only the rounds with at least three writes, a truncation and two copies, which are 1.5% of all. They found two further faults: zeros from `sendfile`, and page READs
+that failed after 4 s because the end of a stale append had become the daemon's size of the file. The daemon now records that end as excessive without a suspension before its reply.

@@ -191,13 +191,13 @@ class CallSteps:
     def open_directory(self, path):
         self.observe(Oracle.check_open, self.user, self.resolve_path(path), os.O_RDONLY)
 
-    def pread(self, max_size=PAGE_SIZE):
+    def pread(self):
         """Reads the size and then the bytes, and may continue if the file has grown meanwhile."""
         inode, _ = self.get_descriptor("reader")
         data = b""
         while True:
             offset = self.page_offset + len(data)
-            size = min(self.observe(Oracle.get_size, inode) - offset, max_size - len(data))
+            size = min(self.observe(Oracle.get_size, inode) - offset, PAGE_SIZE - len(data))
             if size <= 0:
                 return data
             data += self.observe(Oracle.read_range, inode, offset, size)
@@ -206,16 +206,6 @@ class CallSteps:
                 return data
 
     copy_file_range = sendfile = splice = pread
-
-    def copy_prefix(self):
-        return self.pread(len(self.record.outcome))
-
-    def copy_to_excessive_size(self):
-        """The kernel's size was too high. So the copy omits only bytes that the file has gained since."""
-        inode, _ = self.get_descriptor("reader")
-        if self.observe(Oracle.get_size, inode) > self.page_offset + len(self.record.outcome):
-            return self.pread()
-        return self.copy_prefix()
 
     def read_mapping(self):
         inode, _ = self.get_descriptor("reader")

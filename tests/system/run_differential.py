@@ -4,7 +4,6 @@ outcomes. Needs root. Prints each round that it does not allow, and then exits w
 
 import argparse
 import collections
-import dataclasses
 import contextlib
 import functools
 import itertools
@@ -68,91 +67,6 @@ def is_documented_failure(record, records):
         return any(call.changes_entry() for call in calls) and any(
             call.operation in ("chmod", "fchmod", "chown", "fchown") for call in calls)
     return False
-
-
-def is_append(record, records, test_round):
-    """The last successful open of the process's descriptor "writer" determines whether a write appends."""
-    flags = [test_round.scripts[record.process_index].writer_flags]
-    flags += [other.call.arguments[1] for other in records
-              if other.process_index == record.process_index and other.start_time < record.start_time
-              and other.call.operation == "open" and other.call.get_descriptor_name() == "writer"
-              and other.outcome is None]
-    return record.call.operation == "write" and flags[-1] & os.O_APPEND != 0
-
-
-def find_sizes_before(truncation, changes, initial_size, appends):
-    """Returns the size just before `truncation` in each order of `changes` that their times allow."""
-    @functools.cache
-    def find_sizes(pending, size):
-        sizes, first_end_time = set(), min(change.end_time for change in pending)
-        for change in (change for change in pending if change.start_time <= first_end_time):
-            if change == truncation:
-                sizes.add(size)
-            elif change.call.is_truncation():
-                new_size = 0 if change.call.operation == "open" else change.call.arguments[-1]
-                sizes |= find_sizes(pending - {change}, new_size)
-            else:
-                offset = size if change in appends else change.call.arguments[0]
-                sizes |= find_sizes(pending - {change}, max(size, offset + change.outcome))
-        return sizes
-
-    return find_sizes(frozenset(changes), initial_size)
-
-
-def ends_at_stale_write(copy, changes, records, test_round):
-    """After each write, fuse_write_update_attr raises the cached size to the kernel's offset plus the length,
-    even if a truncation has lowered it meanwhile. An append takes that offset from the cached size. True if
-    `copy` ends exactly there, and has started before the correction of that size."""
-    mount_index = get_mount_index(copy.process_index)
-    appends = [change for change in changes if is_append(change, records, test_round)]
-    truncations = [change for change in changes if change.call.is_truncation()]
-    local_writes = [change for change in changes
-                    if change not in truncations and get_mount_index(change.process_index) == mount_index]
-    # The correction has no Record. Each of these calls returns only after it.
-    size_updates = truncations + appends
-    size_updates += [other for other in records if other.call.operation == "fstat"
-                     and get_mount_index(other.process_index) == mount_index
-                     and may_share_file(copy, other, records)]
-    initial_size = sum(len(inode.content) for inode in test_round.inodes if inode.path == copy.file[0])
-
-    def find_stale_sizes(call, writes):
-        """Returns the uncorrected sizes that `call` may get from `writes`."""
-        return {offset + write.outcome for write in writes
-                if write.start_time < call.end_time and not any(
-                    write.end_time < update.start_time and update.end_time < call.start_time
-                    for update in size_updates)
-                for offset in find_stale_offsets(write, [other for other in writes if other != write])}
-
-    def find_stale_offsets(write, other_writes):
-        overlapping = [truncation for truncation in truncations if are_concurrent(truncation, write)]
-        if write not in appends:
-            return {write.call.arguments[0]} if overlapping else set()
-        other_changes = [change for change in changes if change != write]
-        return find_stale_sizes(write, other_writes).union(
-            *(find_sizes_before(truncation, other_changes, initial_size, appends)
-              for truncation in overlapping))
-
-    return test_round.page_offset + len(copy.outcome) in find_stale_sizes(copy, local_writes)
-
-
-def permit_short_copy(record, records, test_round):
-    """Around a truncation, the kernel can limit a copy by an earlier size. The count is then short but not 0,
-    which these calls permit, and the bytes must be right."""
-    if (record.call.operation not in ("copy_file_range", "sendfile", "splice")
-            or not isinstance(record.outcome, bytes) or not record.outcome):
-        return record
-    changes = [other for other in records if (other.call.is_truncation() or other.call.operation == "write")
-               and not isinstance(other.outcome, Failure) and may_share_file(record, other, records)]
-    # A local truncation blocks corrections of the size.
-    if any(other.call.is_truncation() and are_concurrent(other, record)
-           and get_mount_index(other.process_index) == get_mount_index(record.process_index)
-           for other in changes):
-        operation = "copy_prefix"
-    elif ends_at_stale_write(record, changes, records, test_round):
-        operation = "copy_to_excessive_size"
-    else:
-        return record
-    return dataclasses.replace(record, call=dataclasses.replace(record.call, operation=operation))
 
 
 def exchange_messages(connections, message):
@@ -234,8 +148,7 @@ def run_rounds(options, directories, connections, oracle_root):
         checker = Checker(oracle_root, test_round, records, final_tree)
         if checker.find_interleaving():
             continue
-        required_records = [permit_short_copy(record, records, test_round) for record in records
-                            if not is_documented_failure(record, records)]
+        required_records = [record for record in records if not is_documented_failure(record, records)]
         if required_records != records:
             checker = Checker(oracle_root, test_round, required_records, final_tree)
             if checker.find_interleaving():
