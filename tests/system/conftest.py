@@ -1,6 +1,7 @@
 """Fixtures that start real clusters, check them after the test, and always remove them."""
 
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -60,7 +61,7 @@ def make_cluster(request, tmp_path_factory):
             parent = tmp_path_factory.mktemp("gyrefs")
         else:
             parent = Path(tempfile.mkdtemp(prefix="gyrefs-test.", dir="/dev/shm"))
-            request.addfinalizer(parent.rmdir)
+            request.addfinalizer(lambda: subprocess.run(["rm", "-r", "--one-file-system", parent]))
         cluster = cluster_type(parent / directory_name)
         request.addfinalizer(lambda: check_and_remove_cluster(cluster))
         if start:
