@@ -18,6 +18,8 @@ class DiskThreadPool {
   // Returns the result of `system_call`, or its negated errno value. If the caller is cancelled while it
   // is beyond kMaxCallCount, the call is never made.
   Task<int> execute(std::function<ssize_t()> system_call);
+  // True if no call is running, or waiting for a thread.
+  bool is_idle() const { return call_count_ == 0; }
 
  private:
   void start_thread();

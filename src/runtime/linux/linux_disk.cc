@@ -24,6 +24,8 @@ constexpr Duration kLockRetryDelay = 20ms;
 // A write of at most this size calls start_zero_ahead.
 constexpr size_t kMaxSmallWriteSize = 64 * kKiB;
 constexpr size_t kZeroAheadSize = 512 * kKiB;
+// The event loop copies this much to or from a file in memory, which is cheaper than waking a thread.
+constexpr size_t kMaxInlineTransferSize = 256 * kKiB;
 
 // Returns the ranges that were never written, preallocated ones included. A block device has none.
 RangeSet find_holes(int file, uint64_t size) {
@@ -51,14 +53,16 @@ bool is_in_memory(int file) {
 class LinuxDisk final : public Disk {
  public:
   LinuxDisk(LinuxRuntime& runtime, int file, std::string path, uint64_t size, bool use_direct_io)
-      : threads_(std::in_place, runtime.get_event_loop(), DiskThreadPool::kMaxCallCount),
+      : runtime_(runtime),
+        threads_(std::in_place, runtime.get_event_loop(), DiskThreadPool::kMaxCallCount),
         file_(file),
         path_(std::move(path)),
         size_(size),
         use_direct_io_(use_direct_io),
-        holes_(find_holes(file, size)),
+        is_in_memory_(is_in_memory(file)),
+        holes_(is_in_memory_ ? RangeSet() : find_holes(file, size)),
         tasks_(runtime) {
-    if (use_direct_io && !is_in_memory(file)) {
+    if (use_direct_io && !is_in_memory_) {
       aio_queue_ = AioQueue::create(runtime.get_event_loop());
     } else {
       page_cache_writer_.emplace(runtime.get_event_loop(), 1);
@@ -106,6 +110,8 @@ class LinuxDisk final : public Disk {
   }
 
   Task<Status> sync_file() {
+    // A file in memory has nothing to write back.
+    if (is_in_memory_) co_return Status();
     const int result = co_await threads_->execute([file = file_] { return fdatasync(file); });
     co_return result < 0 ? make_system_error(-result, "cannot sync " + path_) : Status();
   }
@@ -160,13 +166,24 @@ class LinuxDisk final : public Disk {
       const int result = co_await aio_queue_->transfer(file_, opcode, offset, data, flags);
       if (result != -EAGAIN && result != -EOPNOTSUPP) co_return result;
     }
-    DiskThreadPool& pool = page_cache_writer_ && is_write && flags == 0 ? *page_cache_writer_ : *threads_;
-    co_return co_await pool.execute([=, file = file_] {
+    const auto system_call = [=, file = file_] {
       const iovec vector{data.data(), data.size()};
       return (is_write ? pwritev2 : preadv2)(file, &vector, 1, static_cast<off_t>(offset), flags);
-    });
+    };
+    if (is_in_memory_ && data.size() <= kMaxInlineTransferSize) {
+      // A loop of transfers must not keep other coroutines from running.
+      co_await runtime_.yield();
+      // A write would wait for the inode lock of a running one.
+      if (!is_write || (page_cache_writer_->is_idle() && threads_->is_idle())) {
+        const ssize_t result = system_call();
+        co_return result < 0 ? -errno : static_cast<int>(result);
+      }
+    }
+    DiskThreadPool& pool = page_cache_writer_ && is_write && flags == 0 ? *page_cache_writer_ : *threads_;
+    co_return co_await pool.execute(system_call);
   }
 
+  Runtime& runtime_;
   std::optional<DiskThreadPool> threads_;
   // Copies into the page cache take the inode lock, on which several threads would only spin.
   std::optional<DiskThreadPool> page_cache_writer_;
@@ -176,9 +193,10 @@ class LinuxDisk final : public Disk {
   std::string path_;
   uint64_t size_;
   bool use_direct_io_;
+  bool is_in_memory_;
   Mutex sync_mutex_;
   Status sync_failure_;
-  // Excludes every range for which a write has started.
+  // Excludes every range for which a write has started. Empty for a file in memory, which has no extent tree.
   RangeSet holes_;
   RangeSet ranges_being_zeroed_;
   Condition range_zeroed_;
