@@ -19,12 +19,30 @@ double compute_placement_score(uint64_t sector_count, uint64_t shard_count, uint
   return (1 + jitter) * static_cast<double>(sector_count) / static_cast<double>(shard_count + 1);
 }
 
+size_t get_max_stripe_width(const Config& config) {
+  return std::min<size_t>(config.max_data_shards + config.fault_tolerance, kMaxShardCount);
+}
+
 }  // namespace
 
 size_t get_rotation_length(const Config& config, const DiskTable& disks) {
   constexpr size_t kMaxRotationLength = 4;
   return std::min(kMaxRotationLength, divide_rounding_up(disks.count_active_disks(),
                                                          config.max_data_shards + config.fault_tolerance));
+}
+
+size_t compute_full_stripe_width(const Config& config, const DiskTable& disks,
+                                 std::optional<DiskId> excluded_disk) {
+  std::vector<std::string_view> failure_groups;
+  for (DiskId disk = 0; disk < disks.entries.size() && failure_groups.size() < get_max_stripe_width(config);
+       ++disk) {
+    const DiskEntry& entry = disks.entries[disk];
+    if (entry.phase == DiskPhase::kActive && disk != excluded_disk &&
+        std::ranges::find(failure_groups, entry.failure_group) == failure_groups.end()) {
+      failure_groups.push_back(entry.failure_group);
+    }
+  }
+  return failure_groups.size();
 }
 
 RegionPlacement::RegionPlacement(const Config& config, const cluster::ClusterView& view,
@@ -63,9 +81,7 @@ size_t RegionPlacement::get_stripe_width(const DiskMask& disks) const {
 }
 
 size_t RegionPlacement::get_full_stripe_width(std::optional<DiskId> excluded_disk) const {
-  DiskMask disks(view_.disks.size());
-  for (DiskId disk = 0; disk < disks.size(); ++disk) disks[disk] = is_active(disk) && disk != excluded_disk;
-  return get_stripe_width(disks);
+  return compute_full_stripe_width(config_, view_.disk_table, excluded_disk);
 }
 
 bool RegionPlacement::has_space_for_widest_stripe(const DiskMask& disks) const {
@@ -193,8 +209,6 @@ std::vector<DiskId> RegionPlacement::rank_disks(const DiskMask& disks) const {
   return ranking;
 }
 
-size_t RegionPlacement::get_max_width() const {
-  return std::min<size_t>(config_.max_data_shards + config_.fault_tolerance, kMaxShardCount);
-}
+size_t RegionPlacement::get_max_width() const { return get_max_stripe_width(config_); }
 
 }  // namespace gyrefs::space

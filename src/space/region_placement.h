@@ -11,6 +11,9 @@ using DiskMask = std::vector<bool>;
 
 // Returns the number of regions on different disks among which a node alternates its writes.
 size_t get_rotation_length(const Config& config, const DiskTable& disks);
+// Returns the shard count of the widest stripe on the active disks other than `excluded_disk`.
+size_t compute_full_stripe_width(const Config& config, const DiskTable& disks,
+                                 std::optional<DiskId> excluded_disk = std::nullopt);
 
 // Chooses disks. It changes nothing. The shards in its results have kNewShardVersion.
 class RegionPlacement {

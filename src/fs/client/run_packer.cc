@@ -1,8 +1,6 @@
 #include "fs/client/run_packer.h"
 
-#include <set>
-
-#include "space/region_layout.h"
+#include "space/region_placement.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -17,13 +15,11 @@ RunPacker::RunPacker(const NodeContext& context)
 
 uint64_t RunPacker::get_row_size() const {
   const Config& config = context_.config;
-  std::set<std::string_view> groups;
-  for (const DiskEntry& disk : context_.membership.get_view().disk_table.entries) {
-    if (disk.phase == DiskPhase::kActive) groups.insert(disk.failure_group);
-    if (groups.size() == config.max_data_shards + config.fault_tolerance) break;
-  }
-  return (std::max<size_t>(groups.size(), config.fault_tolerance + 1) - config.fault_tolerance) *
-         space::kSectorPayloadSize;
+  const DiskTable& table = context_.membership.get_view().disk_table;
+  if (std::exchange(row_size_epoch_, table.epoch) == table.epoch) return row_size_;
+  const size_t width =
+      std::max<size_t>(space::compute_full_stripe_width(config, table), config.fault_tolerance + 1);
+  return row_size_ = (width - config.fault_tolerance) * space::kSectorPayloadSize;
 }
 
 uint64_t RunPacker::get_packable_size(uint64_t size) const {

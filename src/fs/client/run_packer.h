@@ -33,6 +33,9 @@ class RunPacker {
 
   NodeContext context_;
   Batcher<Request, space::SpaceClass> batcher_;
+  // The result of get_row_size, and the epoch of the disk table from which it was computed.
+  mutable uint64_t row_size_ = 0;
+  mutable std::optional<Epoch> row_size_epoch_;
 };
 
 }  // namespace gyrefs::fs
