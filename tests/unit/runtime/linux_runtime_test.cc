@@ -36,14 +36,15 @@ TEST(LinuxRuntimeTest, ReportsTerminationSignal) {
   EXPECT_EQ(runtime.run(std::move(signal_number)), SIGTERM);
 }
 
-// The parameter is use_direct_io.
-class LinuxDiskTest : public testing::TestWithParam<bool> {
+enum class DiskMode : uint8_t { kBuffered, kDirect, kInMemory };
+
+class LinuxDiskTest : public testing::TestWithParam<DiskMode> {
  protected:
   static constexpr uint64_t kDiskSize = 16 * kMiB;
 
   void SetUp() override {
     ASSERT_OK(create_disk_file(path, kDiskSize));
-    disk = open_disk(runtime, path, GetParam()).value();
+    disk = open_disk(runtime, path, use_direct_io).value();
   }
   void TearDown() override { std::filesystem::remove(path); }
 
@@ -56,11 +57,14 @@ class LinuxDiskTest : public testing::TestWithParam<bool> {
     return contents;
   }
 
-  const std::string path = testing::TempDir() + "gyrefs_disk_test_" + std::to_string(getpid());
+  const bool use_direct_io = GetParam() != DiskMode::kBuffered;
+  const std::string path = (GetParam() == DiskMode::kInMemory ? "/dev/shm/" : testing::TempDir()) +
+                           "gyrefs_disk_test_" + std::to_string(getpid());
   LinuxRuntime runtime;
   std::unique_ptr<Disk> disk;
 };
-INSTANTIATE_TEST_SUITE_P(Modes, LinuxDiskTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Modes, LinuxDiskTest,
+                         testing::Values(DiskMode::kBuffered, DiskMode::kDirect, DiskMode::kInMemory));
 
 TEST_P(LinuxDiskTest, KeepsMoreConcurrentWritesThanQueueEntries) {
   std::vector<Task<>> writes;
@@ -72,7 +76,7 @@ TEST_P(LinuxDiskTest, KeepsMoreConcurrentWritesThanQueueEntries) {
   runtime.run(run_all(runtime, std::move(writes)));
   ASSERT_OK(runtime.run(disk->sync()));
   disk.reset();
-  disk = open_disk(runtime, path, GetParam()).value();
+  disk = open_disk(runtime, path, use_direct_io).value();
   expected.resize(kDiskSize);
   EXPECT_TRUE(runtime.run(disk->read(0, disk->get_size())).value().get_view() == expected);
 }
@@ -93,16 +97,33 @@ TEST_P(LinuxDiskTest, ZeroAheadOverwritesNoData) {
     ASSERT_OK(runtime.run(disk->write_durably(0, Buffer::copy_from(get_sector_contents(stride)))));
     expected.replace(0, kSectorSize, get_sector_contents(stride));
     disk.reset();
-    disk = open_disk(runtime, path, GetParam()).value();
+    disk = open_disk(runtime, path, use_direct_io).value();
   }
   EXPECT_TRUE(runtime.run(disk->read(0, kDiskSize)).value().get_view() == expected);
+}
+
+TEST_P(LinuxDiskTest, KeepsSmallWritesThatAreConcurrentWithALargeWrite) {
+  const std::string large_contents(kDiskSize / 2, 'a');
+  std::string expected = large_contents;
+  const auto write_large_range = [&]() -> Task<> {
+    EXPECT_OK(co_await disk->write(0, Buffer::copy_from(large_contents)));
+  };
+  std::vector<Task<>> writes;
+  writes.push_back(write_large_range());
+  for (int count = 0; count < 100; ++count) {
+    const uint64_t sector = expected.size() / kSectorSize;
+    writes.push_back(write_sector(sector));
+    expected += get_sector_contents(sector);
+  }
+  runtime.run(run_all(runtime, std::move(writes)));
+  EXPECT_TRUE(runtime.run(disk->read(0, expected.size())).value().get_view() == expected);
 }
 
 TEST_P(LinuxDiskTest, CancelledWriteKeepsItsBuffer) {
   const std::string expected(kDiskSize, 'a');
   runtime.run(run_with_timeout(runtime, 0s, disk->write(0, Buffer::copy_from(expected))));
   disk.reset();
-  disk = open_disk(runtime, path, GetParam()).value();
+  disk = open_disk(runtime, path, use_direct_io).value();
   EXPECT_TRUE(runtime.run(disk->read(0, kDiskSize)).value().get_view() == expected);
 }
 
@@ -133,12 +154,12 @@ TEST_P(LinuxDiskTest, RefusesBadRangeAndReportsTruncatedFile) {
 }
 
 TEST_P(LinuxDiskTest, RefusesUnusablePaths) {
-  EXPECT_ERROR(EBUSY, open_disk(runtime, path, GetParam()));
+  EXPECT_ERROR(EBUSY, open_disk(runtime, path, use_direct_io));
   EXPECT_ERROR(EEXIST, create_disk_file(path, kMiB));
   EXPECT_EQ(std::filesystem::file_size(path), kDiskSize);
   EXPECT_ERROR(EINVAL, create_disk_file(path + ".missing", 100));
-  EXPECT_ERROR(EINVAL, open_disk(runtime, testing::TempDir(), GetParam()));
-  EXPECT_THAT(open_disk(runtime, path + ".missing", GetParam()).status().ToString(),
+  EXPECT_ERROR(EINVAL, open_disk(runtime, testing::TempDir(), use_direct_io));
+  EXPECT_THAT(open_disk(runtime, path + ".missing", use_direct_io).status().ToString(),
               testing::HasSubstr(path + ".missing: No such file"));
 }
 
