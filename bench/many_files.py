@@ -73,10 +73,13 @@ def measure_stat(cluster: SparseCluster, file_count: int) -> None:
           f"p99 {statistics.quantiles(latencies, n=100)[-1]:.1f} ms")
 
 
-def measure_restart(cluster: SparseCluster, name: str, wipes_disk: bool = False) -> None:
+def measure_restart(cluster: SparseCluster, name: str, file_count: int, wipes_disk: bool = False) -> None:
+    """The block server misses changes of random files."""
     pid = cluster.get_pids(name)[name]
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: bool(cluster.get_status()["health"] != "healthy"), "the detection of the crash")
+    for index in random.sample(range(file_count), SAMPLE_COUNT):
+        os.utime(get_path(cluster.mount, index))
     if wipes_disk:
         disk_path = cluster.directory / f"disk/{name}.img"
         disk_size = disk_path.stat().st_size
@@ -111,13 +114,13 @@ def run_measurements(options: argparse.Namespace) -> None:
             cluster.report_processes("block-server", "creation")
             if end in (step, options.files):
                 measure_stat(cluster, end)
-                measure_restart(cluster, "block-server-0")
+                measure_restart(cluster, "block-server-0", end)
         usage = os.statvfs(cluster.mount)
         print(f"df -i: {usage.f_files - usage.f_ffree} used, {usage.f_ffree} free")
         for index in range(1, options.block_servers):
-            measure_restart(cluster, f"block-server-{index}")
+            measure_restart(cluster, f"block-server-{index}", options.files)
         cluster.report_processes("block-server", "restart")
-        measure_restart(cluster, "block-server-0", wipes_disk=True)
+        measure_restart(cluster, "block-server-0", options.files, wipes_disk=True)
         cluster.report_processes("block-server", "copy")
         measure_stat(cluster, options.files)
     finally:

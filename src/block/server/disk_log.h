@@ -15,7 +15,8 @@ using Integrity = proto::ReplicaState::Integrity;
 struct MetadataRecord {
   enum class Type : uint8_t {
     kPut = 1,
-    // Removes the tombstones of key.replica_set whose purge round is below version.epoch.
+    // Removes the tombstones of key.replica_set whose purge round is below version.epoch: all, or those in
+    // the bucket key.index - 1.
     kPurge = 2,
     // Removes every entry of key.replica_set.
     kDiscard = 3,

@@ -35,7 +35,7 @@ void MetadataIndex::apply(const MetadataRecord& record, ValueLocation location) 
     case MetadataRecord::Type::kErasePage:
       return remove(key);
     case MetadataRecord::Type::kPurge:
-      return purge_tombstones(key.replica_set, record.version.epoch);
+      return purge_tombstones(record);
     case MetadataRecord::Type::kDiscard:
       return discard_set(key.replica_set);
     case MetadataRecord::Type::kSplit:
@@ -172,7 +172,7 @@ void MetadataIndex::count_record(Bucket& bucket, const EntryKey& key, ValueLocat
   sums.position_digest = mix_bits(location.get_position());
   sums.tombstone_record_count = (key.space & StoreKey::kTombstoneFlag) != 0 ? 1 : 0;
   add_sums(bucket.sums, sums, sign);
-  count_in_set(bucket.id.replica_set, sums, sign);
+  if (!bucket.is_discarded) count_in_set(bucket.id.replica_set, sums, sign);
 }
 
 void MetadataIndex::count_entry(Bucket& bucket, const EntryKey& key, const Entry& entry, int64_t sign) {
@@ -232,10 +232,29 @@ void MetadataIndex::remove_overlapping_records(Bucket& bucket, KeyRange range) {
 }
 
 void MetadataIndex::discard_set(ReplicaSetId replica_set) {
-  auto bucket = buckets_.lower_bound({replica_set});
-  for (; bucket != buckets_.end() && bucket->first.replica_set == replica_set;
-       bucket = buckets_.erase(bucket))
-    remove_contained_records(bucket->second, {});
+  auto next = buckets_.lower_bound({replica_set});
+  while (next != buckets_.end() && next->first.replica_set == replica_set) {
+    Bucket& bucket = discarded_buckets_.emplace_back(buckets_.extract(next++)).mapped();
+    count_in_set(replica_set, bucket.sums, -1);
+    bucket.is_discarded = true;
+    if (!StoreKey::is_object_bucket(bucket.id.bucket)) remove_contained_records(bucket, {});
+  }
+}
+
+bool MetadataIndex::remove_discarded_records() {
+  constexpr int kMaxCount = 2048;
+  if (discarded_buckets_.empty()) return false;
+  for (int count = 0; count < kMaxCount && !discarded_buckets_.empty(); ++count) {
+    Bucket& bucket = discarded_buckets_.back().mapped();
+    if (!bucket.entries.empty()) {
+      remove_entry(bucket, bucket.entries.begin());
+    } else if (!bucket.pages.empty()) {
+      remove_page(bucket, bucket.pages.begin());
+    } else {
+      discarded_buckets_.pop_back();
+    }
+  }
+  return true;
 }
 
 void MetadataIndex::split_set(ReplicaSetId replica_set, uint64_t set_count) {
@@ -264,9 +283,11 @@ void MetadataIndex::split_set(ReplicaSetId replica_set, uint64_t set_count) {
 }
 
 // A page is purged together with its newest tombstone.
-void MetadataIndex::purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit) {
-  const auto end = buckets_.lower_bound({replica_set, StoreKey::kReservationBucket});
-  for (auto& [id, bucket] : std::ranges::subrange(buckets_.lower_bound({replica_set}), end)) {
+void MetadataIndex::purge_tombstones(const MetadataRecord& record) {
+  const uint64_t purge_round_limit = record.version.epoch;
+  const auto end = buckets_.lower_bound({record.key.replica_set, StoreKey::kReservationBucket});
+  for (auto& [id, bucket] : std::ranges::subrange(buckets_.lower_bound({record.key.replica_set}), end)) {
+    if (record.key.index != 0 && record.key.index - 1 != id.bucket) continue;
     for (auto entry = bucket.entries.begin(); entry != bucket.entries.end();)
       entry =
           entry->second.version.epoch < purge_round_limit ? remove_entry(bucket, entry) : std::next(entry);

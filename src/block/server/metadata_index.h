@@ -49,6 +49,8 @@ class MetadataIndex {
     // By last key.
     absl::btree_map<EntryKey, Page> pages{};
     Sums sums{};
+    // Its records count in no digest, and are only found by position.
+    bool is_discarded = false;
   };
   // The key of a record. It stays valid across a split.
   struct RecordKey {
@@ -66,6 +68,9 @@ class MetadataIndex {
   void apply(const MetadataRecord& record, ValueLocation location);
   // Removes the resident entry `key`, or the page whose range has it.
   void remove(const StoreKey& key);
+  // A discard leaves the removal of the records of objects to later calls of this, which take a bounded time.
+  // Returns false if there were none.
+  bool remove_discarded_records();
   // Returns the sectors of the pages that were removed since the last call.
   std::vector<Range> take_released_sectors() { return std::exchange(released_sectors_, {}); }
 
@@ -126,9 +131,10 @@ class MetadataIndex {
   void remove_overlapping_records(Bucket& bucket, KeyRange range);
   void discard_set(ReplicaSetId replica_set);
   void split_set(ReplicaSetId replica_set, uint64_t set_count);
-  void purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit);
+  void purge_tombstones(const MetadataRecord& record);
 
   std::map<BucketId, Bucket> buckets_;
+  std::vector<std::map<BucketId, Bucket>::node_type> discarded_buckets_;
   absl::btree_map<uint64_t, RecordKey> keys_by_position_;
   std::map<ReplicaSetId, Sums> set_sums_;
   std::vector<Range> released_sectors_;

@@ -49,6 +49,8 @@ Task<Status> MetadataStore::recover(std::function<void(const MetadataRecord&)> v
     if (record.type == MetadataRecord::Type::kSectors) sector_log_.restore_record(record, location);
     if (visit_local && record.key.replica_set == kLocalSet) visit_local(record);
     index_.apply(record, location);
+    while (index_.remove_discarded_records()) {
+    }
     index_.take_released_sectors();
   }));
   sector_log_.start_write_back();
@@ -257,10 +259,17 @@ bool MetadataStore::has_space_for_local(const StoreKey& key, uint64_t size, uint
 }
 
 void MetadataStore::purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit) {
-  append({MetadataRecord::Type::kPurge, {replica_set}, {purge_round_limit, 0}, {}});
+  constexpr uint64_t kMaxCountPerTurn = 4096;
+  if (index_.get_sums(replica_set).tombstone_record_count <= kMaxCountPerTurn)
+    return append({MetadataRecord::Type::kPurge, {replica_set}, {purge_round_limit, 0}, {}});
+  for (BucketId id{replica_set}; id.bucket < StoreKey::kReservationBucket; ++id.bucket) {
+    if (index_.get_bucket(id).sums.tombstone_record_count > 0) pending_purges_[id] = purge_round_limit;
+  }
+  log_.get_progress_condition().notify_all();
 }
 
 void MetadataStore::discard_set(ReplicaSetId replica_set) {
+  std::erase_if(pending_purges_, [&](const auto& purge) { return purge.first.replica_set == replica_set; });
   append({MetadataRecord::Type::kDiscard, {replica_set}, {}, {}});
 }
 
@@ -470,16 +479,32 @@ Task<> MetadataStore::relocate_oldest_batches() {
   for (auto next = keys.begin(); next != keys.end() && next->first <= end;) {
     const auto [position, key] = *next;
     std::string value;
-    if (const auto page = key.bucket->pages.find(key.key); page != key.bucket->pages.end())
+    if (const auto page = key.bucket->pages.find(key.key); page != key.bucket->pages.end() && !key.bucket->is_discarded)
       append(page->second.descriptor.encode(key.bucket->id, value));
     next = keys.upper_bound(position);
   }
   co_await flush();
 }
 
+bool MetadataStore::continue_removals() {
+  if (index_.remove_discarded_records()) {
+    page_area_.release_sectors(index_.take_released_sectors());
+    log_.get_progress_condition().notify_all();
+    return true;
+  }
+  // The log compactor cannot wait for space.
+  if (pending_purges_.empty() || log_.get_end() - log_.get_tail() > get_used_limit()) return false;
+  const auto purge = pending_purges_.extract(pending_purges_.begin());
+  const StoreKey key{.replica_set = purge.key().replica_set, .index = purge.key().bucket + uint64_t{1}};
+  append({MetadataRecord::Type::kPurge, key, {purge.mapped(), 0}, {}});
+  return true;
+}
+
 Task<> MetadataStore::run_compactor() {
   while (true) {
-    if (needs_anchors()) {
+    if (continue_removals()) {
+      co_await environment_.runtime.yield();
+    } else if (needs_anchors()) {
       const uint64_t tail = get_first_live_position();
       co_await flush();
       co_await sector_log_.write_back_before(tail);

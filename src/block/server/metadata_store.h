@@ -63,6 +63,7 @@ class MetadataStore {
   // True if a value of `size` bytes fits for the local `key`. It may use space that all other entries leave.
   // The permanent bytes must stay within `level`.
   bool has_space_for_local(const StoreKey& key, uint64_t size, uint64_t level);
+  // Many tombstones are purged in the background.
   void purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit);
   void discard_set(ReplicaSetId replica_set);
   // Gives the entries of `replica_set` to the sets that they have among `set_count` sets. Copies no value.
@@ -113,6 +114,8 @@ class MetadataStore {
   // Returns the position up to which to relocate records next.
   uint64_t select_oldest_batches() const;
   Task<> relocate_oldest_batches();
+  // Continues a discard or a purge for one turn. Returns false if there is none.
+  bool continue_removals();
   Task<> run_compactor();
 
   Environment environment_;
@@ -124,6 +127,8 @@ class MetadataStore {
   SectorLog sector_log_;
   SectorAllocator allocator_;
   PageArea page_area_;
+  // The purge round limit of each bucket that awaits a purge.
+  std::map<BucketId, uint64_t> pending_purges_;
   std::vector<PromotedRange> promoted_ranges_;
   // The size of their records.
   uint64_t promoted_bytes_ = 0;

@@ -309,6 +309,34 @@ TEST_F(FullPagedStoreTest, RestartAndSplitReadNoPage) {
     EXPECT_TRUE(simulator_.run(paged_->store.read(make_paged_key(2, owner, 0))).has_value()) << owner;
 }
 
+TEST_F(FullPagedStoreTest, DiscardHasEffectAtOnceAndFreesItsPagesInTheBackground) {
+  simulator_.run(fill_store());
+  paged_->store.discard_set(0);
+  EXPECT_EQ(paged_->store.get_index().get_sums(0).digest, 0);
+  EXPECT_OK(simulator_.run(paged_->merge(make_paged_key(1, 1, 0), {1, 1}, "copied again")));
+  for (int boot = 0; boot < 2; ++boot) {
+    simulator_.run_for(1s);
+    MetadataStore& store = paged_->store;
+    EXPECT_EQ(store.get_index().get_keys_by_position().size(), 1);
+    EXPECT_EQ(store.get_log().get_durable_index_digest(), store.get_index().get_content_digest());
+    EXPECT_EQ(store.get_page_area().get_free_count(), layout_.data_sector_count);
+    open_store();
+  }
+}
+
+TEST_F(FullPagedStoreTest, PurgeOfManyTombstonesKeepsTheNewerOnes) {
+  simulator_.get_config().resident_metadata_size = 1 * kGiB;
+  simulator_.run(erase_objects(5000, 1));
+  EXPECT_OK(simulator_.run(paged_->merge(make_paged_key(1, 5000, kInfinity).get_tombstone_key(), {2, 0})));
+  paged_->store.purge_tombstones(0, 2);
+  for (int boot = 0; boot < 2; ++boot) {
+    simulator_.run_for(1s);
+    EXPECT_EQ(paged_->store.get_index().get_sums(0).tombstone_record_count, 1);
+    EXPECT_TRUE(simulator_.run(paged_->store.is_deleted(make_paged_key(1, 5000, 0))));
+    open_store();
+  }
+}
+
 // A promotion that begins at the end of a batch must not leave half of the page behind.
 TEST_F(FullPagedStoreTest, PromotionSurvivesAPowerLossAfterEachWrite) {
   simulator_.run(fill_store());
