@@ -137,7 +137,7 @@ Task<bool> AdminService::scrub_pages(proto::PageCursor& cursor, TimePoint deadli
     } else {
       key = StoreKey::make(id, pages.front().first.get_successor());
       const uint64_t previous_count = corrupt_page_count;
-      const std::optional<PageContents> contents =
+      const PageHandle contents =
           co_await store_.read_page(id, pages.front().second.descriptor, /*use_cache=*/false);
       reply.set_verified_entry_count(reply.verified_entry_count() +
                                      (contents ? contents->entries.size() : 0));

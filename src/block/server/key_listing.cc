@@ -14,7 +14,7 @@ using ListedEntries = google::protobuf::RepeatedPtrField<proto::StoreEntry>;
 Task<bool> add_page_keys(MetadataStore& store, BucketId bucket, KeyRange range,
                          const std::vector<PageDescriptor>& pages, KeyVersions& keys) {
   for (const PageDescriptor& page : pages) {
-    const std::optional<PageContents> contents = co_await store.read_page(bucket, page);
+    const PageHandle contents = co_await store.read_page(bucket, page);
     if (!contents) co_return false;
     for (const PageEntry& entry : contents->entries) {
       if (range.contains(entry.key)) keys.emplace_back(entry.key, entry.version);

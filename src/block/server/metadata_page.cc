@@ -92,26 +92,26 @@ void PageDescriptor::merge(const PageDescriptor& other) {
   object_count += other.object_count;
 }
 
-std::optional<PageContents> PageContents::decode(const PageDescriptor& descriptor, Buffer bytes) {
+PageHandle PageContents::decode(const PageDescriptor& descriptor, Buffer bytes) {
   if (bytes.size() < descriptor.size ||
       (compute_crc32c(bytes.data(), descriptor.size) != descriptor.checksum && GYREFS_GUARD(page_checksum)))
-    return std::nullopt;
+    return nullptr;
   PageContents page{std::move(bytes)};
   google::protobuf::io::CodedInputStream input(page.bytes.data(), static_cast<int>(descriptor.size));
   while (!input.ExpectAtEnd()) {
     PageEntryHeader header{};
     for (uint64_t& field : header) {
-      if (!input.ReadVarint64(&field)) return std::nullopt;
+      if (!input.ReadVarint64(&field)) return nullptr;
     }
     const auto [owner, index, epoch, counter, value_size] = header;
     const size_t offset = input.CurrentPosition();
-    if (value_size > descriptor.size - offset) return std::nullopt;
+    if (value_size > descriptor.size - offset) return nullptr;
     input.Skip(static_cast<int>(value_size));
     page.entries.push_back({{descriptor.keys.last.space, owner, index},
                             {epoch, counter},
                             page.bytes.get_view().substr(offset, value_size)});
   }
-  return page;
+  return std::make_shared<PageContents>(std::move(page));
 }
 
 const PageEntry* PageContents::find_lower_bound(const EntryKey& key) const {

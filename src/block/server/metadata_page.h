@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
+
 #include "block/server/disk_log.h"
 
 // A metadata page holds consecutive entries of one bucket and key space in sectors of the data area, and
@@ -46,10 +48,13 @@ struct PageDescriptor {
   uint32_t object_count = 0;
 };
 
+struct PageContents;
+using PageHandle = std::shared_ptr<const PageContents>;
+
 // The verified bytes of a page, and its entries in key order.
 struct PageContents {
-  // Returns nullopt unless `bytes` are the page of `descriptor`.
-  static std::optional<PageContents> decode(const PageDescriptor& descriptor, Buffer bytes);
+  // Returns null unless `bytes` are the page of `descriptor`.
+  static PageHandle decode(const PageDescriptor& descriptor, Buffer bytes);
   const PageEntry* find_lower_bound(const EntryKey& key) const;
 
   Buffer bytes;

@@ -121,15 +121,14 @@ Task<Status> MetadataStore::prepare_merge(StoreKey key, Version version) {
     const auto pages = index_.list_affected_pages(key, version);
     if (pages.empty()) co_return Status();
     // All pages are promoted in one turn, so that eviction cannot undo a part of that.
-    std::vector<std::optional<PageContents>> contents;
+    std::vector<PageHandle> contents;
     for (const auto& [bucket, page] : pages) contents.push_back(co_await read_page(bucket, page));
     while (promoted_bytes_ >= std::min(get_unit_size(), get_resident_limit()))
       co_await log_.get_progress_condition().wait();
     for (size_t index = 0; index < pages.size(); ++index) {
       co_await wait_for_space();
       const auto& [bucket, page] = pages[index];
-      if (const std::optional<PageContents>& entries = contents[index];
-          entries && index_.has_page(bucket, page))
+      if (const PageHandle& entries = contents[index]; entries && index_.has_page(bucket, page))
         CO_RETURN_IF_ERROR(promote_page(bucket, page, *entries));
     }
   }
@@ -174,7 +173,7 @@ bool MetadataStore::store_page(BucketId id, const PageDescriptor& page) {
 Task<bool> MetadataStore::lacks_entry(StoreKey key, Version version) {
   if (const MetadataIndex::Page* page = index_.find_page(key)) {
     // Most listed entries are equal, and cause no promotion.
-    const std::optional<PageContents> contents = co_await read_page(key.get_bucket_id(), page->descriptor);
+    const PageHandle contents = co_await read_page(key.get_bucket_id(), page->descriptor);
     const PageEntry* entry = contents ? contents->find_lower_bound(key.get_entry_key()) : nullptr;
     if (entry != nullptr && entry->key == key.get_entry_key() && entry->version == version) co_return false;
   }
@@ -361,20 +360,18 @@ Task<std::vector<std::optional<std::string>>> MetadataStore::read_values(
   co_return values;
 }
 
-Task<std::optional<PageContents>> MetadataStore::read_page(BucketId bucket, PageDescriptor page,
-                                                           bool use_cache) {
+Task<PageHandle> MetadataStore::read_page(BucketId bucket, PageDescriptor page, bool use_cache) {
   if (const MetadataIndex::Page* current = index_.find_page(StoreKey::make(bucket, page.keys.last)))
     co_await log_.wait_until_durable(current->location.get_position());
   for (int failure_count = 1;; ++failure_count) {
-    if (std::optional<PageContents> contents = co_await page_area_.read_page(page, use_cache))
-      co_return contents;
+    if (PageHandle contents = co_await page_area_.read_page(page, use_cache)) co_return contents;
     // The sectors of a replaced page may have been reused during the read.
-    if (!index_.has_page(bucket, page)) co_return std::nullopt;
+    if (!index_.has_page(bucket, page)) co_return nullptr;
     if (failure_count == kMaxCorruptReadCount) break;
     co_await environment_.runtime.sleep_for(kCorruptValueRetryDelay);
   }
   remove_corrupt_page(bucket, page);
-  co_return std::nullopt;
+  co_return nullptr;
 }
 
 Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
@@ -391,7 +388,7 @@ Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
     }
     const MetadataIndex::Page* page = index_.find_page(key);
     if (page == nullptr) co_return std::nullopt;
-    const std::optional<PageContents> contents = co_await read_page(key.get_bucket_id(), page->descriptor);
+    const PageHandle contents = co_await read_page(key.get_bucket_id(), page->descriptor);
     if (!contents) continue;
     const PageEntry* entry = contents->find_lower_bound(key.get_entry_key());
     if (entry == nullptr || entry->key != key.get_entry_key()) co_return std::nullopt;
@@ -402,8 +399,7 @@ Task<std::optional<proto::StoreEntry>> MetadataStore::read(StoreKey key) {
 Task<bool> MetadataStore::is_deleted(StoreKey key) {
   const StoreKey tombstone_key = key.get_tombstone_key();
   while (const MetadataIndex::Page* page = index_.find_page(tombstone_key)) {
-    const std::optional<PageContents> contents =
-        co_await read_page(tombstone_key.get_bucket_id(), page->descriptor);
+    const PageHandle contents = co_await read_page(tombstone_key.get_bucket_id(), page->descriptor);
     if (!contents) continue;
     const PageEntry* next = contents->find_lower_bound(tombstone_key.get_entry_key().get_successor());
     co_return next !=
@@ -479,7 +475,8 @@ Task<> MetadataStore::relocate_oldest_batches() {
   for (auto next = keys.begin(); next != keys.end() && next->first <= end;) {
     const auto [position, key] = *next;
     std::string value;
-    if (const auto page = key.bucket->pages.find(key.key); page != key.bucket->pages.end() && !key.bucket->is_discarded)
+    if (const auto page = key.bucket->pages.find(key.key);
+        page != key.bucket->pages.end() && !key.bucket->is_discarded)
       append(page->second.descriptor.encode(key.bucket->id, value));
     next = keys.upper_bound(position);
   }

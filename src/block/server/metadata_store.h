@@ -77,9 +77,9 @@ class MetadataStore {
   Task<std::optional<proto::StoreEntry>> read(StoreKey key);
   // True if a tombstone covers `key`.
   Task<bool> is_deleted(StoreKey key);
-  // Returns nullopt if the page has been replaced meanwhile, or is corrupt. It is then no longer in the
+  // Returns null if the page has been replaced meanwhile, or is corrupt. It is then no longer in the
   // index.
-  Task<std::optional<PageContents>> read_page(BucketId bucket, PageDescriptor page, bool use_cache = true);
+  Task<PageHandle> read_page(BucketId bucket, PageDescriptor page, bool use_cache = true);
   // Returns the values of `records`, which are durable. Each is nullopt if a read has failed.
   Task<std::vector<std::optional<std::string>>> read_values(std::span<const LiveRecord> records);
   proto::MetadataUsage get_usage();

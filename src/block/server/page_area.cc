@@ -88,7 +88,7 @@ Task<Result<RangeCache::Blocks>> PageArea::read_bytes(Range bytes) {
   co_return RangeCache::Blocks{std::move(sectors)};
 }
 
-Task<std::optional<PageContents>> PageArea::read_page(const PageDescriptor& page, bool use_cache) {
+Task<PageHandle> PageArea::read_page(const PageDescriptor& page, bool use_cache) {
   const auto invalidate_cache = [&] { cache_.invalidate(page.digest, kWholeRange); };
   if (!use_cache) invalidate_cache();
   BufferList parts;
@@ -96,9 +96,12 @@ Task<std::optional<PageContents>> PageArea::read_page(const PageDescriptor& page
     const Result<BufferList> buffers = co_await cache_.read(page.digest, get_byte_range(sectors));
     if (buffers.ok()) parts.insert(parts.end(), buffers->begin(), buffers->end());
   }
-  std::optional<PageContents> contents = PageContents::decode(page, concatenate_buffers(parts));
-  if (!contents || !use_cache) invalidate_cache();
-  co_return contents;
+  if (!use_cache || !last_contents_ || page != last_page_) {
+    last_contents_ = PageContents::decode(page, concatenate_buffers(parts));
+    last_page_ = page;
+  }
+  if (!last_contents_ || !use_cache) invalidate_cache();
+  co_return last_contents_;
 }
 
 uint64_t PageArea::get_needed_quota() const {

@@ -28,8 +28,8 @@ class PageArea {
 
   // `bytes` are durable after the next sync of the disk.
   Task<Status> write_page(const PageDescriptor& page, std::string_view bytes);
-  // Returns nullopt if the sectors do not hold `page`.
-  Task<std::optional<PageContents>> read_page(const PageDescriptor& page, bool use_cache);
+  // Returns null if the sectors do not hold `page`.
+  Task<PageHandle> read_page(const PageDescriptor& page, bool use_cache);
 
   uint64_t get_used_count() const { return used_count_; }
   uint64_t get_quota() const { return quota_; }
@@ -64,6 +64,9 @@ class PageArea {
   SectorAllocator& allocator_;
   // By the digest of a page, and disk offset.
   RangeCache cache_;
+  // A synchronization looks up each key of a page in turn, which must not decode it each time.
+  PageDescriptor last_page_;
+  PageHandle last_contents_;
   bool is_enabled_ = false;
   uint64_t used_count_ = 0;
   uint64_t quota_ = 0;

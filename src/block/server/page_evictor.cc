@@ -151,7 +151,7 @@ Task<bool> PageEvictor::write_page(Plan& plan, std::span<const std::optional<std
   }
   for (const std::vector<PageDescriptor>* pages : {&plan.preceding_pages, &plan.following_pages}) {
     for (const PageDescriptor& page : *pages) {
-      const std::optional<PageContents> contents = co_await store_.read_page(plan.bucket, page);
+      const PageHandle contents = co_await store_.read_page(plan.bucket, page);
       if (!contents) co_return false;
       environment_.count_event("probe_metadata_pages_merged");
       bytes.insert(pages == &plan.preceding_pages ? 0 : bytes.size(),
