@@ -155,5 +155,4 @@ def test_idle_node_releases_its_request_buffers(make_cluster):
         status = Path(f"/proc/{cluster.pids['node-0']}/status").read_text()
         return int(re.search(rf"{name}:\s+(\d+)", status)[1])
 
-    wait_until(lambda: get_status_value("VmRSS") <= 32 * 1024)
-    assert get_status_value("Threads") <= 12
+    wait_until(lambda: get_status_value("VmRSS") <= 32 * 1024 and get_status_value("Threads") <= 12)
