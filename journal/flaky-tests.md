@@ -1,0 +1,64 @@
+# Races in the system tests
+
+## The problem
+
+The test command runs about 680 system tests once, and nearly every run failed in a different test. Repeating a test on a loaded
+machine rarely reproduced its failure: the windows are milliseconds wide, and load delays all processes together.
+
+## Finding them
+
+| Method | Result |
+|---|---|
+| Reading each test against the code that it exercises | Most of the kinds below, but not the product bug |
+| 202 timing-sensitive tests, 4 at a time on 2 cores of a machine with a load of about 70 (after the first fixes) | No failure |
+| The threaded unit tests, 35 to 40 times on 2 cores | No failure |
+| An `LD_PRELOAD` library that stalls each daemon by itself, for up to 300 ms about once a second, after `epoll_wait` and before `fdatasync` | 10 of 248 tests failed in the first run, among them the one from the last CI run. Another 257 passed. |
+| The same with stalls of up to 600 ms | 4 of 245 failed: one always, one by its duration, and two for [unknown reasons](#left). |
+
+Stalling one process at a time changes the order of events, which load seldom does, and it costs no CPU time.
+
+## Kinds of race
+
+| Kind | Example | Remedy |
+|---|---|---|
+| The stripe width depends on latency | One shard write that is 100 ms late makes a node avoid that disk for 10 s. A test that corrupted a chosen disk missed its data, and `df` ratios fell by a quarter. | `write_full_stripes` checks the layout, and writes again from a restarted node. Ratios are taken after the widening, but only if a disk was avoided. |
+| A search of the disk finds a freed copy | The cancelled piece stays on the other disks. A test made that copy unreadable, and waited for a repair. | Select sectors by the region id in their trailer, or omit samples with two copies. |
+| A later write undoes or outdates the damage | The write-back of a logged sector. A checkpoint, half a lease period after a change. | `logged_shard_limit = 0`. Unmount every node that may be the metanode. |
+| A replica lags | A write returns with a majority, and the test damages the third replica. | Restart that block server, and wait for its catch-up. |
+| A log line of one ordering | "corrupt metadata record" or "rewriting the log" | Wait for the repaired bytes. |
+| A state is read before it is reached | The loss in a replica set that the mount does not need. The thread count of an idle node. The use of an added disk after one write. | `wait_until` |
+| A timeout decides between two outcomes | A writer had 0.5 s to obtain its lock, or the test waited for the reader behind it. | Wait for whichever of the two calls returns. |
+| The injected fault grows under load | A latency counted in sleeps of 10 ms. At 1.5 s, a durable write took 3 s, so a disk that had once been hung never became slow again. | Read a clock, and inject 1.05 s. |
+| The product charged a stall of its own process to a time limit | See below. | Fixed in the product |
+
+## The scrub test
+
+It corrupted every copy of a directory entry on one disk, and waited for "corrupt metadata record". The first guess was that two checks
+of the scrub had raced. But the warning about the batch came at most 17 ms after the scrub was due, and a corrupt live value takes 200 ms of
+repeated reads and is logged by the log compactor too. So no live record was corrupt. The times fit this: the node that stayed mounted was the
+metanode of the root, the entry was in its metadata log, and its checkpoint after 5 s replaced that record 0.6 s before the scrub. Rewriting
+the log was all that remained to do. This is inferred from the log of the run; its disks were gone.
+
+## SIGBUS after an expulsion
+
+Under the stalls, 7 of 50 runs of the tests with mapped readers ended with SIGBUS or EIO. An invalidation omits the pages of waiting READs, and fails
+them only after half of its margin, which is 150 ms with a lease of 3 s and 500 ms by default. A daemon that did not run for that time, just after it had
+started the invalidation, failed them without having tried to omit them.
+
+| Option | Verdict |
+|---|---|
+| Accept SIGBUS in the tests | The manual promises that these programs survive. |
+| Count only the time in which the process ran | A stall would extend the invalidation by up to half the margin, and the expulsion does not wait. |
+| 16 polls, 1 ms apart, whatever the time | Chosen. It adds about 16 ms, and only after a stall. 100 of 100 runs passed. |
+
+## Rejected
+
+- A setting that disables the avoidance of slow disks. Only tests would use it.
+- Waiting for the widening in every test of a ratio. The compaction that follows after 30 s would also repair rows that the packer had filled badly.
+
+## Left
+
+- With stalls of 600 ms and a lease of 3 s, the leader keeps losing its own lease of 1 s. `test_zombie` and `test_mapped_page_stays_if_both_processes_are_stopped`
+  each failed once under those conditions, before the step that they test. The cause is not established.
+- A few tests still need the test process to run within 1 or 2 s: `test_stalled_call_does_not_queue_behind_a_later_stall` and `test_append_detects_a_damaged_record`.
+  Those with an `operation_timeout` of 2 s need that of their setup.
