@@ -122,6 +122,7 @@ Task<Status> MetadataStore::prepare_merge(StoreKey key, Version version) {
     if (pages.empty()) co_return Status();
     // All pages are promoted in one turn, so that eviction cannot undo a part of that.
     std::vector<PageHandle> contents;
+    contents.reserve(pages.size());
     for (const auto& [bucket, page] : pages) contents.push_back(co_await read_page(bucket, page));
     while (promoted_bytes_ >= std::min(get_unit_size(), get_resident_limit()))
       co_await log_.get_progress_condition().wait();

@@ -4,6 +4,7 @@
 #include "block/disk_peer.h"
 #include "block/server/key_listing.h"
 #include "runtime/backoff.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::block {
 
@@ -286,11 +287,27 @@ bool Synchronizer::is_rolled_back(const PeerReport& report) const {
 }
 
 Task<Status> Synchronizer::merge_entries(size_t slot, const PeerReport& report) {
-  for (int index = 0; index < report.bucket_digests_size(); ++index) {
-    const BucketId bucket{replica_.get_set(), static_cast<uint16_t>(index)};
-    const uint64_t peer_digest = report.bucket_digests(index);
+  // Each missed change in a page costs several round trips and disk reads.
+  constexpr int kConcurrentBucketCount = 8;
+  int next_bucket = 0;
+  std::vector<Task<Status>> merges;
+  merges.reserve(kConcurrentBucketCount);
+  for (int count = 0; count < kConcurrentBucketCount; ++count)
+    merges.push_back(merge_buckets(slot, report, next_bucket));
+  for (const Status& status : co_await collect_all(environment_.runtime, std::move(merges)))
+    CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Task<Status> Synchronizer::merge_buckets(size_t slot, const PeerReport& report, int& next_bucket) {
+  while (next_bucket < report.bucket_digests_size()) {
+    const BucketId bucket{replica_.get_set(), static_cast<uint16_t>(next_bucket++)};
+    const uint64_t peer_digest = report.bucket_digests(bucket.bucket);
     if (peer_digest == 0 || peer_digest == store_.get_index().get_bucket(bucket).sums.digest) continue;
-    CO_RETURN_IF_ERROR(co_await merge_range(slot, report.state().boot_numbers(slot), bucket, {}));
+    Status status = co_await merge_range(slot, report.state().boot_numbers(slot), bucket, {});
+    if (status.ok()) continue;
+    next_bucket = report.bucket_digests_size();
+    co_return status;
   }
   co_return Status();
 }

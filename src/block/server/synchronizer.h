@@ -46,6 +46,8 @@ class Synchronizer {
   Task<Result<PeerReport>> compare_with_peer(size_t slot);
   bool is_rolled_back(const PeerReport& report) const;
   Task<Status> merge_entries(size_t slot, const PeerReport& report);
+  // Merges the buckets from `next_bucket` on, which it shares with concurrent calls.
+  Task<Status> merge_buckets(size_t slot, const PeerReport& report, int& next_bucket);
   // Merges the parts of `range` whose digests differ from those of the peer.
   Task<Status> merge_range(size_t slot, uint64_t peer_boot_number, BucketId bucket, KeyRange range);
   // Merges the newer ones of the entries that the peer has listed.
