@@ -22,7 +22,8 @@ from harness import find_supervisor_of, list_mount_points, make_command, open_de
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
-FUSE_LOOKUP, FUSE_GETATTR, FUSE_UNLINK, FUSE_OPEN, FUSE_RELEASE, FUSE_INIT, FUSE_OPENDIR = 1, 3, 10, 14, 18, 26, 27
+FUSE_LOOKUP, FUSE_GETATTR, FUSE_UNLINK, FUSE_OPEN = 1, 3, 10, 14
+FUSE_RELEASE, FUSE_INIT, FUSE_OPENDIR = 18, 26, 27
 FUSE_POSIX_LOCKS, FUSE_FLOCK_LOCKS = 1 << 1, 1 << 10
 FUSE_NOTIFY_INVAL_ENTRY = 3
 FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
@@ -347,6 +348,7 @@ def test_call_waits_for_an_inode_lock_without_a_request(tmp_path):
 def test_inotify_watch_has_the_requests_of_access(tmp_path):
     """So the daemon can neither serve nor refuse a watch."""
     with mount_recording_server(tmp_path, "test") as server, open(LIBC.inotify_init(), "rb") as instance:
+        wait_until(lambda: FUSE_INIT in server.opcodes)
         server.opcodes.clear()
         assert os.access(tmp_path, os.R_OK)
         access_opcodes = server.opcodes.copy()
