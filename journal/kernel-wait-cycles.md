@@ -46,7 +46,8 @@ Only these three calls enable the rule, and the next WRITE disables it, because 
 | A blocked refresh compared the kernel's size with that of a still later truncation, for 4 s. | Reading | It compares with the sizes that it has sent. |
 | The kernel refused the retry of a rename, and its permit stayed reserved for 4 s. | Round 930 of seed 3 | `/proc` shows that the call has ended. |
 | Overlapping renames that shared a permit could keep it for ever. | Reading | Sharing ends after 4 s. |
-| `fsetxattr` or `futimens` on a directory, directly after a refused rename of the same thread, can wait for the permit under that directory's lock. | Reading | None. The call's timeout ends it. |
+| A GETATTR under the kernel's rename locks was taken for the start of a retry, and waited 55 s for the permit, whose holder needed those locks. Probably the kernel had ignored the ESTALE of a revalidation. | Round 19220 of seed 5 | A further LOOKUP cancels the request for the permit. |
+| The same wrong guess for `fsetxattr` or `futimens` on a directory, directly after a refused rename | Reading | Every wait for the permit ends once a notice has been blocked for 15 s. A shorter time would fail renames during a recovery. |
 
 ## Waits without a cycle
 

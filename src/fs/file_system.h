@@ -80,7 +80,8 @@ class FileSystem {
   // KernelCacheListener::start_directory_update.
   virtual Task<Result<DirectoryWatch>> watch_directory(InodeId directory) = 0;
   // Waits for the permit for all directories. With KernelLocks::kHeld, shares that of a local holder, and
-  // fails with kConflict if the notice of another node's rename is blocked meanwhile.
+  // fails with kConflict if the notice of another node's rename is blocked meanwhile. With kFree, only if
+  // that has lasted 1.5 lease periods.
   virtual Task<Result<std::shared_ptr<MovePermit>>> get_move_permit(KernelLocks locks) = 0;
   // Returns a permit that covers `directories`. Fails with kConflict if that has to be the one for all
   // directories, and it is in use.

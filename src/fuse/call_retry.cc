@@ -13,8 +13,12 @@ constexpr int kRetainedLookupCount = 3;
 
 void CallRetry::begin_request(uint32_t opcode, TimePoint now) {
   request_time_ = now;
-  // A retry begins with a GETATTR, so the kernel has moved the directory.
-  if (opcode != FUSE_GETATTR) directory_update_.reset();
+  // A retry begins with a GETATTR, so the kernel has moved the directory, or has ignored the ESTALE of a
+  // revalidation. The next GETATTR may then come under its rename locks.
+  if (opcode != FUSE_GETATTR) {
+    directory_update_.reset();
+    needs_move_permit_ = false;
+  }
   if (opcode == FUSE_LOOKUP) return;
   is_refusing_lookups_ = false;
   // Only a rename asks whether its retry is used, and it makes no other requests than these.

@@ -82,15 +82,16 @@ def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster)
     assert cluster.get_stats(0)["expulsion_count"] == cluster.get_stats(1)["expulsion_count"] == 0
 
 
-def test_permit_of_a_retry_that_the_kernel_refuses_is_released(cluster):
-    local, remote = cluster.mounts
-    for name in ["initial", "a", "a/source"]:
-        (local / name).mkdir()
-        os.stat(remote / name)
+def test_permit_of_a_retry_that_the_kernel_refuses_is_released(make_cluster):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3)
+    local, remote, watcher = cluster.mounts
+    (local / "initial").mkdir()
+    (local / "a/source").mkdir(parents=True)
     os.stat(local / "a/source")
+    os.stat(watcher / "initial")
     (local / "initial").rename(local / "first")
     with ThreadPoolExecutor(2) as executor:
-        with stop_agent(cluster.pids["node-1"]):
+        with stop_agent(cluster.pids["node-2"]):
             holder = executor.submit(os.rename, local / "first", local / "second")
             wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
             retry = executor.submit(rename_with_flags, remote / "a/source", remote / "a/target",

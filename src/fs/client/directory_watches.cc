@@ -15,6 +15,10 @@ constexpr Duration kPermitDuration = 4s;
 
 constexpr token::TokenKey get_location_key(InodeId inode) { return {inode, token::TokenKind::kLocation}; }
 
+Status make_blocked_notice_error() {
+  return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
+}
+
 size_t count_recovered_members(const cluster::ClusterView& view) {
   return view.next_incarnation - 1 - std::ranges::count_if(view.members, [](const auto& entry) {
            return entry.second.state != cluster::MemberState::kRecovered;
@@ -77,8 +81,15 @@ Task<std::set<Incarnation>> DirectoryWatches::list_other_watchers(InodeId direct
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::get_move_permit(KernelLocks locks) {
-  if (locks == KernelLocks::kFree) return wait_for_move_permit();
-  return run_until_first(context_.runtime, wait_for_move_permit(), wait_for_local_permit());
+  return run_until_first(context_.runtime, wait_for_move_permit(),
+                         locks == KernelLocks::kFree ? wait_for_stalled_notice() : wait_for_local_permit());
+}
+
+// The kernel does not say which locks a caller holds, so KernelLocks::kFree can be wrong.
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_stalled_notice() {
+  for (const uint64_t count = stalled_notice_count_; count == stalled_notice_count_;)
+    co_await changed_.wait();
+  co_return make_blocked_notice_error();
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit() {
@@ -96,7 +107,7 @@ Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_local_permi
       co_return permit;
     co_await changed_.wait();
   }
-  co_return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
+  co_return make_blocked_notice_error();
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::try_to_get_move_permit(
@@ -171,9 +182,12 @@ Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
   context_.membership.begin_kernel_wait(wait);
   const std::shared_ptr<Event> finished =
       listener->start_directory_update(notice.inode(), {notice.names().begin(), notice.names().end()});
+  // A local call that waits for the recovery of a dead node blocks a notice for a shorter time.
+  const TimePoint stall_time = wait.start_time + context_.config.lease_duration * 3 / 2;
   while (!co_await finished->wait_until(context_.runtime.get_time() + kDeadlockCheckInterval)) {
     if (notice.names().empty()) continue;
     ++blocked_notice_count_;
+    if (context_.runtime.get_time() >= stall_time) ++stalled_notice_count_;
     changed_.notify_all();
   }
   co_return proto::DirectoryNoticeReply();

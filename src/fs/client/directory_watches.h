@@ -36,6 +36,7 @@ class DirectoryWatches {
   Task<std::set<Incarnation>> list_other_watchers(InodeId directory);
   Task<Result<std::shared_ptr<MovePermit>>> wait_for_move_permit();
   Task<Result<std::shared_ptr<MovePermit>>> wait_for_local_permit();
+  Task<Result<std::shared_ptr<MovePermit>>> wait_for_stalled_notice();
   std::shared_ptr<MovePermit> make_permit(std::vector<token::TokenPin> pins, MovableDirectories directories);
   Task<> hold_permit(std::vector<token::TokenPin> pins, std::weak_ptr<MovePermit> permit);
   Task<Result<proto::DirectoryNoticeReply>> answer_notice(const proto::DirectoryNotice& notice,
@@ -49,7 +50,9 @@ class DirectoryWatches {
   std::weak_ptr<MovePermit> move_permit_;
   // Rises repeatedly while the notice of a rename waits for this node's kernel.
   uint64_t blocked_notice_count_ = 0;
-  // Notified when one of these two members changes.
+  // The same, for notices that have been blocked for 1.5 lease periods.
+  uint64_t stalled_notice_count_ = 0;
+  // Notified when one of these three members changes.
   Condition changed_;
   rpc::RpcService service_;
   TaskGroup tasks_;

@@ -133,6 +133,19 @@ TEST_F(DirectoryWatchTest, WaitUnderKernelLocksFailsOnceThePermitHolderNeedsThem
   EXPECT_OK(wait_for_result(rename));
 }
 
+TEST_F(DirectoryWatchTest, WaitWithoutKnownKernelLocksFailsOnceANoticeHasStalled) {
+  const Result<DirectoryWatch> watch = wait_for_result(start_watch());
+  const std::shared_ptr<MovePermit> permit = acquire_permit();
+  ++permit->rename_count;
+  const auto wait = watcher_.start([](FileSystem& fs) { return fs.get_move_permit(KernelLocks::kFree); });
+  const auto rename = start_rename();
+  simulator_.run_for(1s);
+  EXPECT_FALSE(wait->has_value());
+  EXPECT_ERROR(ClusterError::kConflict, wait_for_result(wait));
+  kernel_.update->set();
+  EXPECT_OK(wait_for_result(rename));
+}
+
 TEST_F(DirectoryWatchTest, WaitUnderKernelLocksSharesThePermitOfALocalHolder) {
   const auto get_permit = [&](KernelLocks locks) {
     return watcher_.run([locks](FileSystem& fs) { return fs.get_move_permit(locks); }).value();

@@ -36,6 +36,13 @@ TEST_F(CallRetryTest, RenameTargetIsStaleOnlyInTheFirstAttempt) {
   EXPECT_FALSE(retry_.take_move_permit_request());
 }
 
+TEST_F(CallRetryTest, NoPermitIsAwaitedIfTheLookupAfterARefusedRevalidationSucceeds) {
+  EXPECT_TRUE(has_error(retry_.refuse_rename_target(true), ESTALE));
+  retry_.begin_request(FUSE_LOOKUP, now_);
+  retry_.begin_request(FUSE_GETATTR, now_);
+  EXPECT_FALSE(retry_.take_move_permit_request());
+}
+
 TEST_F(CallRetryTest, MovedDirectoryUsesTheRetryUnlessTheCallEntersIt) {
   const auto update = std::make_shared<Event>();
   retry_.record_moved_directory(7, update);
