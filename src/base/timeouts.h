@@ -16,6 +16,10 @@ namespace gyrefs::inline base {
 constexpr Duration kMaxSystemCallDuration = 60s;
 // A request that arrives after the timeout of its system call gets this long, at most twice in one call.
 constexpr Duration kMaxGracePeriod = 2s;
+// An extension ends this long before the timeout of its call, and the watchers learn of a failure meanwhile.
+constexpr Duration kStallReportDuration = 500ms;
+// A watcher that has not fetched the size this long after that report suspends its kernel's size.
+constexpr Duration kSizeSuspensionDelay = 50ms;
 // A connection breaks after this time without any frame from the peer, which answers a ping each second.
 constexpr Duration kPeerTimeout = 4s;
 // A connection of the bulk lane also breaks after this time without a frame of its own.

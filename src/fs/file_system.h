@@ -48,6 +48,10 @@ class KernelCacheListener {
   // A file that this node has open for reading has had `size` in `generation`. Returns once the kernel has
   // that size or a newer one. Waits for no operation of the file system.
   virtual Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) = 0;
+  // The file may be longer than any known size. Until resume_size or the end of the incarnation, the kernel
+  // must not report its end without a request. Waits for no operation of the file system.
+  virtual Task<> suspend_size(InodeId inode) = 0;
+  virtual void resume_size(InodeId inode) = 0;
 };
 
 // The file system operations of one incarnation, reached through Node::run. Failures carry errno values.
@@ -113,6 +117,9 @@ class FileSystem {
   // fallocate: turns `range` into a hole if `punch_hole`, and otherwise reserves space for its holes. Extends
   // the file over it unless `keep_size`.
   virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) = 0;
+  // For a change of this node that may extend `inode`, and that has timed out or is about to. Each watcher
+  // then fetches the size, and suspends that of its kernel meanwhile.
+  virtual Task<Status> report_stalled_change(InodeId inode) = 0;
   virtual Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) = 0;
 
   // As in LockClient. The inode of `lock` is that of `file`.

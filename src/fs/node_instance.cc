@@ -27,7 +27,8 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       write_log_(context_),
       packer_(context_),
       flusher_(context_, server, inodes_, write_log_, packer_),
-      notifier_(context_, server, inodes_, flusher_),
+      notifier_(context_, server, inodes_, flusher_,
+                [this](InodeReference inode) { refresher_.handle_stalled_change(std::move(inode)); }),
       publisher_(context_, flusher_, notifier_),
       append_router_(context_, server),
       writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_, packer_),
@@ -250,6 +251,11 @@ Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hol
     CO_RETURN_IF_ERROR(co_await preallocator_.preallocate(open_file.inode, range));
   }
   co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end);
+}
+
+Task<Status> NodeInstance::report_stalled_change(InodeId inode) {
+  co_await notifier_.report_stalled_change(inode);
+  co_return Status();
 }
 
 Task<Result<uint64_t>> NodeInstance::seek(FileHandle file, uint64_t offset, SeekTarget target) {

@@ -59,6 +59,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Status> clear_privileges(FileHandle file, Credentials caller) override;
   Task<Status> flush(FileHandle file) override;
   Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;
+  Task<Status> report_stalled_change(InodeId inode) override;
   Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) override;
   Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) override;
   Task<Result<std::optional<token::FileLock>>> find_conflicting_lock(FileHandle file,

@@ -51,9 +51,11 @@ Task<Reply> AttributeRequests::get_attributes(const Request& request) {
   };
   KernelNode& node = *request.node;
   fs::Attributes attributes = node.get_attributes();
-  // The kernel must not get attributes that precede a change of which it has been told.
+  // The kernel must not get attributes that precede a change of which it has been told, or that replace the
+  // marker of a suspended size.
   for (bool is_current = context_.is_agent_request(request); !is_current;
-       is_current = !node.is_newer_than(attributes)) {
+       is_current = !node.is_newer_than(attributes) && !context_.cache.is_size_suspended(request.inode)) {
+    CO_RETURN_IF_ERROR(co_await context_.cache.wait_for_resumption(request));
     CO_ASSIGN_OR_RETURN(attributes, co_await context_.run(request, fetch_attributes));
     node.record_attributes(attributes);
     // This request precedes the resolution of "..".

@@ -57,6 +57,13 @@ KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, Threa
       agents_(environment, mount),
       tasks_(environment.tasks) {}
 
+// The supervisor sets the same marker, and the reopening of a file corrects it.
+void KernelCache::end_incarnation() {
+  suspended_inodes_.clear();
+  size_resumed_.notify_all();
+  directories_.renew_watches();
+}
+
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) node->size.record_size(generation, size);
 }
@@ -64,6 +71,37 @@ void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size)
 Task<> KernelCache::update_size(InodeId inode, uint64_t generation, uint64_t size) {
   record_size(inode, generation, size);
   co_await synchronize_readers(inode);
+}
+
+Task<> KernelCache::suspend_size(InodeId inode) {
+  environment_.count_event("size_suspension_count");
+  suspended_inodes_.insert(inode);
+  for (const NodeReference& node : nodes_.get_nodes(inode)) {
+    if (node->reader_count == 0) continue;
+    const Mutex::Permit lock = co_await node->update_mutex.acquire();
+    node->size.record_excessive_size(kSizeMarker);
+    co_await pages_.invalidate_pages(inode, {node->size.get_size(), kInfinity});
+    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    // A thread in lseek(SEEK_END) reads the cached size some time after its reply.
+    co_await pages_.wait_for_readers(inode);
+    const std::shared_ptr<Event> raised =
+        pages_.start_notification(inode, {.node_id = node->id, .minimum_size = kSizeMarker});
+    co_await raised->wait();
+  }
+}
+
+void KernelCache::resume_size(InodeId inode) {
+  suspended_inodes_.erase(inode);
+  size_resumed_.notify_all();
+  for (const NodeReference& node : nodes_.get_nodes(inode)) start_size_correction(node);
+}
+
+Task<Status> KernelCache::wait_for_resumption(const Request& request) {
+  while (is_size_suspended(request.inode)) {
+    if (!co_await size_resumed_.wait_until(request.deadline))
+      co_return make_error(EIO, "the size of the file depends on a stalled change");
+  }
+  co_return Status();
 }
 
 Task<> KernelCache::prepare_size_reply(NodeReference node) {
@@ -101,7 +139,8 @@ Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
   const Mutex::Permit lock = co_await node->update_mutex.acquire();
   while (true) {
     bool is_refreshed = true;
-    if (size.may_be_too_high() && size.is_watched) is_refreshed = co_await refresh_attributes(node);
+    if (size.may_be_too_high() && size.is_watched && !is_size_suspended(node->attributes.inode))
+      is_refreshed = co_await refresh_attributes(node);
     if (size.may_be_too_high()) record_obsolete_size(*node, size.get_upper_bound());
     if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
     if (!size.may_be_too_low()) co_return is_refreshed;

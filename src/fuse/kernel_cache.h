@@ -18,7 +18,7 @@ class KernelCache : public fs::KernelCacheListener {
   Task<> invalidate_pages(InodeId inode, Range range) override {
     return pages_.invalidate_pages(inode, range);
   }
-  void end_incarnation() override { directories_.renew_watches(); }
+  void end_incarnation() override;
   std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
     return directories_.start_update(inode, std::move(names));
   }
@@ -26,7 +26,12 @@ class KernelCache : public fs::KernelCacheListener {
   Task<> update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) override;
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
+  Task<> suspend_size(InodeId inode) override;
+  void resume_size(InodeId inode) override;
 
+  bool is_size_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
+  // Fails with EIO if the size of request.inode is still suspended at request.deadline.
+  Task<Status> wait_for_resumption(const Request& request);
   // Returns once the kernel's size of `node` is the newest known one.
   Task<> synchronize_size(NodeReference node);
   // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
@@ -100,6 +105,9 @@ class KernelCache : public fs::KernelCacheListener {
   CallerInspector& callers_;
   // Not the agent of directories_, which waits for inode locks.
   AgentPool agents_;
+  // Their ids keep kSizeMarker.
+  std::set<InodeId> suspended_inodes_;
+  Condition size_resumed_;
   TaskGroup tasks_;
 };
 

@@ -38,6 +38,7 @@ class PageCacheTracker {
 
   // As in KernelCacheListener, for every node id of `inode`. The size may rise into `range` afterwards.
   Task<> invalidate_pages(InodeId inode, Range range);
+  Task<> wait_for_readers(InodeId inode) const { return wait_for_readers_(inode); }
   bool may_have_pages(InodeId inode, Range range) const;
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension.

@@ -51,7 +51,10 @@ Task<Reply> RequestRouter::handle_request(Request& request) {
   const uint32_t opcode = request.header.opcode;
   if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR || context_.is_agent_request(request))
     return route_request(request);
-  return reopener_.run_request(request, [this, &request] { return route_request(request); });
+  const auto route = [this, &request] { return route_request(request); };
+  if (!ExtensionWatchdog::may_change_size(request)) return reopener_.run_request(request, route);
+  return reopener_.run_request(request,
+                               [this, &request, route] { return watchdog_.run_request(request, route); });
 }
 
 Task<Reply> RequestRouter::route_request(Request& request) {

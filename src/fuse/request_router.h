@@ -2,6 +2,7 @@
 
 #include "fuse/attribute_requests.h"
 #include "fuse/data_requests.h"
+#include "fuse/extension_watchdog.h"
 #include "fuse/lookup_requests.h"
 #include "fuse/namespace_requests.h"
 #include "fuse/page_read_requests.h"
@@ -39,6 +40,7 @@ class RequestRouter {
   NamespaceRequests names_{context_, opens_, renames_};
   AttributeRequests attributes_{context_};
   FileReopener reopener_{context_};
+  ExtensionWatchdog watchdog_{context_};
   DataRequests data_;
   PageReadRequests page_reads_;
 };

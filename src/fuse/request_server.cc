@@ -1,7 +1,6 @@
 #include "fuse/request_server.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/stat.h>
 
 #include "base/timeouts.h"
 
@@ -70,10 +69,7 @@ Task<> RequestServer::serve_request(Request request) {
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
-  if (!reply.ok() && has_error(reply, EIO)) {
-    ++io_error_count_;
-    if (is_change(header.opcode)) context_.tasks->spawn(refresh_cached_size(get_changed_node(request)));
-  }
+  if (!reply.ok() && has_error(reply, EIO)) ++io_error_count_;
   if (has_error(reply, ESTALE))
     context_.threads.get_state(request).retry.record_stale_reply(context_.runtime.get_time());
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
@@ -90,20 +86,6 @@ Task<> RequestServer::serve_request(Request request) {
                        : header.opcode == FUSE_WRITE ? write_latency_
                                                      : metadata_latency_;
   latency.record(context_.runtime.get_time() - start_time);
-}
-
-NodeReference RequestServer::get_changed_node(const Request& request) const {
-  if (request.header.opcode != FUSE_COPY_FILE_RANGE) return request.node;
-  return context_.nodes.find_node(request.get_argument<fuse_copy_file_range_in>().nodeid_out);
-}
-
-// The kernel learns the result of this node's own change from the reply, and an error carries none.
-Task<> RequestServer::refresh_cached_size(NodeReference node) {
-  if (!S_ISREG(node->attributes.mode)) co_return;
-  const InodeId inode = node->attributes.inode;
-  const Result<fs::Attributes> attributes = co_await context_.node.run(
-      [inode](fs::FileSystem& file_system) { return file_system.get_attributes(inode); }, TimePoint::max());
-  if (attributes.ok()) co_await context_.cache.update_size(inode, attributes->generation, attributes->size);
 }
 
 // Returns false if the caller of `request` could get kSizeMarker from lseek(SEEK_END) after a reply now.

@@ -28,8 +28,6 @@ class RequestServer {
   Task<> serve_request(Request request);
   Task<Reply> handle_timed_request(Request& request, SharedState::RequestEntry& entry);
   bool try_begin_reply(const Request& request);
-  NodeReference get_changed_node(const Request& request) const;
-  Task<> refresh_cached_size(NodeReference node);
 
   SessionContext context_;
   std::shared_ptr<Device> device_;

@@ -71,7 +71,7 @@ Task<T> run_until_first(Runtime& runtime, Task<T> first, Task<T> second) {
 // Awaits `task`, and then sets `event`, which is a plain or a shared pointer to an Event.
 template <typename T, typename EventPointer>
 Task<> set_event_after(Task<T> task, EventPointer event) {
-  co_await task;
+  static_cast<void>(co_await task);
   event->set();
 }
 

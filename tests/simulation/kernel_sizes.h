@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/file_system.h"
 #include "fs/size_version.h"
@@ -16,6 +17,7 @@ class KernelSizes : public fs::KernelCacheListener {
   fs::SizeVersion get_version(InodeId inode) { return versions_[inode]; }
   // Excludes what the node has recorded for its own calls.
   fs::SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
+  bool is_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
   std::shared_ptr<Event> start_directory_update(InodeId, std::vector<std::string>) override {
@@ -25,7 +27,12 @@ class KernelSizes : public fs::KernelCacheListener {
   }
   void start_directory_check() override {}
   Task<> update_permissions(InodeId, uint64_t, fs::Permissions) override { co_return; }
-  void end_incarnation() override {}
+  void end_incarnation() override { suspended_inodes_.clear(); }
+  Task<> suspend_size(InodeId inode) override {
+    suspended_inodes_.insert(inode);
+    co_return;
+  }
+  void resume_size(InodeId inode) override { suspended_inodes_.erase(inode); }
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});
   }
@@ -41,6 +48,7 @@ class KernelSizes : public fs::KernelCacheListener {
   Runtime& runtime_;
   std::map<InodeId, fs::SizeVersion> versions_;
   std::map<InodeId, fs::SizeVersion> announced_versions_;
+  std::set<InodeId> suspended_inodes_;
 };
 
 }  // namespace gyrefs

@@ -26,8 +26,8 @@ def cluster(make_cluster):
 
 @pytest.fixture
 def block_append(make_cluster):
-    """Returns a context manager in which an append of b"bb" has taken the inode lock and its offset, and waits
-    in a page fault on another cluster before it sends its WRITE."""
+    """Returns a context manager in which an append of b"bb" has taken the inode lock and its offset, and
+    waits in a page fault on another cluster before it sends its WRITE."""
     source_cluster = make_cluster(nodes=1, managers=1, block_servers=3, lease_duration="60s")
     source_path = source_cluster.mounts[0] / "source"
     source_path.write_bytes(b"bb")
@@ -62,8 +62,8 @@ def list_agents(cluster):
 
 @pytest.fixture
 def stale_file(cluster, block_append):
-    """Yields a descriptor on node-0 with the cached size OBSOLETE_SIZE, a function that appends REMOTE_DATA on
-    node-1, and a function that resumes the agents, which would correct the size."""
+    """Yields a descriptor on node-0 with the cached size OBSOLETE_SIZE, a function that appends REMOTE_DATA
+    on node-1, and a function that resumes the agents, which would correct the size."""
     local, remote = cluster.get_paths("file")
     remote.write_bytes(b"a" * 20)
     agents = []

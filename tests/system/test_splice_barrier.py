@@ -1,4 +1,4 @@
-"""splice takes a cached page, and then reads the size. Its thread may wait for a processor between the two."""
+"""splice takes a cached page, and then reads the size. Its thread may be preempted between the two."""
 
 import contextlib
 import os

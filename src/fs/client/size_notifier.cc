@@ -7,8 +7,12 @@
 namespace gyrefs::fs {
 
 SizeNotifier::SizeNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes,
-                           Flusher& flusher)
-    : context_(context), inodes_(inodes), flusher_(flusher), service_(context, server) {
+                           Flusher& flusher, StallHandler handle_stall)
+    : context_(context),
+      inodes_(inodes),
+      flusher_(flusher),
+      handle_stall_(std::move(handle_stall)),
+      service_(context, server) {
   service_.add_method(this, &SizeNotifier::answer_notice);
   service_.add_method(this, &SizeNotifier::relay_notice);
 }
@@ -30,6 +34,18 @@ Task<SizeNotifier::Replies> SizeNotifier::notify_nodes(const std::set<Incarnatio
   }
   co_await run_all(context_.runtime, std::move(calls));
   co_return replies;
+}
+
+Task<> SizeNotifier::report_stalled_change(InodeId inode) {
+  context_.count_event("stalled_change_report_count");
+  handle_stall_(inodes_.get(inode));
+  proto::SizeNotice notice;
+  notice.set_inode(inode);
+  notice.set_has_stalled_change(true);
+  std::set<Incarnation> holders =
+      co_await context_.tokens.list_holders({inode, token::TokenKind::kOpen}, token::TokenMode::kRead);
+  holders.erase(context_.membership.get_incarnation());
+  co_await notify_nodes(holders, notice);
 }
 
 Task<> SizeNotifier::notify_group(std::vector<Incarnation> nodes, const proto::SizeNotice& notice,
@@ -55,8 +71,9 @@ Task<> SizeNotifier::notify_group(std::vector<Incarnation> nodes, const proto::S
 
 Task<> SizeNotifier::notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies) {
   context_.count_event("size_notice_count");
+  const bool is_recall = !notice.has_size() && !notice.has_stalled_change();
   std::optional<proto::SizeNoticeReply> reply = co_await call_holder<proto::SizeNoticeReply>(
-      context_, node, notice, notice.has_size() ? HolderCall::kToWatcher : HolderCall::kToWriter);
+      context_, node, notice, is_recall ? HolderCall::kToWriter : HolderCall::kToWatcher);
   if (reply) replies.push_back(*std::move(reply));
 }
 
@@ -87,7 +104,9 @@ Task<Result<proto::SizeNoticeReply>> SizeNotifier::answer_notice(const proto::Si
     publication.is_registered &= reply.is_watching();
     if (notice.has_announced_size())
       publication.observe_announcement({notice.generation(), notice.announced_size()});
-    if (notice.has_size()) {
+    if (notice.has_stalled_change()) {
+      handle_stall_(inode);
+    } else if (notice.has_size()) {
       co_await inodes_.update_size(inode, {notice.generation(), notice.size()});
     } else {
       publication.drop_delegation();

@@ -46,6 +46,8 @@ struct SizePublication {
   bool is_registered = false;
   // The recoveries of other members since which the kernel's size has not been refreshed.
   uint64_t missed_recovery_count = 0;
+  // The same for the reports of stalled changes.
+  uint64_t stall_report_count = 0;
 };
 
 }  // namespace gyrefs::fs

@@ -1,5 +1,6 @@
 // Delegations, their recall, and the announcement of sizes.
 
+#include "base/timeouts.h"
 #include "file_system_fixture.h"
 #include "simulation/kernel_sizes.h"
 
@@ -277,6 +278,33 @@ TEST_F(SizePublicationTest, UnreportedWriteOfADeadNodeAppearsWithItsRecovery) {
   EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
   wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
   EXPECT_EQ(get_attributes(watcher_).size, 200);
+}
+
+TEST_F(SizePublicationTest, WatcherSuspendsItsSizeUntilAStalledExtensionIsDurable) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  for (const SimulatedProcess* server : cluster_.block_servers)
+    network_.partition_one_way(first_writer_.get_host(), server->get_host());
+  const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
+  EXPECT_ERROR(EIO, wait_for_result(start_write(first_writer_, 200)));
+  simulator_.get_config().operation_timeout = timeout;
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.report_stalled_change(inode_); }));
+  simulator_.run_for(2 * kSizeSuspensionDelay);
+  EXPECT_TRUE(kernel_.is_suspended(inode_));
+
+  network_.heal_all();
+  wait_until([&] { return !kernel_.is_suspended(inode_); });
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
+TEST_F(SizePublicationTest, ReportOfAChangeWithoutEffectSuspendsNoSize) {
+  watcher_.get_handle(inode_);
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.report_stalled_change(inode_); }));
+  for (Duration time{}; time < 2 * kSizeSuspensionDelay; time += 1ms) {
+    ASSERT_FALSE(kernel_.is_suspended(inode_));
+    simulator_.run_for(1ms);
+  }
+  EXPECT_EQ(get_kernel_size(), kInitialSize);
 }
 
 TEST_F(SizePublicationTest, ReportThatIsRepeatedAfterATruncationDoesNotUndoIt) {
