@@ -105,7 +105,6 @@ fails with ECONNABORTED and never with EIO, so a program can tell that its outco
 
 - Locks have no lease. Between a late grant and its release another node can find the lock held, and an unlock that has failed
   still arrives. Neither gives a lock to two owners.
-- The kernel answers some reads from its cached size. If an extension times out before every reader's kernel has the new
-  size, such a read can end at the old size after the failure.
+- The kernel answers some reads from its cached size. [Timed-out extensions](timed-out-extensions.md) has the remedy, and its gap.
 - If the daemon and its supervisor are killed together, or the connection is aborted, the kernel fails the calls at once. A request
   in flight then has the rest of its lease.

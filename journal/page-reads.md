@@ -63,3 +63,63 @@ A local disk returns a short count after an error, and has then transferred exac
 write that has taken effect as a whole. A shutdown now answers the remaining requests of such writes. After SIGKILL nobody can answer, and
 `fuse_direct_io` prefers the count to the error. Committing at the last request instead would report bytes that were never written.
 `test_count_of_a_split_write_whose_node_stops` shows both cases.
+
+## A thread that holds a short page
+
+`filemap_splice_read` takes a page and then reads the size. If the size rises in between, it returns the zeros after the old end. The daemon waited for the
+threads whose READ it had seen, but a thread that finds the page cached sends nothing.
+
+The race did not reproduce on the development machine, which runs with `preempt=none`: 0 in 700,000 rounds of 16 calls. Nor did it in a guest with Linux 6.12.100 and
+`preempt=full`, with 16 readers on one processor, because each blocks on the dropped page at once and so lets the next one run. With 12 readers and 12 busy loops
+on that processor, 150 appends gave zeros 5 times. With the barrier below they gave none. Debian's later 6.12 kernels read such files with `copy_splice_read`, and
+kernels before 6.5 through `read_iter`, so neither uses the page.
+
+| Option | Verdict |
+|---|---|
+| Store the new bytes in the page first | `fuse_notify_store` raises the size before it copies. Also, `mmap` removes the page from the cache without a request, and no store reaches it then. |
+| Drop the short page as soon as its reader has run | Another thread can take it before the drop. |
+| Make the held page fail | `page_cache_pipe_buf_confirm` fails only a page that is not up to date, and no notification clears that flag. |
+| Prove with `POSIX_FADV_DONTNEED` that nobody holds the page | It sees only a page that is still in the cache, and a pipe holds one for any time. |
+| Wait for every runnable thread of the machine that has the file open | Built first. Reading `/proc` for 1,700 threads takes 42 ms of CPU time. At a load of 90 on 32 cores, 400 appends under two `sendfile` readers took 140 s. |
+| The same, only for processes whose CPU clock has advanced | A quarter of the threads on that machine, and the clock omits the current time slice. |
+| The same, and delay the next READ so that appends pass in batches | Two watchers can alternate, and then block the writer all the time. |
+| **Search the descendants of the threads that have used the file, and the whole machine only if one of those has closed it or ended** | Chosen. The same test took 3.2 s at a load of 50. |
+
+A descriptor leaves the tree of its opener in two ways. A parent ends, which sends a FLUSH from a thread that then no longer has the file. Or it is passed through a socket, after which
+the sender normally closes it. Both lead to the full search. Only a file whose short page is cached pays anything, so a reader that uses `read` does not.
+
+The test's first version failed in 1 of 170 appends. The proof that a thread has run was two clock ticks, but the user and the system time are rounded
+down separately, so their sum can rise by two within microseconds. It now takes two ticks of one kind.
+
+Mappings need no barrier, because a fault locks the page and checks that it is still in the cache.
+
+These cases remain, and none was reproduced:
+
+- A thread gets no processor for 4 s. The writer cannot wait without limit (P5).
+- The descriptor was passed to a process that has sent no request for it, and the sender keeps its own. The full search would cover that, at the cost above.
+- The thread is invisible in the daemon's `/proc`, or another thread has closed its descriptor during the call.
+- The thread that sent the READ sleeps for the page's lock, because the thread that removes the page was preempted while it held that lock.
+- The supervisor raises the size to its marker without the barrier.
+
+## A reply that changes the size
+
+Any reply whose size differs from the kernel's makes its thread call `truncate_pagecache`, which waits for the last page and zeroes its rest. That was handled
+for truncations, by one mechanism for pending READs and one for later ones. They are now one check of the unapplied reply.
+
+Writing that rule showed that a `stat` which overtakes its own node's announcement is such a reply too. A test with plain appends, `stat` and `splice` got zeros in 3 of 6
+runs. Failing the READ would have given EIO without any truncation. So the size is raised before the reply to `stat`, a lookup and an extending truncation, which then changes nothing.
+
+## Copies at an obsolete size
+
+An append that took the offset 20 before a truncation to 15 raises the kernel's size to 22 as it returns. A copy that starts before the correction ends at 22, also
+if the file has grown from 17 to 30 meanwhile. A deferred correction leaves an obsolete size in the same way.
+
+| Option | Verdict |
+|---|---|
+| Fail the append | It can precede the truncation, and has then taken effect. |
+| Let the truncation wait for the append | The append waits for the announcement of that truncation. |
+| Refuse any copy that was cut while the size was obsolete | A file that keeps growing would fail every repetition. |
+| **Correct the size in the READ; refuse a `copy_file_range` that was cut at a recorded obsolete size** | Chosen. `splice` reads the size after its READ, so it is exact. `generic_copy_file_checks` cuts the length before the request, and the reply cannot exceed it, so that call gets EINTR. |
+
+The test blocks the append in a page fault between its offset and its WRITE. That found a worse fault: if the WRITE arrived after the truncation had been announced, the daemon took 22
+for the size of the file, and never corrected it. It now compares the kernel's end with the append's real end.
