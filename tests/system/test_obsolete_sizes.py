@@ -51,7 +51,7 @@ def block_append(make_cluster):
 
 
 def is_in_page_fault(thread_id):
-    return "fault" in Path(f"/proc/{thread_id}/stack").read_text()
+    return "filemap_fault" in Path(f"/proc/{thread_id}/stack").read_text()
 
 
 def list_agents(cluster):

@@ -69,9 +69,11 @@ def test_append_to_a_cached_page_waits_for_each_runnable_holder_of_the_file(clus
     with (open_descriptor(paths[0], os.O_RDONLY) as reader,
           open_descriptor(paths[writer_index], os.O_WRONLY | os.O_APPEND) as writer,
           run_spinner(reader, origin) as pid):
+        timeout_count = 0
         for size in range(1, 6):
             assert splice_page(reader) == b"x" * size
             tick_count = get_tick_count(pid)
             os.write(writer, b"x")
-            assert (get_tick_count(pid) >= tick_count + 2
-                    or "splice_barrier_timeout_count" in cluster.get_stats(0))
+            if get_tick_count(pid) < tick_count + 2:
+                timeout_count += 1
+                assert cluster.get_stats(0).get("splice_barrier_timeout_count", 0) >= timeout_count
