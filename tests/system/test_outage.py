@@ -8,7 +8,7 @@ import shutil
 import signal
 import threading
 
-from harness import open_descriptor, run_concurrently, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, allocate_range,
                           expect_error)
 
@@ -109,8 +109,16 @@ def test_growth_is_refused_and_removal_works_in_a_full_metadata_area(make_cluste
     directories = [mount / f"directory-{index}" for index, mount in enumerate(cluster.mounts)]
 
     def create_files(directory):
+        """The attributes reduce the number of files that fit to a few thousand."""
+        def create_file(index, has_attribute):
+            (directory / str(index)).touch()
+            if has_attribute:
+                os.setxattr(directory / str(index), "user.value", bytes(16 * KIB))
+
         directory.mkdir()
-        call_until_enospc(lambda index: (directory / str(index)).touch(), itertools.count())
+        indexes = itertools.count()
+        call_until_enospc(lambda index: create_file(index, index % 16 == 15), indexes)
+        call_until_enospc(lambda index: create_file(index, False), indexes)
 
     def lengthen_names(directory):
         call_until_enospc(lambda name: os.rename(directory / name, directory / name.zfill(250)),
@@ -127,8 +135,12 @@ def test_growth_is_refused_and_removal_works_in_a_full_metadata_area(make_cluste
             with expect_error(errno.ENOSPC):
                 allocate_range(descriptor, FALLOC_FL_ZERO_RANGE, 0, 1)
 
+    # Metadata would otherwise grow into the whole data area, which takes minutes.
+    with open_descriptor(cluster.mounts[0] / "filler") as filler:
+        call_until_enospc(lambda data: os.write(filler, data), itertools.repeat(bytes(MIB)))
     for step in (create_files, lengthen_names, add_sender_states, shutil.rmtree):
         run_concurrently([functools.partial(step, directory) for directory in directories])
+    (cluster.mounts[0] / "filler").unlink()
     assert os.listdir(cluster.mounts[0]) == []
     wait_until(lambda: os.statvfs(cluster.mounts[0]).f_bavail > 0)
     (cluster.mounts[0] / "file").write_bytes(b"data")
