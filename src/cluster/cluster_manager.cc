@@ -26,18 +26,20 @@ class ClusterManager::Implementation {
   }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
-  Task<> commit_as_leader(Incarnation leader, LeaderTerm::Change change) {
+  Task<> commit_as_leader(Incarnation leader, ViewCommitter::Change change) {
     while (true) {
       const std::shared_ptr<LeaderTerm> term = co_await election_.wait_for_term(TimePoint::max());
-      if (term->get_view().leader != leader || leader == kNoIncarnation) {
-        co_await term->wait_for_commit();
+      ViewCommitter& committer = term->get_committer();
+      if (committer.get_view().leader != leader || leader == kNoIncarnation) {
+        co_await committer.get_change_condition().wait();
         continue;
       }
       const auto is_applied = std::make_shared<bool>(false);
-      const bool is_committed = co_await term->commit_change([leader, change, is_applied](ClusterView& view) {
-        *is_applied = view.leader == leader;
-        if (*is_applied) change(view);
-      });
+      const bool is_committed =
+          co_await committer.commit_change([leader, change, is_applied](ClusterView& view) {
+            *is_applied = view.leader == leader;
+            if (*is_applied) change(view);
+          });
       if (is_committed && *is_applied) co_return;
     }
   }

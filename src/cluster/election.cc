@@ -31,7 +31,7 @@ Task<> Election::run_table_fetches() {
 }
 
 std::shared_ptr<LeaderTerm> Election::get_serving_term() const {
-  return term_ != nullptr && term_->is_serving() ? term_ : nullptr;
+  return term_ != nullptr && term_->get_committer().is_serving() ? term_ : nullptr;
 }
 
 Task<std::shared_ptr<LeaderTerm>> Election::wait_for_term(TimePoint deadline) {
@@ -161,18 +161,19 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   co_return std::make_shared<LeaderTerm>(environment_, candidate_, **std::move(record), tally.lease_end);
 }
 
-Task<> Election::renew_votes(LeaderTerm& term) {
+Task<> Election::renew_votes(ViewCommitter& committer) {
   Runtime& runtime = environment_.runtime;
-  co_await term.wait_for_commit();
+  co_await committer.get_change_condition().wait();
   term_started_.notify_all();
-  TimePoint renewal_time = term.get_lease_end() - timing_.leader.duration + timing_.leader.renewal_interval;
+  TimePoint renewal_time =
+      committer.get_lease_end() - timing_.leader.duration + timing_.leader.renewal_interval;
   while (true) {
     co_await runtime.sleep_until(renewal_time);
     const TimePoint start_time = runtime.get_time();
     const VoteTally tally =
-        co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &term.get_view().disk_table);
-    if (tally.is_certain || (tally.has_majority && co_await term.commit_change([](ClusterView&) {}))) {
-      term.extend_lease(tally.lease_end);
+        co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &committer.get_view().disk_table);
+    if (tally.is_certain || (tally.has_majority && co_await committer.commit_change([](ClusterView&) {}))) {
+      committer.extend_lease(tally.lease_end);
     }
     renewal_time =
         start_time + (tally.has_majority ? timing_.leader.renewal_interval : timing_.retry_interval);
@@ -183,12 +184,12 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
   Runtime& runtime = environment_.runtime;
   term_ = term;
   TaskGroup renewal(runtime);
-  renewal.spawn(renew_votes(*term));
-  const LeaderTerm::Outcome outcome = co_await term->wait_until_ended();
+  renewal.spawn(renew_votes(term->get_committer()));
+  const ViewCommitter::Outcome outcome = co_await term->wait_until_ended();
   renewal.cancel();
   term_.reset();
-  is_record_owner_ = outcome == LeaderTerm::Outcome::kLeaseLost;
-  if (outcome == LeaderTerm::Outcome::kResigned) {
+  is_record_owner_ = outcome == ViewCommitter::Outcome::kLeaseLost;
+  if (outcome == ViewCommitter::Outcome::kResigned) {
     environment_.logger.info("resigned as the cluster manager");
     resigned_member_ = candidate_.server.get_incarnation();
     join_eligibility_end_ = TimePoint::min();
@@ -196,7 +197,7 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
     co_return;
   }
   vote_dependency_end_ = runtime.get_time() + add_drift_margin(timing_.leader.duration);
-  if (outcome == LeaderTerm::Outcome::kLeaseLost) {
+  if (outcome == ViewCommitter::Outcome::kLeaseLost) {
     environment_.logger.warn("lost the cluster manager's lease");
     co_return;
   }

@@ -40,7 +40,7 @@ class Election {
   // Returns nullptr if the campaign has failed.
   Task<std::shared_ptr<LeaderTerm>> run_campaign();
   Task<> serve_term(std::shared_ptr<LeaderTerm> term);
-  Task<> renew_votes(LeaderTerm& term);
+  Task<> renew_votes(ViewCommitter& committer);
 
   Environment environment_;
   const LeaseTiming timing_;

@@ -1,4 +1,4 @@
-// The request handlers of a LeaderTerm. Each starts while is_serving() is true.
+// The request handlers of a LeaderTerm. Each starts while its ViewCommitter is serving.
 
 #include <fmt/format.h>
 
@@ -25,7 +25,7 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
       reply.set_retry_delay(std::max(reply.retry_delay(), timing_.node.renewal_interval.count()));
     if (reply.retry_delay() > 0) co_return reply;
   }
-  while (is_serving()) {
+  while (committer_.is_serving()) {
     const Incarnation incarnation = find_joined_member(view_, member.join_id);
     if (incarnation != kNoIncarnation) {
       reply.set_incarnation(incarnation);
@@ -33,8 +33,8 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
       co_return reply;
     }
     CO_RETURN_IF_ERROR(joins_.add_join(view_, member));
-    work_added_.notify_all();
-    co_await changed_.wait();
+    committer_.request_commit();
+    co_await committer_.get_change_condition().wait();
   }
   co_return make_not_leader_error();
 }
@@ -43,26 +43,17 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   const Incarnation incarnation = request.incarnation();
   if (request.has_given_up_lease()) {
     expel_member(incarnation, request.is_leaving() ? kLeaveReason : "it has given up its lease", false);
-    if (request.is_leaving() && incarnation == candidate_.server.get_incarnation()) is_resigning_ = true;
+    if (request.is_leaving() && incarnation == candidate_.server.get_incarnation())
+      committer_.start_resignation();
     return {};
   }
-  const Duration duration = leases_.renew_member(incarnation, request.view_epoch(), lease_.get_end());
+  const Duration duration =
+      leases_.renew_member(incarnation, request.view_epoch(), committer_.get_lease_end());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
   if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
-  if (leases_.is_fencing()) work_added_.notify_all();
+  if (leases_.is_fencing()) committer_.request_commit();
   return duration;
-}
-
-void LeaderTerm::add_deltas(Epoch base_epoch, proto::RenewMemberLeaseReply& reply) const {
-  if (base_epoch >= view_.epoch) return;
-  const auto first = std::ranges::lower_bound(deltas_, base_epoch, {}, &proto::ClusterViewDelta::base_epoch);
-  if (first == deltas_.end() || first->base_epoch() != base_epoch) {
-    environment_.count_event("probe_complete_view_sent");
-    *reply.add_deltas() = encode_view(view_);
-    return;
-  }
-  for (auto delta = first; delta != deltas_.end(); ++delta) *reply.add_deltas() = *delta;
 }
 
 Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::RenewMemberLeaseRequest& request) {
@@ -81,10 +72,10 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
   const TimePoint deadline =
       request.has_given_up_lease() ? TimePoint::max() : get_poll_deadline(request.max_wait_time());
   while (!is_reply_due()) {
-    if (outcome_) co_return make_not_leader_error();
-    if (!co_await changed_.wait_until(deadline)) break;
+    if (committer_.has_ended()) co_return make_not_leader_error();
+    if (!co_await committer_.get_change_condition().wait_until(deadline)) break;
   }
-  add_deltas(request.view_epoch(), reply);
+  committer_.add_deltas(request.view_epoch(), reply);
   reply.set_must_give_up_lease(must_give_up_lease());
   reply.set_is_expelled(!is_active());
   co_return reply;
@@ -101,15 +92,15 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
   reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
-    work_added_.notify_all();
+    committer_.request_commit();
   // The writers of a disk that is out of service have abandoned their writes.
   if (request.has_pending_writes() && report.latency >= kSlowDiskLatency && view_.disks[disk].is_up())
     arbiter_.record_disk_wait();
   for (const DiskId unavailable : view_.list_unavailable_disks()) reply.add_unavailable_disks(unavailable);
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
   while (request.fence_epoch() >= leases_.get_fence_epoch()) {
-    if (outcome_) co_return make_not_leader_error();
-    if (!co_await changed_.wait_until(deadline)) co_return reply;
+    if (committer_.has_ended()) co_return make_not_leader_error();
+    if (!co_await committer_.get_change_condition().wait_until(deadline)) co_return reply;
     if (request.disk_table_epoch() < view_.disk_table.epoch) co_return reply;
   }
   proto::RenewDiskLeaseReply::Fence& fence = *reply.mutable_fence();
@@ -138,14 +129,14 @@ Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::Fetch
 Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMemberRequest& request) {
   expel_member(request.incarnation(), "an administrator has requested it");
   while (view_.find_active_member(request.incarnation()) != nullptr) {
-    if (outcome_) co_return make_not_leader_error();
-    co_await changed_.wait();
+    if (committer_.has_ended()) co_return make_not_leader_error();
+    co_await committer_.get_change_condition().wait();
   }
   co_return proto::ExpelMemberReply();
 }
 
 Task<Result<proto::UpdateDamageReply>> LeaderTerm::handle(const proto::UpdateDamageRequest& request) {
-  const bool is_committed = co_await commit_change([request](ClusterView& view) {
+  const bool is_committed = co_await committer_.commit_change([request](ClusterView& view) {
     if (request.replaces_report()) view.damage = {};
     view.damage.merge(decode_damage_report(request.damage()));
   });
@@ -160,14 +151,14 @@ Task<bool> LeaderTerm::wait_for_old_disk_leases() {
   if (!GYREFS_GUARD(disk_replacement_wait)) co_return true;
   const TimePoint deadline = environment_.runtime.get_time() +
                              add_drift_margin(std::max(timing_.disk.duration, timing_.leader.duration));
-  while (!outcome_ && co_await changed_.wait_until(deadline)) {
+  while (!committer_.has_ended() && co_await committer_.get_change_condition().wait_until(deadline)) {
   }
-  co_return !outcome_;
+  co_return !committer_.has_ended();
 }
 
 Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskRequest& request) {
   proto::ChangeDiskReply reply;
-  while (is_serving()) {
+  while (committer_.is_serving()) {
     const Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
     if (!table.ok()) {
       reply.set_error_code(get_error_code(table.status()).get_value());
