@@ -10,8 +10,8 @@ namespace gyrefs::cluster {
 namespace {
 
 template <typename Reply, typename Request>
-Task<Result<Reply>> call_leader(Environment environment, rpc::RpcClient& rpc, Request request,
-                                Duration timeout) {
+Task<Result<Reply>> call_cluster_manager(Environment environment, rpc::RpcClient& rpc, Request request,
+                                         Duration timeout) {
   LeaderClient leader(environment, rpc);
   auto reply = co_await run_with_timeout(environment.runtime, timeout,
                                          leader.call<Reply>([&request] { return request; }));
@@ -24,7 +24,7 @@ Task<Result<Reply>> call_leader(Environment environment, rpc::RpcClient& rpc, Re
 
 Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, rpc::RpcClient& rpc,
                                                        Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::FetchClusterViewReply>(
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_cluster_manager<proto::FetchClusterViewReply>(
                                             environment, rpc, proto::FetchClusterViewRequest(), timeout));
   MembershipStatus status;
   CO_ASSIGN_OR_RETURN(status.view, decode_view(reply.view()));
@@ -74,12 +74,13 @@ Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnat
   }
   proto::ExpelMemberRequest request;
   request.set_incarnation(member);
-  co_return (co_await call_leader<proto::ExpelMemberReply>(environment, rpc, request, timeout)).status();
+  co_return (co_await call_cluster_manager<proto::ExpelMemberReply>(environment, rpc, request, timeout))
+      .status();
 }
 
 Task<Status> change_disk(Environment environment, rpc::RpcClient& rpc, proto::ChangeDiskRequest request,
                          Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader<proto::ChangeDiskReply>(
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_cluster_manager<proto::ChangeDiskReply>(
                                             environment, rpc, std::move(request), timeout));
   co_return reply.error_code() == 0 ? Status() : make_error(reply.error_code(), reply.error_message());
 }

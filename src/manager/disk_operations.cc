@@ -4,6 +4,7 @@
 #include "block/disk_peer.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/disk_changes.h"
+#include "cluster/leader_call.h"
 #include "cluster/view_codec.h"
 #include "proto/block.pb.h"
 
@@ -93,11 +94,9 @@ Task<Result<proto::SpaceInspectDiskReply>> DiskOperations::inspect_disk(DiskId d
   request.set_disk(disk);
   request.set_closes_regions(closes_regions);
   while (true) {
-    if (const cluster::Member* leader = view_.find_active_member(view_.leader)) {
-      const auto reply = co_await rpc_.call<proto::SpaceInspectDiskReply>({leader->address}, request,
-                                                                          {.timeout = get_timeout()});
-      if (reply.ok() && reply->view_epoch() >= view_.epoch) co_return reply;
-    }
+    const auto reply =
+        co_await cluster::call_leader<proto::SpaceInspectDiskReply>(rpc_, view_, request, get_timeout());
+    if (reply.ok() && reply->view_epoch() >= view_.epoch) co_return reply;
     co_await environment_.runtime.sleep_for(kPollInterval);
     CO_RETURN_IF_ERROR(co_await refresh_view());
   }

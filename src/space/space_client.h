@@ -2,13 +2,14 @@
 
 #include <set>
 
+#include "cluster/leader_call.h"
 #include "cluster/membership.h"
 #include "proto/space.pb.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::space {
 
-// Calls the SpaceManager at ClusterView::leader. Tools use it for SpaceStatusRequest and SpaceScrubRequest.
+// Calls the SpaceManager at ClusterView::leader. Adds retries to cluster::call_leader, for a member.
 //
 // It does not use Membership::call_member: a new leader refuses these requests until it has opened the region
 // table, which is no reason to report it as unreachable.
@@ -22,13 +23,10 @@ class SpaceClient {
   Task<Result<Reply>> call_once(const Request& request) {
     const cluster::ClusterView& view = membership_.get_view();
     const Incarnation leader = view.leader;
-    Result<Reply> reply = make_error(ClusterError::kUnreachable, "the cluster has no leader");
-    if (const auto member = view.members.find(leader); member != view.members.end()) {
-      // A deposed leader may still answer keepalives, and never the request.
-      reply = co_await run_until_first(
-          runtime_, membership_.get_rpc_client().call<Reply>({member->second.address, leader}, request),
-          fail_on_leader_change<Reply>(leader));
-    }
+    // A deposed leader may still answer keepalives, and never the request.
+    Result<Reply> reply = co_await run_until_first(
+        runtime_, cluster::call_leader<Reply>(membership_.get_rpc_client(), view, request),
+        fail_on_leader_change<Reply>(leader));
     if (reply.ok() || view.leader != leader) {
       backoff_.reset();
     } else {
