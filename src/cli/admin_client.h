@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/cluster_admin.h"
+#include "cluster/leader_call.h"
 
 namespace gyrefs::cli {
 
@@ -11,15 +12,6 @@ struct AdminClient : Environment {
   rpc::RpcClient& rpc;
 
   const Environment& get_environment() const { return *this; }
-
-  // Calls the leader of `view` once.
-  template <typename Reply, typename Request>
-  Task<Result<Reply>> call_leader(const cluster::ClusterView& view, const Request& request,
-                                  Duration timeout) const {
-    const cluster::Member* leader = view.find_active_member(view.leader);
-    if (leader == nullptr) co_return make_error(ClusterError::kUnreachable, "the cluster has no leader");
-    co_return co_await rpc.call<Reply>(rpc::Peer{leader->address}, request, {.timeout = timeout});
-  }
 };
 
 // Loads the configuration file, and runs `command` on a new event loop.

@@ -87,7 +87,7 @@ class ScrubDriver {
     const Duration timeout = kRetryTimeout + 2 * client_.config.lease_duration;
     Backoff backoff(client_.runtime, kSlowRetry);
     for (std::optional<TimePoint> deadline;;) {
-      auto reply = co_await client_.call_leader<proto::SpaceScrubReply>(view_, request, Duration::max());
+      auto reply = co_await cluster::call_leader<proto::SpaceScrubReply>(client_.rpc, view_, request);
       if (!deadline) deadline = client_.runtime.get_time() + timeout;
       if (reply.ok() || client_.runtime.get_time() > *deadline) co_return reply;
       co_await backoff.wait_for_retry();

@@ -57,8 +57,8 @@ class StatusCollector {
  private:
   Task<> query_leader() {
     if (membership_.ok()) {
-      space_ = co_await client_.call_leader<proto::SpaceStatusReply>(membership_->view,
-                                                                     proto::SpaceStatusRequest(), timeout_);
+      space_ = co_await cluster::call_leader<proto::SpaceStatusReply>(client_.rpc, membership_->view,
+                                                                      proto::SpaceStatusRequest(), timeout_);
       co_return;
     }
     for (const ManagerConfig& manager : config_.managers) {
