@@ -97,5 +97,4 @@ cached pages outlive that. The salvage now writes every entry again, which also 
 ## Not done
 
 - 10 PB was not filled. Its table would have 37 million regions.
-- A salvage drops the regions whose records are lost, although their shards are intact. The sector trailers would give the layout of
-  a region that was never compacted, but not the ranges of one that was.
+- A salvage first dropped the regions whose records were lost. [record-recovery.md](record-recovery.md) recovers those that were never compacted.
