@@ -28,6 +28,14 @@ void set_all_disk_latencies(SpaceCluster& cluster, size_t disk_count, Duration l
   }
 }
 
+// Returns the number of block servers on which `counter` is positive.
+size_t count_servers_with_counter(SpaceCluster& cluster, size_t disk_count, const std::string& counter) {
+  size_t server_count = 0;
+  for (DiskId disk = 0; disk < disk_count; ++disk)
+    server_count += cluster.get_fixture().get_block_server(disk).get_metrics().get_counter(counter) > 0;
+  return server_count;
+}
+
 TEST(RebuildTest, NeedsOnlyEnoughFreeSectors) {
   SpaceCluster cluster({.disk_count = 8, .disk_size = 8 * kMiB});
   // One row in eight stays, so no free run of any disk has more than seven sectors.
@@ -60,12 +68,7 @@ TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
   EXPECT_LT(leader_metrics.get_counter("disk_read_bytes") - read_bytes, used_bytes / 10);
   // The invalid sector itself and four others for each.
   EXPECT_EQ(cluster.get_count("served_read_bytes"), 5 * used_bytes);
-  size_t executor_count = 0;
-  for (DiskId disk = 0; disk < 12; ++disk) {
-    executor_count +=
-        cluster.get_fixture().get_block_server(disk).get_metrics().get_counter("copy_step_count") > 0;
-  }
-  EXPECT_GE(executor_count, 4);
+  EXPECT_GE(count_servers_with_counter(cluster, 12, "copy_step_count"), 4);
   cluster.expect_consistent(writes);
 }
 
@@ -76,12 +79,7 @@ TEST(RebuildTest, ReadsFromMostDisksOfTheCluster) {
   cluster.replace_disk(0);
   cluster.get_simulator().run_for(5s);
   cluster.wait_for_repair();
-  size_t source_count = 0;
-  for (DiskId disk = 1; disk < kDiskCount; ++disk) {
-    source_count +=
-        cluster.get_fixture().get_block_server(disk).get_metrics().get_counter("served_read_bytes") > 0;
-  }
-  EXPECT_GE(source_count, 20);
+  EXPECT_GT(count_servers_with_counter(cluster, kDiskCount, "served_read_bytes"), 20);
   cluster.expect_consistent(writes);
 }
 
