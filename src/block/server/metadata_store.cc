@@ -124,6 +124,9 @@ Task<Status> MetadataStore::prepare_merge(StoreKey key, Version version) {
     std::vector<PageHandle> contents;
     contents.reserve(pages.size());
     for (const auto& [bucket, page] : pages) contents.push_back(co_await read_page(bucket, page));
+    // A promotion takes milliseconds, so concurrent calls get a turn each.
+    const Mutex::Permit lock = co_await promotion_mutex_.acquire();
+    co_await environment_.runtime.yield();
     while (promoted_bytes_ >= std::min(get_unit_size(), get_resident_limit()))
       co_await log_.get_progress_condition().wait();
     for (size_t index = 0; index < pages.size(); ++index) {

@@ -129,6 +129,7 @@ class MetadataStore {
   PageArea page_area_;
   // The purge round limit of each bucket that awaits a purge.
   std::map<BucketId, uint64_t> pending_purges_;
+  Mutex promotion_mutex_;
   std::vector<PromotedRange> promoted_ranges_;
   // The size of their records.
   uint64_t promoted_bytes_ = 0;

@@ -15,12 +15,16 @@ PageEvictor::PageEvictor(const Environment& environment, Disk& disk, MetadataSto
   tasks_.spawn(run_evictions());
 }
 
+uint64_t PageEvictor::get_excess_bytes() const {
+  return Range{store_.get_resident_limit() / 4 * 3, index_.get_resident_bytes()}.get_length();
+}
+
 void PageEvictor::update_demand() {
   constexpr uint64_t kMinSpareBytes = 64 * kKiB;
   constexpr uint64_t kMaxSpareBytes = 64 * kMiB;
   const uint64_t resident_bytes = index_.get_resident_bytes();
   const uint64_t limit = store_.get_resident_limit();
-  const uint64_t spare_count = std::clamp(resident_bytes, kMinSpareBytes, kMaxSpareBytes) / kSectorSize;
+  const uint64_t spare_count = std::clamp(get_excess_bytes(), kMinSpareBytes, kMaxSpareBytes) / kSectorSize;
   uint64_t max_count = resident_bytes > limit / 2 ? 2 * spare_count : 0;
   // The sectors of a promoted page stay in the quota until its entries have returned to a page.
   if (!store_.get_promoted_ranges().empty()) max_count = kInfinity;
@@ -55,12 +59,10 @@ bool PageEvictor::can_merge(const PageDescriptor& first, const PageDescriptor& s
 bool PageEvictor::is_complete(const Step& step) const {
   constexpr uint64_t kMaxRecordCount = 4096;
   constexpr uint64_t kMaxSize = 4 * kMiB;
-  const uint64_t limit = store_.get_resident_limit();
-  const uint64_t excess_size = Range{limit - limit / 4, index_.get_resident_bytes()}.get_length();
-  return step.size >= std::min(excess_size, kMaxSize) || step.record_count >= kMaxRecordCount;
+  return step.size >= std::min(get_excess_bytes(), kMaxSize) || step.record_count >= kMaxRecordCount;
 }
 
-auto PageEvictor::plan_page(BucketId id, const KeyRange& range, uint64_t end_position) const
+auto PageEvictor::plan_page(BucketId id, const KeyRange& range, const EntryHashes* hashes) const
     -> std::optional<Plan> {
   const MetadataIndex::Bucket& bucket = index_.get_bucket(id);
   std::optional<Plan> plan;
@@ -69,7 +71,7 @@ auto PageEvictor::plan_page(BucketId id, const KeyRange& range, uint64_t end_pos
   for (const auto& [key, entry] : bucket.get_entries(range)) {
     const PageDescriptor part = PageDescriptor::describe_entry(key, entry.version, entry.location.size);
     const bool is_eligible =
-        entry.location.get_position() < end_position && part.record_bytes <= store_.get_unit_size();
+        (hashes == nullptr || hashes->contains(part.digest)) && part.record_bytes <= store_.get_unit_size();
     if (plan && (!is_eligible || key > end_key || !can_merge(plan->page, part))) break;
     if (!is_eligible) continue;
     if (plan) {
@@ -127,7 +129,7 @@ PageEvictor::Step PageEvictor::plan_next_buckets() {
     if (bucket == buckets.end()) bucket = buckets.begin();
     if (std::exchange(next_bucket_, bucket->first) != bucket->first) next_key_ = {};
     while (StoreKey::is_object_bucket(next_bucket_.bucket)) {
-      std::optional<Plan> plan = plan_page(next_bucket_, {next_key_}, store_.get_log().get_durable_end());
+      std::optional<Plan> plan = plan_page(next_bucket_, {next_key_});
       if (!plan) break;
       add_neighbors(*plan, step);
       next_key_ = plan->page.keys.last.get_successor();
@@ -167,6 +169,7 @@ Task<bool> PageEvictor::write_page(Plan& plan, std::span<const std::optional<std
 Task<size_t> PageEvictor::run_step(Step step) {
   std::vector<MetadataStore::LiveRecord> records;
   for (const Plan& plan : step.plans) records.insert(records.end(), plan.records.begin(), plan.records.end());
+  co_await store_.flush();
   const std::vector<std::optional<std::string>> values = co_await store_.read_values(records);
   std::vector<Task<bool>> writes;
   for (size_t offset = 0; Plan & plan : step.plans) {
@@ -201,14 +204,17 @@ Task<size_t> PageEvictor::run_step(Step step) {
 // the entries that were written after the first one began, so it cannot fail for ever.
 Task<> PageEvictor::evict_promoted_ranges() {
   const std::vector<MetadataStore::PromotedRange> ranges = store_.get_promoted_ranges();
-  const uint64_t end_position = store_.get_log().get_end();
-  co_await store_.flush();
+  EntryHashes hashes;
+  for (const MetadataStore::PromotedRange& range : ranges) {
+    for (const auto& [key, entry] : index_.get_bucket(range.bucket).get_entries(range.keys))
+      hashes.insert(hash_entry(key, entry.version));
+  }
   for (bool is_finished = false; !is_finished;) {
     co_await area_.wait_for_releases();
     Step step;
     for (const MetadataStore::PromotedRange& range : ranges) {
       KeyRange keys = range.keys;
-      while (std::optional<Plan> plan = plan_page(range.bucket, keys, end_position)) {
+      while (std::optional<Plan> plan = plan_page(range.bucket, keys, &hashes)) {
         keys.first = plan->page.keys.last.get_successor();
         add_plan(step, *std::move(plan));
       }

@@ -11,6 +11,7 @@ class PageEvictor {
   PageEvictor(const Environment& environment, Disk& disk, MetadataStore& store);
 
  private:
+  using EntryHashes = absl::btree_set<uint64_t>;
   // A page that is not written yet. In key order it has `preceding_pages`, `records` and `following_pages`.
   struct Plan {
     BucketId bucket;
@@ -27,14 +28,17 @@ class PageEvictor {
     uint64_t record_count = 0;
   };
 
+  // Returns the resident bytes above three quarters of their limit, which one step tries to evict.
+  uint64_t get_excess_bytes() const;
   void update_demand();
   // Returns the spare sectors that no promoted range needs.
   uint64_t count_available_sectors() const;
   uint64_t get_page_size() const;
   bool can_merge(const PageDescriptor& first, const PageDescriptor& second) const;
   bool is_complete(const Step& step) const;
-  // Returns the next page of the entries in `range` whose records precede `end_position`.
-  std::optional<Plan> plan_page(BucketId id, const KeyRange& range, uint64_t end_position) const;
+  // Returns the next page of the entries in `range`. Given `hashes`, it takes only entries with one of them.
+  std::optional<Plan> plan_page(BucketId id, const KeyRange& range,
+                                const EntryHashes* hashes = nullptr) const;
   // Adds the adjacent pages that are not much larger, and that no plan of `step` has.
   void add_neighbors(Plan& plan, const Step& step) const;
   // Does nothing if the quota has no sectors for `plan`.
