@@ -88,7 +88,7 @@ kernels before 6.5 through `read_iter`, so neither uses the page.
 A descriptor leaves the tree of its opener in two ways. A parent ends, which sends a FLUSH from a thread that then no longer has the file. Or it is passed through a socket, after which
 the sender normally closes it. Both lead to the full search. Only a file whose short page is cached pays anything, so a reader that uses `read` does not.
 
-The test's first version failed in 1 of 170 appends. The proof that a thread has run was two clock ticks, but the user and the system time are rounded
+The test's first version failed in 4 of about 600 appends. The proof that a thread has run was two clock ticks, but the user and the system time are rounded
 down separately, so their sum can rise by two within microseconds. It now takes two ticks of one kind.
 
 Mappings need no barrier, because a fault locks the page and checks that it is still in the cache.
@@ -123,3 +123,13 @@ if the file has grown from 17 to 30 meanwhile. A deferred correction leaves an o
 
 The test blocks the append in a page fault between its offset and its WRITE. That found a worse fault: if the WRITE arrived after the truncation had been announced, the daemon took 22
 for the size of the file, and never corrected it. It now compares the kernel's end with the append's real end.
+
+## Cost without page-cache readers
+
+3,000 appends of 64 bytes through `O_RDWR`, with a reader on another mount that calls `fstat` and `pread` every 10 ms. The runs alternated at a load of 87 on 32 cores. The
+second build has all the changes above and those of [timed-out extensions](timed-out-extensions.md), but also unrelated ones. It ran no barrier.
+
+| | Appends per second | CPU time of both nodes for each, µs |
+|---|---|---|
+| `0399850` | 671, 678, 703 | 837, 823, 893 |
+| After | 700, 770, 762 | 877, 813, 837 |
