@@ -29,6 +29,7 @@ Stalling one process at a time changes the order of events, which load seldom do
 | A state is read before it is reached | The loss in a replica set that the mount does not need. The thread count of an idle node. The use of an added disk after one write. | `wait_until` |
 | A timeout decides between two outcomes | A writer had 0.5 s to obtain its lock, or the test waited for the reader behind it. | Wait for whichever of the two calls returns. |
 | The injected fault grows under load | A latency counted in sleeps of 10 ms. At 1.5 s, a durable write took 3 s, so a disk that had once been hung never became slow again. | Read a clock, and inject 1.05 s. |
+| A test runs until a resource is full, and the product grows | Creating empty files until ENOSPC went from about 1 minute to over 200 s, with smaller inodes and metadata in the data area. | Fill the data area first, and give some files large attributes: 17 s. |
 | The product charged a stall of its own process to a time limit | See below. | Fixed in the product |
 
 ## The scrub test
@@ -59,6 +60,6 @@ started the invalidation, failed them without having tried to omit them.
 ## Left
 
 - With stalls of 600 ms and a lease of 3 s, the leader keeps losing its own lease of 1 s. `test_zombie` and `test_mapped_page_stays_if_both_processes_are_stopped`
-  each failed once under those conditions, before the step that they test. The cause is not established.
+  each failed once under those conditions, before the step that they test. The cause is not established, and each passed 5 further runs with stalls of 300 ms.
 - A few tests still need the test process to run within 1 or 2 s: `test_stalled_call_does_not_queue_behind_a_later_stall` and `test_append_detects_a_damaged_record`.
   Those with an `operation_timeout` of 2 s need that of their setup.
