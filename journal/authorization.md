@@ -69,5 +69,7 @@ another PID namespace have the id 0.
 - The kernel's refusal of a new owner's `fchmod` comes from `setattr_prepare`, before any request, and no notification
   carries an owner. It is a clean failure, and `fstat` ends it. A `chown` refreshes the other node ids of its own mount through
   the kernel agent. Other mounts [are told](local-kernel-locks.md#the-cached-owner) if they have the file open.
-- A write clears set-id bits and then writes, without a lock across both. Holding the attribute token while the write
-  acquires its data token would invert the token order.
+- At first a write cleared the set-id bits and then wrote, without a lock across both, so an unprivileged write could follow a
+  finished `chmod u+s` and keep the bit. Holding the attribute token while the write acquires its data token would invert the token
+  order, and a token of its own would cost each writer a round trip. Instead the write compares the cached mode again under its data
+  token, and the rare `chmod` that sets such a bit takes that token for the whole file.

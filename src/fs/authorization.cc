@@ -209,6 +209,11 @@ Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attri
   return *caller.keeps_set_id_bits ? inode.mode : clear_set_id_bits(caller, inode);
 }
 
+Status check_mode_for_write(CheckedMode checked_mode, uint32_t mode) {
+  if ((mode & (S_ISUID | S_ISGID)) == 0 || checked_mode.value_or(mode) == mode) return {};
+  return make_error(ClusterError::kConflict);
+}
+
 Result<Permissions> authorize_attribute_changes(const Credentials& caller, const Attributes& inode,
                                                 const AttributeChanges& changes) {
   if (!is_approved(caller, inode)) RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));

@@ -34,4 +34,7 @@ Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attri
 Result<Permissions> authorize_attribute_changes(const Credentials& caller, const Attributes& inode,
                                                 const AttributeChanges& changes);
 
+// Fails with kConflict if the writer must clear the set-id bits again, because the file now has `mode`.
+Status check_mode_for_write(CheckedMode checked_mode, uint32_t mode);
+
 }  // namespace gyrefs::fs

@@ -106,17 +106,19 @@ class FileSystem {
   virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;
   // Atomic, and durable on return.
   virtual Task<Status> write(FileHandle file, uint64_t offset, Buffer data,
-                             WriteMode mode = WriteMode::kOverwrite) = 0;
+                             WriteMode mode = WriteMode::kOverwrite, CheckedMode checked_mode = {}) = 0;
   // Atomic, and durable on return. Returns the offset of the data.
-  virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data) = 0;
+  virtual Task<Result<uint64_t>> append(FileHandle file, Buffer data, CheckedMode checked_mode = {}) = 0;
   // Like AttributeChanges::is_write. Precedes every write of an unprivileged user, so it decides from the
-  // cached mode, and sends no message unless the file has a set-id bit.
-  virtual Task<Status> clear_privileges(FileHandle file, Credentials caller = {}) = 0;
+  // cached mode, and sends no message unless the file has a set-id bit. Returns the `checked_mode` for the
+  // change, which fails with kConflict if a chmod has set such a bit in between.
+  virtual Task<Result<CheckedMode>> clear_privileges(FileHandle file, Credentials caller = {}) = 0;
   // For fsync and close: makes the allocated bytes exact on every node. Cheap if nothing is dirty.
   virtual Task<Status> flush(FileHandle file) = 0;
   // fallocate: turns `range` into a hole if `punch_hole`, and otherwise reserves space for its holes. Extends
   // the file over it unless `keep_size`.
-  virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) = 0;
+  virtual Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size,
+                                CheckedMode checked_mode = {}) = 0;
   // For a change of this node that may extend `inode`, and that has timed out or is about to. Each watcher
   // then fetches the size, and suspends that of its kernel meanwhile.
   virtual Task<Status> report_stalled_change(InodeId inode) = 0;

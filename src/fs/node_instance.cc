@@ -31,9 +31,9 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
                 [this](InodeReference inode) { refresher_.handle_stalled_change(std::move(inode)); }),
       publisher_(context_, flusher_, notifier_),
       append_router_(context_, server),
-      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_, packer_),
-      reader_(context_, write_log_, flusher_),
       metadata_(context_, inodes_, flusher_, publisher_),
+      writer_(context_, inodes_, write_log_, flusher_, append_router_, publisher_, packer_, metadata_),
+      reader_(context_, write_log_, flusher_),
       refresher_(context_, inodes_, metadata_),
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
@@ -215,18 +215,19 @@ Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, ui
   co_return data;
 }
 
-Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) {
+Task<Status> NodeInstance::write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode,
+                                 CheckedMode checked_mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
-  co_return co_await writer_.write(open_file.inode, offset, std::move(data), mode);
+  co_return co_await writer_.write(open_file.inode, offset, std::move(data), mode, checked_mode);
 }
 
-Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data) {
+Task<Result<uint64_t>> NodeInstance::append(FileHandle file, Buffer data, CheckedMode checked_mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   if (data.is_empty()) co_return make_error(EINVAL);
-  co_return co_await writer_.append(open_file.inode, std::move(data));
+  co_return co_await writer_.append(open_file.inode, std::move(data), checked_mode);
 }
 
-Task<Status> NodeInstance::clear_privileges(FileHandle file, Credentials caller) {
+Task<Result<CheckedMode>> NodeInstance::clear_privileges(FileHandle file, Credentials caller) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   co_return co_await attributes_.clear_privileges(open_file.inode, std::move(caller));
 }
@@ -240,17 +241,18 @@ Task<Status> NodeInstance::flush(FileHandle file) {
   co_return Status();
 }
 
-Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) {
+Task<Status> NodeInstance::allocate(FileHandle file, Range range, bool punch_hole, bool keep_size,
+                                    CheckedMode checked_mode) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));
   if (range.is_empty()) co_return make_error(EINVAL);
   if (range.end > kMaxFileSize) co_return make_error(EFBIG);
   if (punch_hole) {
-    CO_RETURN_IF_ERROR(co_await writer_.punch_hole(open_file.inode, range));
+    CO_RETURN_IF_ERROR(co_await writer_.punch_hole(open_file.inode, range, checked_mode));
     CO_RETURN_IF_ERROR(co_await preallocator_.deallocate(open_file.inode, range));
   } else {
     CO_RETURN_IF_ERROR(co_await preallocator_.preallocate(open_file.inode, range));
   }
-  co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end);
+  co_return keep_size ? Status() : co_await writer_.extend(open_file.inode, range.end, checked_mode);
 }
 
 Task<Status> NodeInstance::report_stalled_change(InodeId inode) {

@@ -54,11 +54,13 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   Task<Result<FileHandle>> open(InodeId inode, OpenMode mode) override;
   Task<Status> close(FileHandle file) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
-  Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode) override;
-  Task<Result<uint64_t>> append(FileHandle file, Buffer data) override;
-  Task<Status> clear_privileges(FileHandle file, Credentials caller) override;
+  Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode,
+                     CheckedMode checked_mode) override;
+  Task<Result<uint64_t>> append(FileHandle file, Buffer data, CheckedMode checked_mode) override;
+  Task<Result<CheckedMode>> clear_privileges(FileHandle file, Credentials caller) override;
   Task<Status> flush(FileHandle file) override;
-  Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size) override;
+  Task<Status> allocate(FileHandle file, Range range, bool punch_hole, bool keep_size,
+                        CheckedMode checked_mode) override;
   Task<Status> report_stalled_change(InodeId inode) override;
   Task<Result<uint64_t>> seek(FileHandle file, uint64_t offset, SeekTarget target) override;
   Task<Status> set_lock(FileHandle file, token::FileLock lock, Event* cancellation) override;
@@ -91,10 +93,10 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   SizeNotifier notifier_;
   SizePublisher publisher_;
   AppendRouter append_router_;
+  MetadataReader metadata_;
   FileWriter writer_;
   Preallocator preallocator_{context_, writer_, flusher_};
   FileReader reader_;
-  MetadataReader metadata_;
   SizeRefresher refresher_;
   DirectoryWatches watches_;
   DirectoryClient directories_;

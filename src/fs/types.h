@@ -32,6 +32,9 @@ struct Attributes {
   InodeId parent = 0;
 };
 
+// The mode whose set-id bits, if any, a writer may keep. nullopt if it may keep those of every mode.
+using CheckedMode = std::optional<uint32_t>;
+
 struct AttributeChanges {
   // A time with this value is set to the current time.
   static constexpr WallTime kCurrentTime = INT64_MIN;

@@ -234,7 +234,7 @@ class Repairer {
       CO_ASSIGN_OR_RETURN(const BufferList data,
                           co_await node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
       CO_RETURN_IF_ERROR(
-          co_await node_.write(file, range.begin, concatenate_buffers(data), fs::WriteMode::kOverwrite));
+          co_await node_.write(file, range.begin, concatenate_buffers(data), fs::WriteMode::kOverwrite, {}));
     }
     co_return co_await node_.close(file);
   }

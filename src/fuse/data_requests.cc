@@ -44,15 +44,15 @@ Task<Reply> DataRequests::allocate_range(const Request& request) {
   request.node->size.may_be_unstable = true;
   constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
-  CO_RETURN_IF_ERROR(co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
   const Range range{input.offset, input.offset + input.length};
   const bool keeps_size = (input.mode & FALLOC_FL_KEEP_SIZE) != 0;
   const uint64_t generation = request.node->size.get_generation();
   if ((input.mode & kZeroingModes) != 0)
-    CO_RETURN_IF_ERROR(co_await context_.call(request, &fs::FileSystem::allocate, file, range, true, true));
-  if ((input.mode & FALLOC_FL_PUNCH_HOLE) == 0)
     CO_RETURN_IF_ERROR(
-        co_await context_.call(request, &fs::FileSystem::allocate, file, range, false, keeps_size));
+        co_await context_.change_contents(request, &fs::FileSystem::allocate, file, range, true, true));
+  if ((input.mode & FALLOC_FL_PUNCH_HOLE) == 0)
+    CO_RETURN_IF_ERROR(co_await context_.change_contents(request, &fs::FileSystem::allocate, file, range,
+                                                         false, keeps_size));
   if (!keeps_size) co_await context_.cache.finish_extension(request, request.node, generation, range.end);
   co_return make_reply();
 }
@@ -80,8 +80,6 @@ Task<Reply> DataRequests::copy_file_range(const Request& request) {
       const UserMemory::Permit permit,
       co_await transfers_.memory.acquire(
           request.header.uid, 2 * std::min<uint64_t>(input.len, kCopyChunkSize), request.deadline));
-  CO_RETURN_IF_ERROR(
-      co_await context_.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, target));
   const uint64_t generation = target_node->size.get_generation();
   const TimePoint deadline = context_.runtime.get_time() + kMaxCopyDuration;
   uint64_t copied_size = 0;
@@ -122,15 +120,15 @@ Task<Result<uint64_t>> DataRequests::get_copy_length(const Request& request) {
 
 Task<Result<uint64_t>> DataRequests::copy_chunk(const Request& request, fs::FileHandle source,
                                                 fs::FileHandle target, Range range, uint64_t target_offset) {
-  co_return co_await context_.run(
-      request, [=, &runtime = context_.runtime](fs::FileSystem& file_system) -> Task<Result<uint64_t>> {
-        CO_ASSIGN_OR_RETURN(const BufferList buffers,
-                            co_await file_system.read(source, range.begin, range.get_length()));
-        const Buffer data =
-            co_await run_on_worker(runtime, [buffers] { return concatenate_buffers(buffers); });
-        if (!data.is_empty()) CO_RETURN_IF_ERROR(co_await file_system.write(target, target_offset, data));
-        co_return data.size();
-      });
+  CO_ASSIGN_OR_RETURN(const BufferList buffers, co_await context_.call(request, &fs::FileSystem::read, source,
+                                                                       range.begin, range.get_length()));
+  const Buffer data =
+      co_await run_on_worker(context_.runtime, [buffers] { return concatenate_buffers(buffers); });
+  if (!data.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.change_contents(request, &fs::FileSystem::write, target,
+                                                         target_offset, data, fs::WriteMode::kOverwrite));
+  }
+  co_return data.size();
 }
 
 }  // namespace gyrefs::fuse

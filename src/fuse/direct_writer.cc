@@ -144,12 +144,9 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
   const SessionContext& session = context_.session;
   const auto input = request.get_argument<fuse_write_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, session.files.find_handle(input.fh));
-  if (request.keeps_set_id_bits != true) {
-    CO_RETURN_IF_ERROR(co_await session.call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
-  }
   if (is_append.value_or(transfer.has_append_descriptor)) {
     CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                        co_await session.call(request, &fs::FileSystem::append, file, data));
+                        co_await session.change_contents(request, &fs::FileSystem::append, file, data));
     co_return offset + data.size();
   }
   if (!is_append && is_size_marker(input.offset))
@@ -158,7 +155,7 @@ Task<Result<std::optional<uint64_t>>> DirectWriter::commit_data(const Request& r
   const fs::WriteMode mode =
       !is_append && transfer.may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
   const Status status =
-      co_await session.call(request, &fs::FileSystem::write, file, input.offset, data, mode);
+      co_await session.change_contents(request, &fs::FileSystem::write, file, input.offset, data, mode);
   if (has_error(status, EEXIST)) co_return co_await refuse_possible_append(request);
   if (!status.ok()) co_return status;
   co_return std::nullopt;

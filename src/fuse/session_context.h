@@ -31,6 +31,20 @@ struct SessionContext : Environment {
                                   return call(request, method, arguments..., caller);
                                 });
   }
+  // Clears the set-id bits of `file`, and then calls `method` with the file, `arguments` and a CheckedMode.
+  template <typename Value, typename... Parameters, typename... Arguments>
+  Task<Value> change_contents(const Request& request, Task<Value> (fs::FileSystem::*method)(Parameters...),
+                              fs::FileHandle file, Arguments... arguments) const {
+    while (true) {
+      fs::CheckedMode checked_mode;
+      if (request.keeps_set_id_bits != true) {
+        CO_ASSIGN_OR_RETURN(checked_mode,
+                            co_await call_as_caller(request, {}, &fs::FileSystem::clear_privileges, file));
+      }
+      Value result = co_await call(request, method, file, arguments..., checked_mode);
+      if (!has_error(result, ClusterError::kConflict)) co_return result;
+    }
+  }
   // Returns true if the thread of `request`, which resolves a path, is known to be in one of the system calls
   // `numbers`.
   Task<bool> is_in_system_call(const Request& request, std::span<const int> numbers) const {

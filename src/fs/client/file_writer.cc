@@ -1,5 +1,6 @@
 #include "fs/client/file_writer.h"
 
+#include "fs/authorization.h"
 #include "fs/client/file_reader.h"
 #include "runtime/combinators.h"
 
@@ -16,7 +17,8 @@ std::optional<Range> make_write_range(std::optional<uint64_t> offset, uint64_t s
 
 }  // namespace
 
-Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode) {
+Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode,
+                               CheckedMode checked_mode) {
   if (data.is_empty()) co_return Status();
   if (offset > kMaxFileSize || data.size() > kMaxFileSize - offset) co_return make_error(EFBIG);
   const Range range{offset, offset + data.size()};
@@ -31,7 +33,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   }
   CO_ASSIGN_OR_RETURN(std::vector<Mapping> mappings,
                       co_await store_payload(inode, offset, std::move(data), reservation));
-  Result<token::TokenPin> pin = co_await pin_for_logging(inode, range);
+  Result<token::TokenPin> pin = co_await pin_for_logging(inode, range, checked_mode);
   if (pin.ok() && mode == WriteMode::kOnlyUnwritten) {
     if (const Status status = co_await check_unwritten(inode, range); !status.ok()) pin = status;
   }
@@ -48,7 +50,7 @@ Task<Status> FileWriter::write(InodeReference inode, uint64_t offset, Buffer dat
   co_return co_await publisher_.publish_size(inode, range.end);
 }
 
-Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
+Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data, CheckedMode checked_mode) {
   co_await log_.wait_for_space();
   CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode, std::nullopt, data.size(),
                                                                   get_inline_size(data.size())));
@@ -61,6 +63,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   }
   proto::AppendRequest request;
   request.set_sequence(++last_append_sequence_);
+  if (checked_mode) request.set_checked_mode(*checked_mode);
   serialize_mappings(mappings, *request.mutable_mappings());
   std::vector<space::Extent> extents;
   collect_extents(request.mappings(), extents);
@@ -81,6 +84,7 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
     // These errors hold for every attempt, except for EIO (unreadable metadata), which holds for the last
     // one.
     if (error == ESTALE || error == EFBIG || error == ClusterError::kRequestExpired ||
+        error == ClusterError::kConflict ||
         (error == EIO && (!GYREFS_GUARD(append_in_doubt) || !has_attempt_in_doubt))) {
       co_await context_.extents.free(extents);
     } else if (!reply.ok()) {
@@ -100,12 +104,12 @@ Task<Result<uint64_t>> FileWriter::append(InodeReference inode, Buffer data) {
   co_return reply->offset();
 }
 
-Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
+Task<Status> FileWriter::punch_hole(InodeReference inode, Range range, CheckedMode checked_mode) {
   // Each step covers one reply of the metanode, which bounds its transaction.
   for (Range remainder = range; !remainder.is_empty();) {
     CO_ASSIGN_OR_RETURN(const auto reservation, co_await context_.metadata_admission.reserve_for_write(
                                                     block::MetadataUse::kDeallocation, inode->id, 0));
-    CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await pin_for_logging(inode, remainder));
+    CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await pin_for_logging(inode, remainder, checked_mode));
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
@@ -123,11 +127,11 @@ Task<Status> FileWriter::punch_hole(InodeReference inode, Range range) {
   co_return Status();
 }
 
-Task<Status> FileWriter::extend(InodeReference inode, uint64_t size) {
+Task<Status> FileWriter::extend(InodeReference inode, uint64_t size, CheckedMode checked_mode) {
   const Range last_byte{size - 1, size};
   // The record may add a sender state to the inode.
   CO_ASSIGN_OR_RETURN(auto reservation, co_await reserve_metadata(inode, last_byte.begin, 1, 1));
-  CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte));
+  CO_ASSIGN_OR_RETURN(token::TokenPin pin, co_await pin_for_logging(inode, last_byte, checked_mode));
   log_.attach_reservation(std::move(reservation));
   CO_RETURN_IF_ERROR(co_await log_modification(inode, last_byte, {}, size));
   pin.reset();
@@ -147,13 +151,18 @@ Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(const Inod
                                                  byte_count);
 }
 
-Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range) {
+Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range,
+                                                          CheckedMode checked_mode) {
   while (true) {
     co_await log_.wait_for_space();
     token::TokenPin pin = co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData),
                                                            token::TokenMode::kWrite, range);
     // If the call times out in the log, this node's cached pages must not show the old data meanwhile (I14).
     co_await inodes_.invalidate_pages(inode->id, range);
+    if (checked_mode) {
+      CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await metadata_.get_mode(inode));
+      CO_RETURN_IF_ERROR(check_mode_for_write(checked_mode, mode));
+    }
     CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
     // Concurrent writes may have used the space meanwhile. No pin is held during the wait for more (I6).
     if (!log_.is_full()) co_return pin;

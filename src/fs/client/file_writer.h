@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/client/append_router.h"
-#include "fs/client/size_publisher.h"
+#include "fs/client/metadata_reader.h"
 
 namespace gyrefs::fs {
 
@@ -9,7 +9,8 @@ namespace gyrefs::fs {
 class FileWriter {
  public:
   FileWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher,
-             AppendRouter& append_router, SizePublisher& publisher, RunPacker& packer)
+             AppendRouter& append_router, SizePublisher& publisher, RunPacker& packer,
+             MetadataReader& metadata)
       : context_(context),
         inodes_(inodes),
         log_(log),
@@ -17,16 +18,20 @@ class FileWriter {
         append_router_(append_router),
         publisher_(publisher),
         packer_(packer),
+        metadata_(metadata),
         tasks_(context.tasks) {}
 
-  Task<Status> write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode);
-  Task<Result<uint64_t>> append(InodeReference inode, Buffer data);
-  Task<Status> punch_hole(InodeReference inode, Range range);
+  Task<Status> write(InodeReference inode, uint64_t offset, Buffer data, WriteMode mode,
+                     CheckedMode checked_mode);
+  Task<Result<uint64_t>> append(InodeReference inode, Buffer data, CheckedMode checked_mode);
+  Task<Status> punch_hole(InodeReference inode, Range range, CheckedMode checked_mode);
   // Raises the size to at least `size`.
-  Task<Status> extend(InodeReference inode, uint64_t size);
+  Task<Status> extend(InodeReference inode, uint64_t size, CheckedMode checked_mode);
 
   // Returns a write pin on `range` at a time at which the log has space, and the call has not timed out.
-  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range);
+  // The pin excludes a chmod that sets a set-id bit.
+  Task<Result<token::TokenPin>> pin_for_logging(InodeReference inode, Range range,
+                                                CheckedMode checked_mode = {});
   // Makes `record` dirty and durable. The caller has a write pin on `range`, which contains its changes.
   Task<> log_record(InodeReference inode, Range range, proto::WriteRecord record);
 
@@ -60,6 +65,7 @@ class FileWriter {
   AppendRouter& append_router_;
   SizePublisher& publisher_;
   RunPacker& packer_;
+  MetadataReader& metadata_;
   uint64_t last_append_sequence_ = 0;
   TaskGroup tasks_;
 };

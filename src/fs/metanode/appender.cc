@@ -1,6 +1,7 @@
 #include "fs/metanode/appender.h"
 
 #include "base/invariant.h"
+#include "fs/authorization.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 
@@ -130,8 +131,10 @@ Task<Status> Appender::add_appends(LockedInode& inode, InodeChange& change, cons
       for (const proto::FileMapping& message : append->request->mappings()) length += message.length();
       advance_request_sequence(sender, append->request->sequence());
       sender.set_result(size);
-      sender.set_error_code(length > kMaxFileSize - size ? EFBIG
-                                                         : get_error_code(append->lease_status).get_value());
+      Status status = length > kMaxFileSize - size ? make_error(EFBIG) : append->lease_status;
+      if (const uint32_t checked_mode = append->request->checked_mode())
+        status.Update(check_mode_for_write(checked_mode, inode.record.mode()));
+      sender.set_error_code(get_error_code(status).get_value());
       store_sender_state(inode, change, append->sender, sender);
       for (const proto::FileMapping& message : append->request->mappings()) {
         if (sender.error_code() != 0) break;

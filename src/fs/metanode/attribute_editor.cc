@@ -47,14 +47,15 @@ Task<Result<Attributes>> AttributeEditor::set_attributes(InodeId id, AttributeCh
   co_return co_await metadata_.get_attributes(id);
 }
 
-Task<Status> AttributeEditor::clear_privileges(InodeReference inode, Credentials caller) {
+Task<Result<CheckedMode>> AttributeEditor::clear_privileges(InodeReference inode, Credentials caller) {
   CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await metadata_.get_mode(inode));
-  if ((mode & (S_ISUID | S_ISGID)) == 0) co_return Status();
+  if ((mode & (S_ISUID | S_ISGID)) == 0) co_return CheckedMode(mode);
   CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(inode->id, false));
   CO_ASSIGN_OR_RETURN(const uint32_t new_mode,
                       compute_mode_after_write(caller, make_attributes(inode->id, record)));
-  if (new_mode == record.mode()) co_return Status();
-  co_return co_await commit_attributes(inode->id, {.is_write = true}, std::move(caller));
+  if (new_mode != record.mode())
+    CO_RETURN_IF_ERROR(co_await commit_attributes(inode->id, {.is_write = true}, std::move(caller)));
+  co_return CheckedMode(new_mode);
 }
 
 Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges changes, Credentials caller) {
@@ -62,9 +63,11 @@ Task<Status> AttributeEditor::commit_attributes(InodeId id, AttributeChanges cha
   // A dirty write that is flushed later must undo neither a truncation nor an explicit time.
   const bool sets_explicit_time =
       changes.modification_time && changes.modification_time != AttributeChanges::kCurrentTime;
+  // A write that has found no set-id bit to clear must precede the chmod that sets one.
+  const bool excludes_writes = sets_explicit_time || (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
   token::TokenPin data_pin;
-  if (changes.size || (sets_explicit_time && (cached->type == 0 || cached->type == S_IFREG))) {
-    const Range range{sets_explicit_time ? 0 : *changes.size, kInfinity};
+  if (changes.size || (excludes_writes && (cached->type == 0 || cached->type == S_IFREG))) {
+    const Range range{excludes_writes ? 0 : *changes.size, kInfinity};
     data_pin = co_await context_.tokens.acquire(cached->get_key(token::TokenKind::kData),
                                                 token::TokenMode::kWrite, range);
     if (GYREFS_GUARD(truncate_flush)) co_await flusher_.flush(cached);

@@ -13,7 +13,7 @@ class AttributeEditor {
       : context_(context), inodes_(inodes), owner_(owner), flusher_(flusher), metadata_(metadata) {}
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes, Credentials caller);
-  Task<Status> clear_privileges(InodeReference inode, Credentials caller);
+  Task<Result<CheckedMode>> clear_privileges(InodeReference inode, Credentials caller);
   Task<Status> set_extended_attribute(InodeId id, std::string name, std::optional<std::string> value,
                                       ExtendedAttributeMode mode, Credentials caller);
 

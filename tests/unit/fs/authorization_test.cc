@@ -315,5 +315,42 @@ TEST_F(MetanodeAuthorizationTest, RequestIsRepeatedWithThePrivilegesThatItLacked
   EXPECT_THAT(create(kRootInode, "file", S_IFREG, other_), HasError(EEXIST));
 }
 
+TEST_F(MetanodeAuthorizationTest, ChangeIsRefusedIfASetIdBitFollowsItsCheck) {
+  const InodeId inode = create(kRootInode, "file", S_IFREG | 0777, owner_)->inode;
+  const FileHandle file = nodes_[1].get_handle(inode);
+  nodes_[1].write(inode, 0, "old");
+  const CheckedMode old_mode = *call(&FileSystem::clear_privileges, file, other_);
+  change_attributes(inode, {.mode = 04777});
+  const auto has_conflict = HasError(ClusterError::kConflict);
+  for (const size_t size : {3, 100'000}) {
+    const Buffer data = Buffer::copy_from(std::string(size, 'n'));
+    EXPECT_THAT(call(&FileSystem::write, file, 0, data, WriteMode::kOverwrite, old_mode), has_conflict);
+    EXPECT_THAT(call(&FileSystem::append, file, data, old_mode), has_conflict);
+  }
+  EXPECT_THAT(call(&FileSystem::allocate, file, Range{0, 1}, true, true, old_mode), has_conflict);
+  EXPECT_THAT(call(&FileSystem::allocate, file, Range{0, 9}, false, false, old_mode), has_conflict);
+  EXPECT_EQ(nodes_[0].read_file(inode), "old");
+
+  const CheckedMode new_mode = *call(&FileSystem::clear_privileges, file, other_);
+  EXPECT_OK(call(&FileSystem::append, file, Buffer::copy_from("new"), new_mode));
+  EXPECT_THAT(call(&FileSystem::get_attributes, inode), HasMode(0777));
+  EXPECT_THAT(run_fsck(), testing::IsEmpty());
+}
+
+TEST_F(MetanodeAuthorizationTest, SetIdBitWaitsForAWriteThatHasPassedItsCheck) {
+  const InodeId inode = create(kRootInode, "file", S_IFREG | 0777, owner_)->inode;
+  Result<token::TokenPin> pin = nodes_[1].run([&](FileSystem&) -> Task<Result<token::TokenPin>> {
+    co_return co_await nodes_[1].get_instance().get_context().tokens.acquire(
+        {inode, token::TokenKind::kData}, token::TokenMode::kWrite, Range{5, 6});
+  });
+  const auto result =
+      nodes_[0].start([=](FileSystem& fs) { return fs.set_attributes(inode, {.mode = 04777}); });
+  simulator_.run_for(1s);
+  EXPECT_FALSE(result->has_value());
+  pin->reset();
+  wait_until([&] { return result->has_value(); });
+  EXPECT_THAT(**result, HasMode(04777));
+}
+
 }  // namespace
 }  // namespace gyrefs::fs
