@@ -30,7 +30,7 @@ class SparseCluster:
         self.turn_path = directory / "turns.txt"
         self.known_pids: set[int] = set()
 
-    def start(self, disk_size: int, node_count: int) -> None:
+    def start(self, disk_size: int, node_count: int, *arguments: str) -> None:
         os.environ["TURN_TIMER_PATH"] = str(self.turn_path)
         library_path = self.options.build_directory / "libturn_timer.so"
         os.environ["LD_PRELOAD"] = str(library_path.resolve(strict=True))
@@ -40,7 +40,7 @@ class SparseCluster:
                 disk.truncate(disk_size)
         run_command(self.binary, "cluster", "up", self.directory, f"--nodes={node_count}",
                     f"--disk-size={disk_size}", f"--block-servers={self.options.block_servers}",
-                    "--set=scrub_interval=0s")
+                    "--set=scrub_interval=0s", *arguments)
 
     def remove(self) -> None:
         if self.config_path.exists():
