@@ -47,14 +47,28 @@ Other things came out simpler than planned:
 
 ## Results
 
-RESULTS
+Three million extents of 1 MB from 100 writers, 12 disks, `f = 1`, three alternating runs on a machine with a load of 60 to 95. The later version also has the
+[delta encoding](metadata-encoding.md), which accounts for the smaller sum.
+
+| | Disks with pages | MiB on a disk | Sum | CPU seconds of the metanode |
+|---|---|---|---|---|
+| Before | 3 | 88.9 | 267 | 3.19, 3.67, 3.30 |
+| After | 12 | 4.7 to 11.7 | 101 | 3.50, 3.37, 3.86 |
+
+That file has only about 40 checkpoints, so the hash spreads it unevenly; an earlier run left one disk empty. A file of 1 PiB, in 37.8 million extents of 32 MB
+and 4.2 million real regions, left 320 to 367 MiB on each of the 12 disks, with the region table and the shard tables. It took 16 minutes to map, 98 MiB in its
+metanode, and 317 s to delete, after which no disk had more than 0.05 MiB. That run preceded the metadata pages.
+
+A first attempt with 5 replicas was killed for lack of memory: a circular log on a sparse file in memory keeps every byte that was ever written, and a second
+benchmark had preallocated 48 GB beside it. In the second attempt a script punched holes behind the tails of the logs.
 
 ## Checking the tests
 
 Each of the three guards fails its own test. Without `partition_window` or `partition_removal`, `ObjectCrashTest` also finds a leaked block. In 60 seeds of
 `simulate --fill-metadata`, 92% of the page writes went to another partition than the home, 43 seeds had a step with a target, and 23 a step without one.
 
-SOAK
+Before the metadata pages, 1,000 ordinary seeds passed, 400 with `--fill-metadata`, 200 with `--fill-metadata --delays --change-disks`, `--fill-nodes 100`, and 500
+seeds of `RandomDamageTest`.
 
 A wrong guess: a test that planted a leaked page with the number 2^30 found fsck clean, which looked like a gap in fsck. The node had shut down with the file open, so its
 log was replayed, and the replay had deleted the page with its window of 2^32 numbers.
