@@ -55,12 +55,7 @@ class DamageTest : public FileSystemFixture {
 
   fsck::FsckReport check_unmounted(bool repairs) {
     for (TestNode& node : nodes_) node.shut_down();
-    const auto server = create_server(simulator_.get_driver());
-    const Environment environment = simulator_.get_environment();
-    return simulator_
-        .run(repairs ? fsck::repair_file_system(environment, *server, [](const std::string&) {})
-                     : fsck::check_file_system(environment, *server))
-        .value();
+    return run_checker(simulator_, repairs);
   }
 
   // Returns the damaged files that remain.

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "cluster/damage_reporting.h"
-#include "fsck/fsck.h"
 
 namespace gyrefs::fs {
 
@@ -99,6 +98,15 @@ void TestNode::shut_down() {
   if (process_.is_crashed()) return;
   process_.run(node_->shut_down(), kTimeLimit);
   process_.crash();
+}
+
+fsck::FsckReport run_checker(Simulator& simulator, bool repairs) {
+  const auto server = create_server(simulator.get_driver());
+  const Environment environment = simulator.get_environment();
+  return simulator
+      .run(repairs ? fsck::repair_file_system(environment, *server, [](const std::string&) {})
+                   : fsck::check_file_system(environment, *server))
+      .value();
 }
 
 FileSystemFixture::FileSystemFixture()

@@ -6,6 +6,7 @@
 
 #include "fs/node.h"
 #include "fs/node_instance.h"
+#include "fsck/fsck.h"
 #include "simulation/simulated_cluster.h"
 #include "simulator/assertions.h"
 
@@ -67,6 +68,9 @@ class TestNode {
   NodeInstance* instance_ = nullptr;
   std::map<InodeId, FileHandle> handles_;
 };
+
+// Checks or repairs the file system of `simulator`, on which no node is mounted.
+fsck::FsckReport run_checker(Simulator& simulator, bool repairs);
 
 // Three block servers, two managers and three nodes. Only a revoke or log pressure flushes.
 class FileSystemFixture : public testing::Test {

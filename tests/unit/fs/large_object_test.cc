@@ -42,12 +42,7 @@ class LargeObjectTest : public testing::Test {
   fsck::FsckReport run_fsck(bool repairs = false) {
     writer_.shut_down();
     observer_.shut_down();
-    const auto server = create_server(simulator_.get_driver());
-    const Environment environment = simulator_.get_environment();
-    return simulator_
-        .run(repairs ? fsck::repair_file_system(environment, *server, [](const std::string&) {})
-                     : fsck::check_file_system(environment, *server))
-        .value();
+    return run_checker(simulator_, repairs);
   }
 
   Simulator simulator_{
