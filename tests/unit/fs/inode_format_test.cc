@@ -23,18 +23,18 @@ proto::Inode make_small_file_record() {
 TEST(InodeFormatTest, StoredInodeKeepsEveryField) {
   proto::Inode record = make_small_file_record();
   EXPECT_LE(serialize_inode(record).size(), 28);
-  EXPECT_EQ(parse_inode(serialize_inode(record))->DebugString(), record.DebugString());
+  EXPECT_EQ(parse_inode(serialize_inode(record))->SerializeAsString(), record.SerializeAsString());
   record.set_modification_time(-5);
   record.set_change_time(INT64_MAX);
   record.set_size(INT64_MAX);
   record.set_user_id(UINT32_MAX);
   record.set_symlink_target("target");
-  EXPECT_EQ(parse_inode(serialize_inode(record))->DebugString(), record.DebugString());
+  EXPECT_EQ(parse_inode(serialize_inode(record))->SerializeAsString(), record.SerializeAsString());
 }
 
 TEST(InodeFormatTest, ReadsAnInodeOfDiskFormat1) {
   const proto::Inode record = make_small_file_record();
-  EXPECT_EQ(parse_inode(record.SerializeAsString())->DebugString(), record.DebugString());
+  EXPECT_EQ(parse_inode(record.SerializeAsString())->SerializeAsString(), record.SerializeAsString());
 }
 
 TEST(InodeFormatTest, RejectsAWrongNumberOfPackedFields) {
