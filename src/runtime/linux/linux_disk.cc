@@ -41,7 +41,7 @@ RangeSet find_holes(int file, uint64_t size) {
   return holes;
 }
 
-// tmpfs accepts O_DIRECT, and uses the page cache all the same.
+// tmpfs uses the page cache even with O_DIRECT, which it refuses before Linux 6.6.
 bool is_in_memory(int file) {
   struct stat attributes{};
   struct statfs file_system{};
@@ -254,7 +254,7 @@ Result<std::unique_ptr<Disk>> open_disk(LinuxRuntime& runtime, const std::string
   if (file < 0) return make_system_error(errno, action);
   absl::Cleanup close_file = [file] { close(file); };
   RETURN_IF_ERROR(lock_file(file, path));
-  if (use_direct_io && fcntl(file, F_SETFL, O_DIRECT) != 0) {
+  if (use_direct_io && !is_in_memory(file) && fcntl(file, F_SETFL, O_DIRECT) != 0) {
     return make_system_error(errno, action + " with O_DIRECT (see the setting use_direct_io)");
   }
   const off_t size = lseek(file, 0, SEEK_END);
