@@ -52,6 +52,8 @@ class KernelCacheListener {
   // must not report its end without a request. Waits for no operation of the file system.
   virtual Task<> suspend_size(InodeId inode) = 0;
   virtual void resume_size(InodeId inode) = 0;
+  // The event is set once each file that was closed before this call has dropped its FileClaim.
+  virtual std::shared_ptr<Event> start_receiving_closes() = 0;
 };
 
 // The file system operations of one incarnation, reached through Node::run. Failures carry errno values.
@@ -102,6 +104,8 @@ class FileSystem {
   // Keeps a regular file alive, even if it is unlinked, until close.
   virtual Task<Result<FileHandle>> open(InodeId inode, OpenMode mode = OpenMode::kReadable) = 0;
   virtual Task<Status> close(FileHandle file) = 0;
+  // Fails with ETXTBSY if any node has a claim on `inode` for the other use. No other method checks claims.
+  virtual Task<Result<FileClaim>> claim_file(InodeId inode, FileUse use) = 0;
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) = 0;
   // Atomic, and durable on return.

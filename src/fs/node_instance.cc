@@ -38,6 +38,7 @@ NodeInstance::NodeInstance(const Environment& environment, cluster::Membership& 
       watches_(context_, server, inodes_),
       directories_(context_, inodes_, metadata_, watches_),
       files_(context_, inodes_, metadata_, flusher_, publisher_),
+      claims_(context_, server, inodes_),
       owner_notifier_(context_, server, inodes_),
       owner_(context_, inodes_, objects_, [this](InodeId id) { cleaner_.schedule(id); }),
       cleaner_(context_, inodes_, objects_, owner_),
@@ -204,6 +205,10 @@ Task<Status> NodeInstance::set_extended_attribute(InodeId inode, std::string nam
 Task<Result<FileHandle>> NodeInstance::open(InodeId inode, OpenMode mode) { return files_.open(inode, mode); }
 
 Task<Status> NodeInstance::close(FileHandle file) { co_return files_.close(file); }
+
+Task<Result<FileClaim>> NodeInstance::claim_file(InodeId inode, FileUse use) {
+  return fs::claim_file(context_, inodes_.get(inode), use);
+}
 
 Task<Result<BufferList>> NodeInstance::read(FileHandle file, uint64_t offset, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const OpenFile open_file, files_.find(file));

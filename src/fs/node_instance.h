@@ -2,6 +2,7 @@
 
 #include "block/client/versioned_client.h"
 #include "fs/client/directory_client.h"
+#include "fs/client/file_claims.h"
 #include "fs/client/file_writer.h"
 #include "fs/client/open_files.h"
 #include "fs/client/owner_notifier.h"
@@ -53,6 +54,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
                                       ExtendedAttributeMode mode, Credentials caller) override;
   Task<Result<FileHandle>> open(InodeId inode, OpenMode mode) override;
   Task<Status> close(FileHandle file) override;
+  Task<Result<FileClaim>> claim_file(InodeId inode, FileUse use) override;
   Task<Result<BufferList>> read(FileHandle file, uint64_t offset, uint64_t size) override;
   Task<Status> write(FileHandle file, uint64_t offset, Buffer data, WriteMode mode,
                      CheckedMode checked_mode) override;
@@ -101,6 +103,7 @@ class NodeInstance final : public FileSystem, token::RevokeHandler {
   DirectoryWatches watches_;
   DirectoryClient directories_;
   OpenFiles files_;
+  FileClaimService claims_;
   OwnerNotifier owner_notifier_;
 
   InodeOwner owner_;

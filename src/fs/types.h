@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -79,6 +80,10 @@ struct FileHandle {
 
 // The kernel of a node that has a file open for reading is told its size: KernelCacheListener::update_size.
 enum class OpenMode : uint8_t { kReadable, kUnreadable };
+// The two uses of a file that exclude each other.
+enum class FileUse : uint8_t { kWrite, kExecute };
+// Declares a FileUse. Ends with the last copy of this pointer, or with its incarnation.
+using FileClaim = std::shared_ptr<void>;
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
 // With kOnlyUnwritten, a write fails with EEXIST if its range has data, except that of unflushed local

@@ -82,6 +82,11 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
       co_return make_error(EPERM);
     }
   }
+  fs::FileClaim claim;
+  if (changes.size) {
+    CO_ASSIGN_OR_RETURN(
+        claim, co_await context_.call(request, &fs::FileSystem::claim_file, inode, fs::FileUse::kWrite));
+  }
   KernelNode& node = *request.node;
   ++node.pending_change_count;
   node.size.may_be_unstable |= changes.size.has_value();

@@ -13,8 +13,6 @@ constexpr uint32_t kRequiredFlags =
     FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
 // The limit of a kernel that lacks FUSE_MAX_PAGES, which came with Linux 4.20.
 constexpr uint16_t kUnnegotiatedPageCount = 32;
-// Bounds the RELEASE requests in progress, which are the only background requests.
-constexpr uint16_t kMaxBackgroundCount = 1024;
 
 // Answers INIT, the first request of a connection, and lowers `limit` to that of the kernel. Blocks.
 Status negotiate_protocol(Device& device, RequestLimit& limit) {

@@ -7,6 +7,9 @@
 
 namespace gyrefs::fuse {
 
+// Bounds the RELEASE requests in progress, which are the only background requests.
+constexpr uint16_t kMaxBackgroundCount = 1024;
+
 // A mount whose protocol is negotiated. Its requests wait until something reads the device.
 struct Connection {
   // Mounts at the directory `path`, after a lazy unmount of a mount that a dead daemon left there. The

@@ -70,6 +70,12 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
   const NodeReference node = old_file->read_node;
   const fs::OpenMode mode = node != nullptr ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
   fs::Node& cluster_node = context_.node;
+  Result<fs::FileClaim> claim = fs::FileClaim();
+  if (old_file->is_executed && old_file->can_be_reopened) {
+    claim = co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::claim_file, inode,
+                                       fs::FileUse::kExecute);
+    if (!claim.ok() && !has_error(claim, ETXTBSY)) co_return claim.status();
+  }
   CO_ASSIGN_OR_RETURN(const fs::FileHandle handle,
                       co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::open, inode, mode));
   const Result<fs::Attributes> attributes =
@@ -81,7 +87,10 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
     (co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::close, handle)).IgnoreError();
     co_return attributes.status();
   }
+  // A program does not continue with a file that is being written.
+  if (!claim.ok()) file->can_be_reopened = false;
   if (file->can_be_reopened) {
+    file->claim = *std::move(claim);
     context_.count_event("reopened_file_count");
     file->handle = handle;
   } else {

@@ -47,13 +47,14 @@ auto is_reply_to(const fuse_in_header& header) {
 
 KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads,
                          PageCacheTracker& pages, DirectoryTracker& directories, CallerInspector& callers,
-                         const MountIdentity& mount)
+                         const MountIdentity& mount, CloseReceiver receive_closes)
     : environment_(environment),
       nodes_(nodes),
       threads_(threads),
       pages_(pages),
       directories_(directories),
       callers_(callers),
+      receive_closes_(std::move(receive_closes)),
       agents_(environment, mount),
       tasks_(environment.tasks) {}
 

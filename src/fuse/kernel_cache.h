@@ -12,8 +12,12 @@ namespace gyrefs::fuse {
 // its inode.
 class KernelCache : public fs::KernelCacheListener {
  public:
+  // Implements start_receiving_closes.
+  using CloseReceiver = std::function<std::shared_ptr<Event>()>;
+
   KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
-              DirectoryTracker& directories, CallerInspector& callers, const MountIdentity& mount);
+              DirectoryTracker& directories, CallerInspector& callers, const MountIdentity& mount,
+              CloseReceiver receive_closes);
 
   Task<> invalidate_pages(InodeId inode, Range range) override {
     return pages_.invalidate_pages(inode, range);
@@ -28,6 +32,7 @@ class KernelCache : public fs::KernelCacheListener {
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
   Task<> suspend_size(InodeId inode) override;
   void resume_size(InodeId inode) override;
+  std::shared_ptr<Event> start_receiving_closes() override { return receive_closes_(); }
 
   bool is_size_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
   // Fails with EIO if the size of request.inode is still suspended at request.deadline.
@@ -103,6 +108,7 @@ class KernelCache : public fs::KernelCacheListener {
   PageCacheTracker& pages_;
   DirectoryTracker& directories_;
   CallerInspector& callers_;
+  CloseReceiver receive_closes_;
   // Not the agent of directories_, which waits for inode locks.
   AgentPool agents_;
   // Their ids keep kSizeMarker.

@@ -21,7 +21,11 @@ struct Server {
         pages(
             environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
             [this](InodeId inode) { return session.get_splice_barrier().wait_for_runnable_threads(inode); }),
-        session(environment, node, device, pages, limit, mount),
+        session(
+            environment, node, device, pages, limit, mount,
+            [this] {
+              return reader.start_draining(std::bind_front(&Session::may_have_withheld_releases, &session));
+            }),
         reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
         supervisor(environment, node, config_path, device,
                    std::bind_front(&RequestReader::read_forwarded_requests, &reader),

@@ -54,7 +54,10 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
       if (attributes.ok())
         CO_RETURN_IF_ERROR(co_await context_.authorizer.check_existing_file(request, *attributes, flags));
     }
+    fs::FileClaim claim;
     if (attributes.ok() && (flags & O_TRUNC) != 0) {
+      CO_ASSIGN_OR_RETURN(claim, co_await context_.call(request, &fs::FileSystem::claim_file,
+                                                        attributes->inode, fs::FileUse::kWrite));
       const fs::AttributeChanges truncation{
           .size = 0, .modification_time = fs::AttributeChanges::kCurrentTime, .has_write_access = true};
       attributes = co_await context_.call_as_caller(request, {}, &fs::FileSystem::set_attributes,

@@ -31,6 +31,9 @@ class OpenFileTable {
     // The threads that have opened it for reading, closed a descriptor of it, or filled a page through it.
     // The id 0 stands for unknown ones.
     std::set<uint32_t> thread_ids;
+    bool is_executed = false;
+    // Null unless the file is executed or open for writing.
+    fs::FileClaim claim;
   };
 
   // Registers the node ids that are open for reading in `shared_state`, because only those have usable pages.
@@ -47,6 +50,9 @@ class OpenFileTable {
   std::vector<InodeId> list_inodes() const;
   void set_minimum_cached_size(uint64_t number, uint64_t size) {
     files_.at(number).minimum_cached_size = size;
+  }
+  void drop_claim(uint64_t number) {
+    if (OpenFile* const file = find_file(number)) file->claim.reset();
   }
   void record_thread(uint64_t number, uint32_t thread_id);
   bool is_open(InodeId inode) const { return inodes_.contains(inode); }

@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration kRetentionDuration = 2s;
 
+std::optional<fs::FileUse> get_file_use(uint32_t flags) {
+  if ((flags & kExecutionOpenFlag) != 0) return fs::FileUse::kExecute;
+  if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_ACCMODE) == O_RDWR) return fs::FileUse::kWrite;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<Reply> OpenRequests::open_existing_file(const Request& request) {
@@ -21,11 +27,18 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
   const InodeId inode = node->attributes.inode;
   const bool is_readable = (flags & O_ACCMODE) != O_WRONLY;
   const fs::OpenMode mode = is_readable ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
+  const std::optional<fs::FileUse> use = get_file_use(flags);
+  fs::FileClaim claim;
+  if (use) {
+    CO_ASSIGN_OR_RETURN(claim, co_await context_.call(request, &fs::FileSystem::claim_file, inode, *use));
+  }
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
                       co_await context_.call(request, &fs::FileSystem::open, inode, mode));
   const uint64_t number = context_.files.add_file({.handle = file,
                                                    .read_node = is_readable ? node : nullptr,
-                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY});
+                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY,
+                                                   .is_executed = use == fs::FileUse::kExecute,
+                                                   .claim = std::move(claim)});
   if (is_readable) {
     // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
     const Result<fs::Attributes> attributes =

@@ -1,5 +1,7 @@
 #include "fuse/request_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fuse/kernel_limits.h"
 #include "runtime/combinators.h"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr uint64_t kMaxConcurrentWorkerReads = 2;
 constexpr int kWorkerRequestCountAfterLargeWrite = 8;
 constexpr Duration kMemoryRetentionDuration = 1s;
+// Exceeds the length of the kernel's queue, which a busy mount may never empty.
+constexpr int kMaxDrainedRequestCount = 1 << 16;
+constexpr Duration kDrainRetryInterval = 1ms;
 
 }  // namespace
 
@@ -19,6 +24,7 @@ RequestReader::RequestReader(const Environment& environment, std::shared_ptr<Dev
       dispatch_(std::move(dispatch)),
       descriptor_(get_io_context(environment.runtime), device_->get_descriptor()),
       worker_slots_(kMaxConcurrentWorkerReads),
+      worker_reads_(kMaxConcurrentWorkerReads),
       tasks_(environment.tasks) {
   descriptor_.non_blocking(true);
   tasks_.spawn(read_requests());
@@ -45,7 +51,31 @@ void RequestReader::read_forwarded_requests() {
     environment_.count_event("forwarded_request_count");
 }
 
+std::shared_ptr<Event> RequestReader::start_draining(std::function<bool()> may_have_withheld_requests) {
+  auto drained = std::make_shared<Event>();
+  tasks_.spawn(drain_requests(std::move(may_have_withheld_requests), drained));
+  return drained;
+}
+
+Task<> RequestReader::drain_requests(std::function<bool()> may_have_withheld_requests,
+                                     std::shared_ptr<Event> drained) {
+  const absl::Cleanup set_event = [&] { drained->set(); };
+  for (int request_count = 0; request_count < kMaxDrainedRequestCount && !disconnected_.is_set();) {
+    if (accept_result(device_->read_request())) {
+      ++request_count;
+      co_await environment_.runtime.yield();
+    } else if (may_have_withheld_requests()) {
+      co_await environment_.runtime.sleep_for(kDrainRetryInterval);
+    } else {
+      break;
+    }
+  }
+  co_await worker_reads_.acquire(kMaxConcurrentWorkerReads);
+  read_forwarded_requests();
+}
+
 Task<> RequestReader::read_on_worker(Semaphore::Permit /*permit*/) {
+  const Semaphore::Permit read_permit = co_await worker_reads_.acquire();
   accept_result(
       co_await run_on_worker(environment_.runtime, [device = device_] { return device->read_request(); }));
 }

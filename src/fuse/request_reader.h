@@ -21,8 +21,12 @@ class RequestReader {
   Task<> wait_until_disconnected() { return disconnected_.wait(); }
   // Dispatches the requests that the supervisor has read from the device.
   void read_forwarded_requests();
+  // The event is set once the requests that the kernel has queued before this call are dispatched. An empty
+  // device does not end the wait while `may_have_withheld_requests` returns true.
+  std::shared_ptr<Event> start_draining(std::function<bool()> may_have_withheld_requests);
 
  private:
+  Task<> drain_requests(std::function<bool()> may_have_withheld_requests, std::shared_ptr<Event> drained);
   Task<> read_requests();
   Task<> read_on_worker(Semaphore::Permit permit);
   // Returns false if `result` is no request.
@@ -34,6 +38,8 @@ class RequestReader {
   std::function<void(Request)> dispatch_;
   Descriptor descriptor_;
   Semaphore worker_slots_;
+  // One permit is held from the start of a read on a worker until its request is dispatched.
+  Semaphore worker_reads_;
   // The number of further small requests that workers will read.
   int worker_request_count_ = 0;
   // Set while the device may hold memory of large writes.

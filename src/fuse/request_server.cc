@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/timeouts.h"
+#include "fuse/connection.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -25,6 +26,8 @@ bool is_change(uint32_t opcode) {
 void RequestServer::dispatch_request(Request request) {
   const fuse_in_header& header = request.header;
   if (router_.handle_one_way_request(request)) return;
+  // Not left to the handler, because start_receiving_closes waits only for the dispatch.
+  if (header.opcode == FUSE_RELEASE) context_.files.drop_claim(request.get_argument<fuse_release_in>().fh);
   // A request that concerns no inode has the node id 0.
   request.node = context_.nodes.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
   // After an error, a split write would return a short count although it has taken effect as a whole.
@@ -36,6 +39,11 @@ void RequestServer::dispatch_request(Request request) {
   request.inode = request.node->attributes.inode;
   context_.threads.begin_request(request, now);
   request_tasks_.spawn(serve_request(std::move(request)));
+}
+
+// The margin covers the requests that have been read, and whose handlers have not started.
+bool RequestServer::may_have_withheld_releases() const {
+  return pending_release_count_ >= kMaxBackgroundCount / 2;
 }
 
 void RequestServer::start_release_of_all_files() {
@@ -59,9 +67,12 @@ Task<> RequestServer::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
+  const int release_count = header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR ? 1 : 0;
+  pending_release_count_ += release_count;
   SharedState::RequestEntry entry(*device_->get_shared_state(), header.unique);
   Reply reply = co_await handle_timed_request(request, entry);
   std::move(fail_request).Cancel();
+  pending_release_count_ -= release_count;
   // A shutdown closes the files of the requests that outlast its first timeout.
   if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
   call_timer_.end_request(request, reply, context_.threads.get_state(request).call, start_time,

@@ -23,6 +23,8 @@ class RequestServer {
   // Also waits for the remaining requests of split writes. Returns true, for run_with_timeout.
   Task<bool> wait_for_requests();
   void cancel_requests() { request_tasks_.cancel(); }
+  // True if so many RELEASE requests are in progress that the kernel may not have queued further ones.
+  bool may_have_withheld_releases() const;
 
  private:
   Task<> serve_request(Request request);
@@ -40,6 +42,7 @@ class RequestServer {
   uint64_t& io_error_count_ = context_.metrics.get_counter("io_error_count");
   CallTimer call_timer_{context_.config.operation_timeout};
   CallWatcher call_watcher_{context_};
+  int pending_release_count_ = 0;
   bool is_shutting_down_ = false;
   TaskGroup request_tasks_;
 };

@@ -12,7 +12,8 @@ constexpr Duration kShutdownStepTimeout = 5s;
 }  // namespace
 
 Session::Session(const Environment& environment, fs::Node& node, std::shared_ptr<Device> device,
-                 PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount)
+                 PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount,
+                 KernelCache::CloseReceiver receive_closes)
     : device_(std::move(device)),
       nodes_(environment.metrics),
       files_(*device_->get_shared_state()),
@@ -22,7 +23,7 @@ Session::Session(const Environment& environment, fs::Node& node, std::shared_ptr
       background_tasks_(environment.tasks),
       directories_(environment.with_tasks(background_tasks_), node, nodes_, mount),
       cache_(environment.with_tasks(background_tasks_), nodes_, threads_, pages, directories_, callers_,
-             mount),
+             mount, std::move(receive_closes)),
       context_{environment.with_tasks(background_tasks_),
                node,
                nodes_,

@@ -10,11 +10,13 @@ namespace gyrefs::fuse {
 class Session {
  public:
   Session(const Environment& environment, fs::Node& node, std::shared_ptr<Device> device,
-          PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount);
+          PageCacheTracker& pages, RequestLimit limit, const MountIdentity& mount,
+          KernelCache::CloseReceiver receive_closes);
 
   fs::KernelCacheListener& get_cache_listener() { return cache_; }
   SpliceBarrier& get_splice_barrier() { return splice_barrier_; }
   void dispatch_request(Request request) { server_.dispatch_request(std::move(request)); }
+  bool may_have_withheld_releases() const { return server_.may_have_withheld_releases(); }
   // As in PageReadRequests.
   bool remove_size_markers() { return router_.get_page_reads().remove_size_markers(); }
   // Ends the requests in progress and closes all files, in bounded time. Later requests fail with ENOTCONN.

@@ -10,6 +10,8 @@ namespace gyrefs::token {
 // Tokens are acquired in the order of their kinds, and within a kind in object order.
 enum class TokenKind : uint8_t {
   kOpen,        // Read: the file is open. Write: the right to delete an unlinked inode.
+  kWriter,      // Read only: the node may have the file open for writing. See fs::claim_file.
+  kExecutor,    // Read only: the node may be executing the file.
   kLocation,    // The kernel has an entry for the directory. See fs::DirectoryWatches.
   kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
   kRename,      // One token, on kRootInode, for moving a directory to another parent.
@@ -21,7 +23,8 @@ enum class TokenKind : uint8_t {
 enum class TokenMode : uint8_t { kNone, kRead, kWrite };
 
 // Indexed by the enumerators, for commands.
-constexpr std::array kTokenKindNames{"open", "location", "data", "rename", "attributes", "metanode"};
+constexpr std::array kTokenKindNames{"open", "writer", "executor",   "location",
+                                     "data", "rename", "attributes", "metanode"};
 constexpr std::array kTokenModeNames{"none", "read", "write"};
 
 // The tokens of one inode are in one shard.

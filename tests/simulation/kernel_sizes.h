@@ -33,6 +33,11 @@ class KernelSizes : public fs::KernelCacheListener {
     co_return;
   }
   void resume_size(InodeId inode) override { suspended_inodes_.erase(inode); }
+  std::shared_ptr<Event> start_receiving_closes() override {
+    auto received = std::make_shared<Event>();
+    received->set();
+    return received;
+  }
   void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
     versions_[inode] = std::max(versions_[inode], {generation, size});
   }

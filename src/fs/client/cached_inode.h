@@ -7,6 +7,7 @@
 #include "fs/client/dirty_writes.h"
 #include "fs/client/size_publication.h"
 #include "fs/mapping.h"
+#include "fs/types.h"
 #include "token/token_client.h"
 
 // What a node knows about one inode, with one structure for each component that keeps state about it. A
@@ -69,10 +70,23 @@ struct OpenState {
   Mutex mutex;
 };
 
+// Of claim_file, for one FileUse.
+struct ClaimState {
+  std::weak_ptr<void> claim;
+  // Held during a request.
+  Mutex mutex;
+  // The node holds the token, and no claim for the other use can begin without a recall of it.
+  bool is_granted = false;
+  // A recall has invalidated the request in progress.
+  bool is_recalled = false;
+};
+
 struct CachedInode : ListHook {
   explicit CachedInode(InodeId inode) : id(inode) {}
 
   token::TokenKey get_key(token::TokenKind kind) const { return {id, kind}; }
+  ClaimState& get_claim_state(FileUse use) { return use == FileUse::kWrite ? writing : execution; }
+  bool is_claimed() const { return !writing.claim.expired() || !execution.claim.expired(); }
   // Records the directory entry through which the inode was reached.
   void record_entry(InodeId directory, const std::string& name, uint32_t file_type);
   // Drops what depends on `range` having no writer. Keeps the mappings.
@@ -94,6 +108,8 @@ struct CachedInode : ListHook {
   RequestState requests;
   FlushState flush;
   OpenState open;
+  ClaimState writing;
+  ClaimState execution;
 };
 
 // Keeps an inode from being evicted.

@@ -47,14 +47,15 @@ Task<> InodeCache::evict(InodeId id) {
   --pending_eviction_count_;
   const auto entry = inodes_.find(id);
   if (entry == inodes_.end() || entry->second->is_linked()) co_return;
-  if (entry->second.use_count() > 1 || !entry->second->dirty.is_empty()) {
+  if (entry->second.use_count() > 1 || !entry->second->dirty.is_empty() || entry->second->is_claimed()) {
     recency_order_.push_back(*entry->second);
     co_return;
   }
   inodes_.erase(entry);
   // The open token goes first, without a suspension before it: a new pin on it could last for days.
-  for (const token::TokenKind kind : {token::TokenKind::kOpen, token::TokenKind::kData,
-                                      token::TokenKind::kAttributes, token::TokenKind::kMetanode}) {
+  for (const token::TokenKind kind :
+       {token::TokenKind::kOpen, token::TokenKind::kWriter, token::TokenKind::kExecutor,
+        token::TokenKind::kData, token::TokenKind::kAttributes, token::TokenKind::kMetanode}) {
     co_await context_.tokens.release({id, kind});
     if (inodes_.contains(id)) co_return;
   }
@@ -76,6 +77,12 @@ Task<> InodeCache::update_size(InodeReference inode, SizeVersion version) {
 
 Task<> InodeCache::update_permissions(InodeId id, uint64_t version, Permissions permissions) {
   if (listener_ != nullptr) co_await wait_for_kernel(listener_->update_permissions(id, version, permissions));
+}
+
+Task<> InodeCache::receive_closes() {
+  if (listener_ == nullptr) co_return;
+  const std::shared_ptr<Event> received = listener_->start_receiving_closes();
+  co_await wait_for_kernel(received->wait());
 }
 
 Task<> InodeCache::wait_for_kernel(Task<> update) {

@@ -28,6 +28,7 @@ class InodeCache {
   KernelCacheListener* get_kernel_cache_listener() const { return listener_; }
   Task<> invalidate_pages(InodeId id, Range range);
   Task<> update_permissions(InodeId id, uint64_t version, Permissions permissions);
+  Task<> receive_closes();
   // As in KernelCacheListener. Both do nothing unless the file is open for reading.
   void record_size(const CachedInode& inode, SizeVersion version);
   Task<> update_size(InodeReference inode, SizeVersion version);

@@ -5,6 +5,7 @@
 
 #include "base/invariant.h"
 #include "fs/authorization.h"
+#include "fs/client/file_claims.h"
 #include "fs/metanode/sender_state.h"
 
 namespace gyrefs::fs {
@@ -100,7 +101,8 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
       attempt.require({(*entry)->inode()});
   }
   if (request.has_create())
-    attempt.new_id = allocate_inode_id(sender == context_.membership.get_incarnation());
+    attempt.new_id = allocate_inode_id(sender == context_.membership.get_incarnation(),
+                                       S_ISREG(request.create().properties().mode()));
   if (!request.has_remove()) co_await reserve_metadata(attempt);
   if (request.has_link()) attempt.require({request.link().inode()});
   // An attempt excludes all other changes of the directory, so the child's tokens and object are fetched
@@ -311,17 +313,25 @@ Task<Result<std::set<InodeId>>> DirectoryEditor::list_ancestors(InodeId director
   co_return ancestors;
 }
 
-InodeId DirectoryEditor::allocate_inode_id(bool is_local) {
+InodeId DirectoryEditor::allocate_inode_id(bool is_local, bool is_regular_file) {
   GYREFS_CHECK(allocated_count_ < UINT32_MAX - kPrefetchDistance);
   const InodeId id = InodeId{context_.membership.get_incarnation()} << 32 | ++allocated_count_;
+  // This goes first, so that all requests are sent in one call. A claim prefetches the open token.
+  if (is_local)
+    tasks_.spawn(is_regular_file ? prefetch_write_claim(id) : prefetch_token({id, token::TokenKind::kOpen}));
   tasks_.spawn(prefetch_token({id + kPrefetchDistance, token::TokenKind::kMetanode}));
   if (is_local) {
-    for (const token::TokenKind kind :
-         {token::TokenKind::kOpen, token::TokenKind::kData, token::TokenKind::kAttributes}) {
+    for (const token::TokenKind kind : {token::TokenKind::kData, token::TokenKind::kAttributes}) {
       tasks_.spawn(prefetch_token({id, kind}));
     }
   }
   return id;
+}
+
+Task<> DirectoryEditor::prefetch_write_claim(InodeId id) {
+  Task<Result<FileClaim>> request = claim_file(context_, inodes_.get(id), FileUse::kWrite);
+  request.set_call_deadline(TimePoint::max());
+  (co_await request).IgnoreError();
 }
 
 Task<> DirectoryEditor::prefetch_token(token::TokenKey key) {

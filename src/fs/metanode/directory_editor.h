@@ -26,7 +26,8 @@ class DirectoryEditor {
   Task<Status> add_creation(Attempt& attempt, const OptionalEntry& entry);
   Task<Status> add_rename(Attempt& attempt, const proto::DirectoryRecord& entry);
   Task<Result<std::set<InodeId>>> list_ancestors(InodeId directory);
-  InodeId allocate_inode_id(bool is_local);
+  InodeId allocate_inode_id(bool is_local, bool is_regular_file);
+  Task<> prefetch_write_claim(InodeId id);
   Task<> prefetch_token(token::TokenKey key);
 
   NodeContext context_;

@@ -1,0 +1,78 @@
+"""ETXTBSY: a file is never executed and open for writing at the same time, on any pair of nodes."""
+
+import contextlib
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import open_descriptor, run_gyrefs, wait_until
+from system_calls import expect_error
+
+pytestmark = pytest.mark.sanitizer
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, managers=1, block_servers=3)
+
+
+@contextlib.contextmanager
+def run_cat(path):
+    with subprocess.Popen(["cat"], executable=path, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          bufsize=0) as process:
+        yield process
+        assert process.communicate(b"line\n") == (b"line\n", None)
+    assert process.returncode == 0
+
+
+def expect_refused_changes(path):
+    size = path.stat().st_size
+    for flags in (os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, os.O_RDONLY | os.O_TRUNC):
+        with expect_error(errno.ETXTBSY):
+            os.open(path, flags)
+    with expect_error(errno.ETXTBSY):
+        os.truncate(path, 0)
+    assert len(path.read_bytes()) == size
+
+
+def test_execution_and_writing_exclude_each_other(cluster):
+    local, remote = cluster.get_paths("program")
+    shutil.copy(shutil.which("cat"), remote)
+    with run_cat(local):
+        expect_refused_changes(remote)
+        # The next lookup on the first node gets a new node id.
+        remote.chmod(0o750)
+        expect_refused_changes(local)
+    with open_descriptor(local, os.O_WRONLY):
+        remote.chmod(0o700)
+        for path in (remote, local):
+            with expect_error(errno.ETXTBSY):
+                subprocess.run([path], stdin=subprocess.DEVNULL)
+
+
+def test_closed_file_and_ended_program_are_no_conflict(cluster):
+    paths = cluster.get_paths("program")
+    for index in range(20):
+        shutil.copy(shutil.which(["true", "false"][index % 2]), paths[index // 2 % 2])
+        assert subprocess.run(["program"], executable=paths[1 - index // 2 % 2]).returncode == index % 2
+
+
+def test_running_script_can_be_written(cluster):
+    local, remote = cluster.get_paths("script")
+    remote.write_text("#!/bin/sh\nexec cat\n")
+    remote.chmod(0o755)
+    with run_cat(local) as process:
+        process.stdin.write(b"started\n")
+        assert process.stdout.readline() == b"started\n"
+        remote.write_text("#!/bin/sh\n")
+
+
+def test_running_program_is_protected_again_after_an_expulsion(cluster):
+    local, remote = cluster.get_paths("program")
+    shutil.copy(shutil.which("cat"), remote)
+    with run_cat(local):
+        run_gyrefs("node", "expel", cluster.config_path, "node-0")
+        wait_until(lambda: cluster.get_stats(0).get("reopened_file_count"))
+        expect_refused_changes(remote)
