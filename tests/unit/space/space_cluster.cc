@@ -192,6 +192,7 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   release_all_regions();
   wait_for_status([](const auto& status) { return status.open_region_count() == 0; });
   wait_for_repair();
+  wait_for_reconciliation();
   EXPECT_EQ(get_status().lost_bytes(), 0);
   const TimePoint deadline = simulator_.get_time() + 300s;
   const auto is_disk_up = [&](const PendingTrim& trim) {
@@ -240,6 +241,22 @@ void SpaceCluster::wait_for_repair() {
   wait_for_status([](const auto& status) {
     return status.degraded_region_count() == 0 && status.repair_backlog_bytes() == 0;
   });
+}
+
+void SpaceCluster::wait_for_reconciliation() {
+  const MemberContext& context = fixture_.get_node(0).get_context();
+  block::BlockClient blocks(context.environment, context.membership.get_rpc_client());
+  const uint64_t table_id = load_table().header.table_id();
+  const TimePoint deadline = simulator_.get_time() + 60s;
+  for (DiskId disk = 0; disk < context.membership.get_view().disks.size(); ++disk) {
+    while (context.membership.get_view().disks[disk].is_up()) {
+      const uint64_t expected_id = context.membership.get_view().disks[disk].boot_id ^ table_id;
+      const Result<block::ShardList> list = get_process(0).run(blocks.list_shards(disk, {}));
+      if (list.ok() && list->reconciled_boot_id == expected_id) break;
+      ASSERT_LT(simulator_.get_time(), deadline) << "disk " << disk << " is not reconciled";
+      simulator_.run_for(100ms);
+    }
+  }
 }
 
 std::vector<block::ShardRows> SpaceCluster::list_shards(DiskId disk) {

@@ -75,6 +75,8 @@ class SpaceCluster {
   }
   void wait_for_status(const std::function<bool(const proto::SpaceStatusReply&)>& predicate);
   void wait_for_repair();
+  // Afterwards the table has a pending trim for each row that a rollback has restored.
+  void wait_for_reconciliation();
   std::vector<block::ShardRows> list_shards(DiskId disk);
   // Compares the live rows of `table` with those that the block servers which are up have allocated.
   std::vector<AllocatedRows> list_allocation_differences(const RegionTableContents& table);
