@@ -102,6 +102,7 @@ def has_contents(mount, name, data):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.on_device
 def test_add_replace_and_remove_under_load(cluster):
     writers = CheckpointWriters(cluster.mounts)
     initial_capacity = get_capacity(cluster)

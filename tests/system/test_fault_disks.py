@@ -25,7 +25,8 @@ def destroy_disks(cluster, *indices):
         zero_file(cluster.get_disk_path(name))
 
 
-@pytest.mark.parametrize("indices", [(0, 1), (2, 5), (3, 4)], ids=str)
+@pytest.mark.parametrize("indices", [(0, 1), (2, 5), pytest.param((3, 4), marks=pytest.mark.on_device)],
+                         ids=str)
 def test_two_block_servers_are_lost_during_a_checkpoint(make_cluster, tmp_path, indices):
     cluster = make_cluster(disk_size="384MiB")
     checkpoint = cluster.mounts[0] / "forecast-1" / "checkpoint"

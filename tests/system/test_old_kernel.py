@@ -20,6 +20,7 @@ def cluster(make_cluster):
     return make_cluster(cluster_type=OldKernelCluster, nodes=2, block_servers=3, managers=1)
 
 
+@pytest.mark.on_device
 @pytest.mark.parametrize("use_direct_io", [True, False])
 def test_forecast_cycle_needs_no_io_uring(make_cluster, use_direct_io):
     cluster = make_cluster(cluster_type=OldKernelCluster, nodes=2, use_direct_io=use_direct_io)
