@@ -13,13 +13,20 @@ constexpr ObjectId kObjectId = 5;
 void check_page(const std::string& bytes) {
   const std::optional<storage::TreeNode> node = storage::TreeNode::parse(bytes, 16);
   if (!node) return;
-  const storage::TreeNode copy = storage::TreeNode::parse(node->serialize(), 16).value();
+  const std::string stored_bytes = node->serialize();
+  // Space reservations rely on this bound.
+  GYREFS_CHECK(stored_bytes.size() <= node->get_serialized_size());
+  const storage::TreeNode copy = storage::TreeNode::parse(stored_bytes, 16).value();
+  std::string format_1_bytes(1, static_cast<char>(node->get_level()));
   GYREFS_CHECK(copy.get_level() == node->get_level() && copy.get_entry_count() == node->get_entry_count());
   for (size_t index = 0; index < node->get_entry_count(); ++index) {
     GYREFS_CHECK(copy.get_entry(index).key == node->get_entry(index).key &&
                  copy.get_entry(index).value == node->get_entry(index).value);
     GYREFS_CHECK(node->find_lower_bound(node->get_entry(index).key) == index);
+    storage::append_entry(format_1_bytes, node->get_entry(index));
   }
+  // Without the flag of the delta encoding, a node has exactly one encoding.
+  GYREFS_CHECK(bytes.front() != format_1_bytes.front() || bytes == format_1_bytes);
 }
 
 void store_object(FuzzInput& input, storage::MemoryStore& store) {
