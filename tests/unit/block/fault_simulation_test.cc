@@ -237,11 +237,15 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
 }
 
 TEST(FaultSimulationTest, RegistersInPagesAreLinearizable) {
-  for (const uint64_t seed : list_seeds(1, 3)) {
+  std::map<std::string, uint64_t> probe_totals;
+  for (const uint64_t seed : list_seeds(1, 6)) {
     FaultSimulation simulation(seed, /*uses_pages=*/true);
     EXPECT_EQ(simulation.run(), "") << "seed " << seed;
     EXPECT_GT(simulation.get_cluster().get_counter("metadata_page_promotion_count"), 0) << "seed " << seed;
+    for (const char* name : {"probe_rollback_detected", "probe_disk_log_corrupt"})
+      probe_totals[name] += simulation.get_cluster().get_counter(name);
   }
+  expect_probe_coverage(probe_totals);
 }
 
 TEST(FaultSimulationTest, DetectsInjectedBugs) {

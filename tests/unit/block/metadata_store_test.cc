@@ -132,6 +132,7 @@ TEST(MetadataIndexTest, MergesAdjacentTombstonesAndPurgesByPurgeRound) {
   index.apply({.type = MetadataRecord::Type::kPurge, .version = {3, 0}}, {});
   EXPECT_EQ(index.get_live_bytes(), 0);
   EXPECT_EQ(index.get_sums(0).digest, 0);
+  for (const auto& [id, bucket] : index.get_buckets()) EXPECT_EQ(bucket.sums.digest, 0) << id.bucket;
 }
 
 }  // namespace

@@ -91,7 +91,7 @@ class PagedWorkload {
     paged.start(environment, disk_, layout_.data_sector_count - 32);
     co_await verify_contents(store);
     is_verified_ = true;
-    if (simulator_.get_random_bool(0.1)) split_sets(store);
+    if (simulator_.get_random_bool(0.1) && current_.set_count < kSplitLimit) split_sets(store);
     TaskGroup tasks(environment.runtime);
     for (int writer = 0; writer < 6; ++writer) tasks.spawn(run_writer(store));
     tasks.spawn(write_file_data(environment.runtime, store));
@@ -222,7 +222,7 @@ TEST(PagedStoreTest, MatchesTheModelAcrossPowerLoss) {
                                          {"probe_metadata_page_outdated", 0},
                                          {"probe_promoted_range_evicted", 0},
                                          {"metadata_relocated_bytes", 0}};
-  for (const uint64_t seed : list_seeds(1, 4)) {
+  for (const uint64_t seed : list_seeds(1, 12)) {
     SCOPED_TRACE(seed);
     PagedWorkload workload(seed);
     workload.run();
