@@ -7,6 +7,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import math
 import multiprocessing
 import os
 import random
@@ -137,10 +138,10 @@ def start_processes(directories):
 
 def run_rounds(options, directories, connections, oracle_root):
     counts = collections.Counter()
-    deadline = time.monotonic() + options.duration
-    for index in itertools.count():
+    deadline = time.monotonic() + (options.duration if options.round_count is None else math.inf)
+    for index in itertools.islice(itertools.count(), options.round_count):
         if time.monotonic() > deadline or counts["failed rounds"] >= options.max_failures:
-            return counts
+            break
         generator = random.Random(f"{options.seed}/{index if options.round is None else options.round}")
         test_round = RoundGenerator(generator).make_round(len(connections))
         records, final_tree = run_round(f"round-{index}", test_round, generator, directories, connections)
@@ -156,6 +157,7 @@ def run_rounds(options, directories, connections, oracle_root):
                 continue
         counts["failed rounds"] += 1
         print(f"Round {index} of seed {options.seed}:\n  {format_report(checker, records)}", flush=True)
+    return counts
 
 
 def main():
@@ -163,7 +165,9 @@ def main():
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("mounts", nargs="+", type=Path, help="the same directory, through each mount")
     parser.add_argument("--seed", type=int, default=1, help="determines the calls, but not their timing")
-    parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    limit = parser.add_mutually_exclusive_group()
+    limit.add_argument("--duration", type=float, default=60, help="in seconds")
+    limit.add_argument("--round-count", type=int, help="run this many rounds, without a time limit")
     parser.add_argument("--round", type=int, help="repeat only the round with this index")
     parser.add_argument("--max-failures", type=int, default=5, help="stop after this many failed rounds")
     options = parser.parse_args()

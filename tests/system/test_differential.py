@@ -10,13 +10,16 @@ from differential_checker import Checker
 from differential_rounds import Call, Failure, Inode, Record, Round, Script
 from users import ROOT, User
 
+# A time limit would make the set of rounds depend on the speed of the machine.
+ROUND_COUNT = 300
 OWNER = User(1001)
 NO_ATTRIBUTE = Failure("ENODATA")
 
 
 def test_racing_calls_have_the_outcomes_of_a_local_disk(make_cluster):
     cluster = make_cluster(nodes=3)
-    command = [sys.executable, Path(__file__).with_name("run_differential.py"), *cluster.mounts]
+    command = [sys.executable, Path(__file__).with_name("run_differential.py"), *cluster.mounts,
+               "--round-count", str(ROUND_COUNT)]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
 
