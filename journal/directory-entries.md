@@ -135,3 +135,20 @@ The name is that of the node table, which a lookup during a concurrent rename of
 - A `watch_directory` call that timed out lost its handle, and kept the token. The handle now releases it when it is destroyed.
 - A node that died between its commit and its notices left the watchers stale for good. They now check their directories when any member has ended. That
   costs an attribute read and a lookup for each watched directory, both normally cached.
+
+## Replies that take effect after a notice
+
+In round 19220 of seed 5, a rename that overlapped no other call gave ESTALE. Its node had looked the directory up for the first time during a remote rename, and the thread of that lookup
+had waited for a processor. The agent added the entry at the new name, and the thread then moved it back to the old one. The node table had the new location, so nothing corrected it, and
+`getcwd` was wrong too. In the same way, the `d_move` of a local rename added an entry again that the notice of a remote `rmdir` had dropped. `test_delayed_entry_replies.py` shows both.
+
+| Option | Verdict |
+|---|---|
+| Wait for the thread's next request, as after a failed lookup | It may send none, so each notice could cost the timeout of 200 ms. |
+| Record these replies like those that change a size, and wait until `/proc` shows that their threads have run | Chosen. The mechanism existed, and such a thread takes no lock on which it would sleep. |
+
+One case remains. If the remote `rmdir` ends before the local rename is answered, the kernel adds the entry as that call returns, and the agent drops it just afterwards. The
+`rmdir` cannot wait for the rename, whose notice needs the lock that the `rmdir` holds.
+
+The round's other ESTALE took two changes during one rename. The source was removed, which failed the kernel's permission check, and the retry found another directory there that was being moved.
+That retry now waits for the permit. This cause is inferred from the times of two failed rounds.

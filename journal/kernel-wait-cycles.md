@@ -21,7 +21,7 @@ its reply for a move, although the kernel only invalidates on such a reply. So t
 The same wrong location could make a rename's notice return before the entry had moved, so a notice now always looks the name up.
 
 The test then showed that `d_move` hashes the dropped entry again when the local rename ends. The daemon now drops it a second time. That happens just after
-the rename returns, and not at all if the notice arrives between the reply and `d_move`. Until then `getcwd` shows the removed directory.
+the rename returns. Until then `getcwd` shows the removed directory.
 
 ## Round 476: a size that cannot be lowered
 
@@ -72,5 +72,5 @@ On a machine with a load average of 50 to 110 on 32 cores.
 | 476 and 491 of seed 1 | 2 stalls and 1 expulsion in about 5 passes | None in 1,387 rounds |
 | 19220 of seed 5 | 3 stalls of 55 s in 1,374 rounds; an expulsion at `0399850` | None in 1,476 |
 
-Round 19220 still gave ESTALE twice in those 1,476, and does at `0399850` too. Once, other nodes created and removed the source during the rename. The other rename overlapped no call,
-and its cause is not known. Rounds selected for three directory renames and an `rmdir` found this round within 400; ordinary soaks had not.
+Round 19220 still gave ESTALE twice in those 1,476, and does at `0399850` too, for
+[two other causes](directory-entries.md#replies-that-take-effect-after-a-notice). Rounds selected for three directory renames and an `rmdir` found this round within 400; ordinary soaks had not.

@@ -133,3 +133,19 @@ second build has all the changes above and those of [timed-out extensions](timed
 |---|---|---|
 | `0399850` | 671, 678, 703 | 837, 823, 893 |
 | After | 700, 770, 762 | 877, 813, 837 |
+
+## Growth during the raise before a reply
+
+In round 16959 of seed 4, `sendfile` returned 11 appended bytes and 3 zeros during a local `O_TRUNC`. A local disk cannot do that, because a truncation to 0 zeroes no
+part of a page. We first suspected `O_TRUNC` itself, but any SETATTR did it. The daemon raised the kernel's size to 11, the file grew to 14 meanwhile, and the reply carried 14.
+So the reply raised the size without the invalidation and the barrier. A reply to LINK was not preceded by a raise at all.
+
+The existing test had one appender, whose next append waits for the raise. With two appending nodes, `utime` and `link` each gave zeros in 2 of 2 runs.
+
+| Option | Verdict |
+|---|---|
+| Repeat the raise until the size is stable | Several appenders can delay a `chmod` without limit. |
+| Reply with the size that has been raised, and leave the rest to its announcement | Chosen. LOOKUP already did that, and all three now share `prepare_size_reply`. |
+
+By reading, a reply could also lower the size unnoticed: the check for a blocked truncation knew only `truncate` and `ftruncate`, not `open`, nor a `chmod` during a remote truncation. It
+now applies to each such reply. That has no test. The reply to a CREATE that finds an existing file which is open on this mount can still raise the size. That was not reproduced.

@@ -119,9 +119,7 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, std::move(result));
   node.record_attributes(attributes);
   context_.cache.record_size(inode, attributes.generation, attributes.size);
-  // This id too: if the reply raised its size, the kernel would zero cached bytes that other nodes have
-  // written.
-  co_await context_.cache.synchronize_readers(inode);
+  co_await context_.cache.synchronize_readers(inode, node.id);
   // The kernel checks fchmod and fchown against the owner that it has cached for the id of the descriptor.
   if (changes.user_id || changes.group_id) {
     for (const NodeReference& other : context_.nodes.get_nodes(inode)) {
@@ -130,15 +128,17 @@ Task<Reply> AttributeRequests::set_attributes(const Request& request) {
       co_await context_.cache.synchronize_permissions(other);
     }
   }
+  const fs::Attributes reply_attributes = co_await context_.cache.prepare_size_reply(request.node);
+  context_.cache.begin_unconditional_reply(request, node, reply_attributes.size);
   // The kernel holds the inode lock, so no earlier write can still raise the size.
-  node.size.record_cached_size(node.size.get_size());
+  node.size.record_cached_size(reply_attributes.size);
   // Until the kernel applies this reply, it checks against the old permissions. That is right only if this
   // call, which has not returned yet, is what changes them.
   if (had_current_permissions && node.attributes.permission_version <= expected_version) {
     node.has_outdated_permissions = false;
     node.approval_time = TimePoint::min();
   }
-  co_return make_reply(encode_attributes(context_.cache.begin_unconditional_reply(request, node)));
+  co_return make_reply(encode_attributes(reply_attributes));
 }
 
 // Restores from the system call what the kernel has removed from the request.

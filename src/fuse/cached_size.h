@@ -16,14 +16,21 @@ constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint
 
 enum class SizeEffect : uint8_t { kNone, kRaise, kReplace };
 
-// A reply that its thread applies when it runs next, whatever the kernel has learned meanwhile.
+// A reply that its thread applies when it runs next, whatever the kernel has learned meanwhile. For a
+// directory, kReplace means that the reply adds or moves its entry.
 struct UnappliedReply : ListHook {
   fuse_in_header header{};
   // kNone once the thread has run.
   SizeEffect effect = SizeEffect::kNone;
   // After it has set this size, the thread waits for the page that contains it, and zeroes the rest of that.
   std::optional<uint64_t> truncated_size;
+  // The thread is known to be in truncate or ftruncate.
+  bool is_truncate_call = false;
 };
+
+inline auto is_reply_to(const fuse_in_header& header) {
+  return [unique = header.unique](const UnappliedReply& reply) { return reply.header.unique == unique; };
+}
 
 // A size that the kernel may have had at `time`, although the file no longer had it, or never has.
 struct ObsoleteSize {

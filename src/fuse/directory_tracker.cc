@@ -16,10 +16,11 @@ constexpr Duration kRenewalTimeout = 2s;
 }  // namespace
 
 DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
-                                   MountIdentity mount)
+                                   BarrierFunction wait_for_replies, MountIdentity mount)
     : environment_(environment),
       node_(node),
       nodes_(nodes),
+      wait_for_replies_(std::move(wait_for_replies)),
       agent_(environment, mount),
       removal_agent_(environment, std::move(mount)),
       tasks_(environment.tasks) {}
@@ -125,6 +126,7 @@ Task<> DirectoryTracker::drop_entry(InodeId inode) {
 Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
   while (const NodeReference node = nodes_.find_current_node(inode)) {
     node->is_removed = true;
+    co_await wait_for_replies_(*node);
     const bool used_paths = uses_paths_;
     const Status status = co_await removal_agent_.drop_entry(make_agent_entry(node->location), node->id);
     if (switch_to_paths(status, used_paths)) continue;
@@ -165,6 +167,8 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
   if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice) co_return Status();
 
+  // The thread of an earlier LOOKUP would move the entry back.
+  if (node != nullptr) co_await wait_for_replies_(*node);
   // The lookup of an outdated path would drop the entry of an ancestor.
   const bool used_paths = uses_paths_;
   if (used_paths) CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));

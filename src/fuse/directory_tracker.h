@@ -13,8 +13,11 @@ namespace gyrefs::fuse {
 class DirectoryTracker {
  public:
   using LookupCheck = std::function<Task<Status>(const fs::Attributes&)>;
+  // Returns once the kernel has applied the earlier replies that add or move the entry of the node.
+  using BarrierFunction = std::function<Task<>(KernelNode&)>;
 
-  DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes, MountIdentity mount);
+  DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
+                   BarrierFunction wait_for_replies, MountIdentity mount);
 
   // FileSystem::lookup, followed by `check` of its result. If that fails with kConflict, both are repeated.
   // A directory is watched from before the result was valid, and has had no notice since. The caller adds the
@@ -72,6 +75,7 @@ class DirectoryTracker {
   Environment environment_;
   fs::Node& node_;
   NodeTable& nodes_;
+  BarrierFunction wait_for_replies_;
   KernelAgent agent_;
   // For the notices of rmdir. Unlike agent_, it never waits for a kernel lock.
   KernelAgent removal_agent_;

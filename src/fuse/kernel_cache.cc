@@ -30,17 +30,13 @@ bool has_applied_reply(const AgentResult& cached, const KernelNode& node, uint64
           node.attributes.permission_version != permission_version);
 }
 
-// Returns false if the thread that has got the reply to a request with `opcode` has finished its call.
-Result<bool> is_blocked_in_truncation(uint32_t opcode, const CallerThread& thread) {
+// Returns false if the thread that has got the reply to a truncation has finished its call.
+Result<bool> is_blocked_in_truncation(bool is_truncate_call, const CallerThread& thread) {
   ASSIGN_OR_RETURN(const bool is_blocked, thread.wait_until_scheduled());
-  // An agent has no other uninterruptible sleep.
-  if (!is_blocked || opcode == FUSE_GETATTR) return is_blocked;
+  // Any other call truncates only if it races with another node, so its sleep is taken for a page lock.
+  if (!is_blocked || !is_truncate_call) return is_blocked;
   ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
   return call.number == SYS_ftruncate || call.number == SYS_truncate || call.has_no_user_code;
-}
-
-auto is_reply_to(const fuse_in_header& header) {
-  return [unique = header.unique](const UnappliedReply& reply) { return reply.header.unique == unique; };
 }
 
 }  // namespace
@@ -82,7 +78,7 @@ Task<> KernelCache::suspend_size(InodeId inode) {
     const Mutex::Permit lock = co_await node->update_mutex.acquire();
     node->size.record_excessive_size(kSizeMarker);
     co_await pages_.invalidate_pages(inode, {node->size.get_size(), kInfinity});
-    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    co_await wait_for_unapplied_replies(callers_, environment_.runtime, *node, SizeEffect::kReplace);
     // A thread in lseek(SEEK_END) reads the cached size some time after its reply.
     co_await pages_.wait_for_readers(inode);
     const std::shared_ptr<Event> raised =
@@ -105,8 +101,17 @@ Task<Status> KernelCache::wait_for_resumption(const Request& request) {
   co_return Status();
 }
 
-Task<> KernelCache::prepare_size_reply(NodeReference node) {
-  if (node->reader_count > 0) co_await synchronize_or_defer_size(std::move(node));
+Task<fs::Attributes> KernelCache::prepare_size_reply(NodeReference node) {
+  while (node->reader_count > 0) {
+    const uint64_t generation = node->size.get_generation();
+    co_await synchronize_or_defer_size(node);
+    if (node->size.may_be_too_low() && generation != node->size.get_generation()) continue;
+    // Growth during the synchronization is left to its own announcement.
+    fs::Attributes attributes = node->get_attributes();
+    attributes.size = std::min(attributes.size, node->size.get_lower_bound());
+    co_return attributes;
+  }
+  co_return node->get_attributes();
 }
 
 Task<> KernelCache::synchronize_readers(InodeId inode, NodeId excluded_id) {
@@ -143,7 +148,8 @@ Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
     if (size.may_be_too_high() && size.is_watched && !is_size_suspended(node->attributes.inode))
       is_refreshed = co_await refresh_attributes(node);
     if (size.may_be_too_high()) record_obsolete_size(*node, size.get_upper_bound());
-    if (size.may_be_too_low()) co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    if (size.may_be_too_low())
+      co_await wait_for_unapplied_replies(callers_, environment_.runtime, *node, SizeEffect::kReplace);
     if (!size.may_be_too_low()) co_return is_refreshed;
     if (co_await raise_size(node)) co_return is_refreshed;
   }
@@ -241,7 +247,7 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
          node->pending_change_count == 0) {
     if (node->size.may_be_unstable && dropped_reply_count >= kMaxDroppedReplyCount) co_return false;
     node->size.begin_refresh();
-    co_await wait_for_unapplied_replies(*node, SizeEffect::kRaise);
+    co_await wait_for_unapplied_replies(callers_, environment_.runtime, *node, SizeEffect::kRaise);
     const uint64_t permission_version = node->attributes.permission_version;
     const Result<AgentResult> cached = co_await stat_through_agent(node, deadline);
     if (has_error(cached, ClusterError::kConflict)) continue;
@@ -292,26 +298,6 @@ Task<> KernelCache::run_stat(NodeId id, std::shared_ptr<PendingStat> stat) {
   stat->finished.set();
 }
 
-// A thread applies its reply when it runs next, and would undo a correction that came before.
-Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect) {
-  IntrusiveList<UnappliedReply>& replies = node.size.unapplied_replies;
-  std::vector<fuse_in_header> headers;
-  for (const UnappliedReply& reply : replies) {
-    if (reply.effect >= minimum_effect) headers.push_back(reply.header);
-  }
-  for (const fuse_in_header& header : headers) {
-    if (std::ranges::none_of(replies, is_reply_to(header))) continue;
-    (co_await callers_.inspect_thread(header.uid, header.pid,
-                                      environment_.runtime.get_time() + kRefreshTimeout,
-                                      std::mem_fn(&CallerThread::wait_until_scheduled)))
-        .IgnoreError();
-    const auto reply = std::ranges::find_if(replies, is_reply_to(header));
-    if (reply == replies.end()) continue;
-    reply->effect = SizeEffect::kNone;
-    if (!reply->truncated_size) reply->unlink();
-  }
-}
-
 Task<> KernelCache::finish_extension(const Request& request, NodeReference node, uint64_t generation,
                                      uint64_t end, bool is_excessive) {
   // A WRITE has the kernel's inode lock, so the calls that make the size unstable have ended.
@@ -350,20 +336,23 @@ bool KernelCache::has_had_obsolete_size(const KernelNode& node, uint64_t size) c
   });
 }
 
-fs::Attributes KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node) {
-  node.size.record_reply(node.size.get_size());
-  const bool is_truncation = request.header.opcode == FUSE_SETATTR &&
-                             (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
-  threads_.get_state(request).add_unapplied_reply(
-      request, node, SizeEffect::kReplace,
-      is_truncation ? std::optional(node.size.get_size()) : std::nullopt);
-  return node.get_attributes();
+void KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node, uint64_t size) {
+  UnappliedReply& reply =
+      threads_.get_state(request).add_unapplied_reply(request, node, SizeEffect::kReplace);
+  if (request.header.opcode == FUSE_SETATTR) {
+    // The request for O_TRUNC equals that for a truncation to 0, which leaves no partial page.
+    const auto input = request.get_argument<fuse_setattr_in>();
+    reply.is_truncate_call = (input.valid & FATTR_SIZE) != 0 && input.size > 0;
+  }
+  if (reply.is_truncate_call || size < node.size.get_upper_bound()) reply.truncated_size = size;
+  node.size.record_reply(size);
 }
 
 // stat_through_agent observes the effect on the size.
 void KernelCache::begin_agent_reply(const Request& request, KernelNode& node) {
-  if (node.size.may_be_too_high() || node.size.may_be_too_low())
-    threads_.get_state(request).add_unapplied_reply(request, node, SizeEffect::kNone, node.size.get_size());
+  if (!node.size.may_be_too_high() && !node.size.may_be_too_low()) return;
+  UnappliedReply& reply = threads_.get_state(request).add_unapplied_reply(request, node, SizeEffect::kNone);
+  reply.truncated_size = node.size.get_size();
 }
 
 Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range range,
@@ -392,7 +381,7 @@ Task<bool> KernelCache::is_zeroed_by_truncation(KernelNode& node, Range range) {
     }
     const Result<bool> is_blocked = co_await callers_.inspect_thread(
         header.uid, header.pid, environment_.runtime.get_time() + kRefreshTimeout,
-        std::bind_front(is_blocked_in_truncation, header.opcode));
+        std::bind_front(is_blocked_in_truncation, reply->is_truncate_call));
     if (is_blocked.value_or(true)) co_return true;
     replies.remove_if(is_reply_to(header));
   }
@@ -419,7 +408,7 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
       co_await raised->wait();
     }
     // The reply to a local truncation has changed the bounds, but its thread may not have run yet.
-    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    co_await wait_for_unapplied_replies(callers_, environment_.runtime, *node, SizeEffect::kReplace);
     if (co_await is_zeroed_by_truncation(*node, {range.begin, end}))
       co_return make_error(EIO, "the file was truncated and extended during the READ");
     if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;

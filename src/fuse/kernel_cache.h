@@ -53,14 +53,15 @@ class KernelCache : public fs::KernelCacheListener {
   // if `is_excessive` is set. The caller replies without a suspension.
   Task<> finish_extension(const Request& request, NodeReference node, uint64_t generation, uint64_t end,
                           bool is_excessive = false);
-  // Returns the attributes for a reply that the kernel applies unconditionally: that to SETATTR, or to a
-  // request that adds an entry. The caller replies without a suspension.
-  fs::Attributes begin_unconditional_reply(const Request& request, KernelNode& node);
+  // Precedes a reply with `size` that the kernel applies unconditionally: that to SETATTR, or to a request
+  // that adds an entry. The caller replies without a suspension.
+  void begin_unconditional_reply(const Request& request, KernelNode& node, uint64_t size);
   // Precedes the reply to an agent's GETATTR, without a suspension.
   void begin_agent_reply(const Request& request, KernelNode& node);
-  // Precedes any other reply with the size of `node`. If that changed the kernel's size, its thread would
-  // later zero the rest of the last page, which a READ may have filled with appended bytes by then.
-  Task<> prepare_size_reply(NodeReference node);
+  // Returns the attributes for any other reply, with a size that does not raise the kernel's size of a node
+  // that is open for reading. Such a raise would expose or create zeros in place of appended bytes. The
+  // caller replies without a suspension.
+  Task<fs::Attributes> prepare_size_reply(NodeReference node);
   // True if a call in progress may have found `size` in the kernel at a time when a local disk could not show
   // it.
   bool has_had_obsolete_size(const KernelNode& node, uint64_t size) const;
@@ -95,7 +96,6 @@ class KernelCache : public fs::KernelCacheListener {
   void record_refresh_failure(KernelNode& node);
   Task<Result<AgentResult>> stat_through_agent(NodeReference node, TimePoint deadline);
   Task<> run_stat(NodeId id, std::shared_ptr<PendingStat> stat);
-  Task<> wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect);
   void record_obsolete_size(KernelNode& node, uint64_t size);
   std::shared_ptr<Event> start_synchronization(NodeReference node);
   Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);

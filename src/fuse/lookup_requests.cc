@@ -35,11 +35,10 @@ Task<Reply> LookupRequests::look_up_entry(const Request& request) {
   }
   if (node == nullptr) co_return result.status();
   // The kernel drops the reply if its size is raised further meanwhile.
-  const fs::Attributes earlier = node->get_attributes();
-  co_await context_.cache.prepare_size_reply(node);
-  fs::Attributes attributes = node->get_attributes();
-  if (attributes.generation == earlier.generation) attributes.size = earlier.size;
+  const fs::Attributes attributes = co_await context_.cache.prepare_size_reply(node);
   node->size.record_reply(attributes.size);
+  if (S_ISDIR(attributes.mode) && !context_.is_agent_request(request))
+    context_.threads.get_state(request).add_unapplied_reply(request, *node, SizeEffect::kReplace);
   co_return make_reply(encode_entry(node->id, attributes));
 }
 

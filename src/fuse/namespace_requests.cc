@@ -27,13 +27,18 @@ Task<Reply> NamespaceRequests::create_entry(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                       co_await context_.call_as_caller(request, {}, &fs::FileSystem::create, request.inode,
                                                        name, properties));
-  co_return make_created_entry_reply(request, attributes, name);
+  co_return co_await make_created_entry_reply(request, attributes, name);
 }
 
-Reply NamespaceRequests::make_created_entry_reply(const Request& request, const fs::Attributes& attributes,
-                                                  std::string name) {
+Task<Reply> NamespaceRequests::make_created_entry_reply(const Request& request, fs::Attributes attributes,
+                                                        std::string name) {
   const NodeReference node = context_.nodes.add_lookup(attributes, {request.header.nodeid, std::move(name)});
-  return make_reply(encode_entry(node->id, context_.cache.begin_unconditional_reply(request, *node)));
+  // A concurrent lookup may put an older link count in `node` meanwhile.
+  const uint32_t link_count = attributes.link_count;
+  attributes = co_await context_.cache.prepare_size_reply(node);
+  attributes.link_count = link_count;
+  context_.cache.begin_unconditional_reply(request, *node, attributes.size);
+  co_return make_reply(encode_entry(node->id, attributes));
 }
 
 Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
@@ -70,8 +75,8 @@ Task<Reply> NamespaceRequests::create_and_open_file(const Request& request) {
     const NodeReference node = context_.nodes.add_lookup(*attributes, {request.header.nodeid, name});
     const Result<fuse_open_out> file = co_await opens_.open_file(request, node, flags);
     if (file.ok()) {
-      co_return make_reply(encode_entry(node->id, context_.cache.begin_unconditional_reply(request, *node)),
-                           *file);
+      context_.cache.begin_unconditional_reply(request, *node, node->size.get_size());
+      co_return make_reply(encode_entry(node->id, node->get_attributes()), *file);
     }
     context_.nodes.forget_lookups(node->id, 1);
     if (!has_error(file, ESTALE)) co_return file.status();
@@ -86,7 +91,7 @@ Task<Reply> NamespaceRequests::link_entry(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                       co_await context_.call_as_caller(request, {.other_node = source}, &fs::FileSystem::link,
                                                        source->attributes.inode, request.inode, name));
-  co_return make_created_entry_reply(request, attributes, name);
+  co_return co_await make_created_entry_reply(request, attributes, name);
 }
 
 Task<Reply> NamespaceRequests::remove_entry(const Request& request) {
@@ -134,12 +139,14 @@ Task<Reply> NamespaceRequests::rename_entry(const Request& request) {
   CO_RETURN_IF_ERROR(co_await renames_.run_rename(request, {source, target}, attempt_rename));
   if (mode != fs::RenameMode::kExchange) retire_replaced_directory(request, target);
   // The kernel adds both entries again, even if another node has removed their directories meanwhile.
-  const ThreadState& thread = context_.threads.get_state(request);
+  ThreadState& thread = context_.threads.get_state(request);
   for (const auto& [id, location] :
        {std::pair(thread.previous_lookup.result, target), {thread.last_lookup.result, source}}) {
     const NodeReference node = context_.nodes.find_node(id);
-    if (node != nullptr && node->is_removed)
-      context_.directories.start_update(node->attributes.inode, {location.name});
+    if (node == nullptr || !S_ISDIR(node->attributes.mode)) continue;
+    if (location == target || mode == fs::RenameMode::kExchange)
+      thread.add_unapplied_reply(request, *node, SizeEffect::kReplace);
+    if (node->is_removed) context_.directories.start_update(node->attributes.inode, {location.name});
   }
   context_.nodes.move_entry(source, target, mode == fs::RenameMode::kExchange);
   co_return make_reply();

@@ -23,7 +23,7 @@ class NamespaceRequests {
 
  private:
   void retire_replaced_directory(const Request& request, const Location& location);
-  Reply make_created_entry_reply(const Request& request, const fs::Attributes& attributes, std::string name);
+  Task<Reply> make_created_entry_reply(const Request& request, fs::Attributes attributes, std::string name);
 
   SessionContext context_;
   OpenRequests& opens_;

@@ -82,7 +82,7 @@ Task<> RequestServer::serve_request(Request request) {
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
   if (!reply.ok() && has_error(reply, EIO)) ++io_error_count_;
   if (has_error(reply, ESTALE))
-    context_.threads.get_state(request).retry.record_stale_reply(context_.runtime.get_time());
+    context_.threads.get_state(request).record_stale_reply(request, context_.runtime.get_time());
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
     context_.runtime.post_to_worker(
         [device = device_, unique = header.unique, slot = request.slot, reply = std::move(reply)] {

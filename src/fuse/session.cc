@@ -21,7 +21,12 @@ Session::Session(const Environment& environment, fs::Node& node, std::shared_ptr
       callers_(environment),
       authorizer_(environment, node, nodes_, callers_),
       background_tasks_(environment.tasks),
-      directories_(environment.with_tasks(background_tasks_), node, nodes_, mount),
+      directories_(
+          environment.with_tasks(background_tasks_), node, nodes_,
+          [this, &runtime = environment.runtime](KernelNode& directory) {
+            return wait_for_unapplied_replies(callers_, runtime, directory, SizeEffect::kReplace);
+          },
+          mount),
       cache_(environment.with_tasks(background_tasks_), nodes_, threads_, pages, directories_, callers_,
              mount, std::move(receive_closes)),
       context_{environment.with_tasks(background_tasks_),

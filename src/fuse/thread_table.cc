@@ -1,21 +1,39 @@
 #include "fuse/thread_table.h"
 
+#include <sys/stat.h>
+
 namespace gyrefs::fuse {
 namespace {
 
 constexpr size_t kMinCleanupSize = 1024;
 // Longer than a system call can last.
 constexpr Duration kMaxThreadIdleDuration = 2min;
+constexpr Duration kUnappliedReplyTimeout = 4s;
 
 }  // namespace
 
-void ThreadState::add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect,
-                                      std::optional<uint64_t> truncated_size) {
-  unapplied_reply.unlink();
-  unapplied_reply.header = request.header;
-  unapplied_reply.effect = effect;
-  unapplied_reply.truncated_size = truncated_size;
-  node.size.unapplied_replies.push_back(unapplied_reply);
+UnappliedReply& ThreadState::add_unapplied_reply(const Request& request, KernelNode& node,
+                                                 SizeEffect effect) {
+  const bool is_second = request.header.opcode == FUSE_RENAME2 && unapplied_replies[0].is_linked();
+  UnappliedReply& reply = unapplied_replies[is_second ? 1 : 0];
+  reply.unlink();
+  reply.header = request.header;
+  reply.effect = effect;
+  reply.truncated_size.reset();
+  reply.is_truncate_call = false;
+  node.size.unapplied_replies.push_back(reply);
+  return reply;
+}
+
+void ThreadState::record_stale_reply(const Request& request, TimePoint now) {
+  retry.record_stale_reply(now);
+  // A rename checks the permissions of a directory that it moves, and another node has removed that one. The
+  // retry may find a directory there that is being moved, and has no retry left with which to wait for it.
+  const NodeId id = request.header.nodeid;
+  if (request.header.opcode == FUSE_GETATTR && was_rename_target && S_ISDIR(request.node->attributes.mode) &&
+      (id == previous_lookup.result || id == last_lookup.result)) {
+    retry.request_move_permit();
+  }
 }
 
 const CompletedLookup* ThreadState::find_rename_source(const Location& target) const {
@@ -35,6 +53,25 @@ void ThreadState::record_lookup(CompletedLookup lookup) {
   was_rename_target = adjacent_lookup_count > 1;
 }
 
+Task<> wait_for_unapplied_replies(CallerInspector& callers, Runtime& runtime, KernelNode& node,
+                                  SizeEffect minimum_effect) {
+  IntrusiveList<UnappliedReply>& replies = node.size.unapplied_replies;
+  std::vector<fuse_in_header> headers;
+  for (const UnappliedReply& reply : replies) {
+    if (reply.effect >= minimum_effect) headers.push_back(reply.header);
+  }
+  for (const fuse_in_header& header : headers) {
+    if (std::ranges::none_of(replies, is_reply_to(header))) continue;
+    (co_await callers.inspect_thread(header.uid, header.pid, runtime.get_time() + kUnappliedReplyTimeout,
+                                     std::mem_fn(&CallerThread::wait_until_scheduled)))
+        .IgnoreError();
+    const auto reply = std::ranges::find_if(replies, is_reply_to(header));
+    if (reply == replies.end()) continue;
+    reply->effect = SizeEffect::kNone;
+    if (!reply->truncated_size) reply->unlink();
+  }
+}
+
 void ThreadTable::begin_request(Request& request, TimePoint now) {
   if (states_.size() >= cleanup_size_) {
     for (auto entry = states_.begin(); entry != states_.end();) {
@@ -46,7 +83,7 @@ void ThreadTable::begin_request(Request& request, TimePoint now) {
   const fuse_in_header& header = request.header;
   ThreadState& state = get_state(request);
   state.request_time = now;
-  state.unapplied_reply.unlink();
+  for (UnappliedReply& reply : state.unapplied_replies) reply.unlink();
   state.entry_lookups.reset();
   request.follows_capability_check = std::exchange(state.capability_check, 0) == header.nodeid;
   if (header.opcode == FUSE_GETXATTR &&

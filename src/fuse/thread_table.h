@@ -4,6 +4,7 @@
 
 #include "fuse/call_retry.h"
 #include "fuse/call_timer.h"
+#include "fuse/caller_inspector.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
 
@@ -17,9 +18,10 @@ struct CompletedLookup {
 
 // What the previous requests of one application thread say about its next one.
 struct ThreadState {
-  // Records that the reply to the current request changes the cached size of `node`.
-  void add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect,
-                           std::optional<uint64_t> truncated_size = {});
+  // Records that the reply to the current request changes the cached size or the entry of `node`.
+  UnappliedReply& add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect);
+  // Precedes a reply with ESTALE.
+  void record_stale_reply(const Request& request, TimePoint now);
   // Returns the preceding LOOKUP of a name other than `target` if no other request lies between, or null.
   // Only rename looks up two names without a permission check between them.
   const CompletedLookup* find_rename_source(const Location& target) const;
@@ -38,8 +40,14 @@ struct ThreadState {
   bool was_rename_target = false;
   // Held after a failed lookup of a directory's entry.
   std::shared_ptr<EntryLookups> entry_lookups;
-  UnappliedReply unapplied_reply;
+  // Only a rename uses the second, for the directory that it has found at its target.
+  std::array<UnappliedReply, 2> unapplied_replies;
 };
+
+// Returns once each thread has run whose reply has at least `minimum_effect` on `node`, because it would undo
+// a correction that came before. Waits at most 4 s for one thread.
+Task<> wait_for_unapplied_replies(CallerInspector& callers, Runtime& runtime, KernelNode& node,
+                                  SizeEffect minimum_effect);
 
 // The states of the threads that have made requests recently.
 class ThreadTable {

@@ -1,41 +1,18 @@
 """Page-cache reads that arrive between the reply to a local truncation and its effect in the kernel."""
 
-import contextlib
 import errno
-import multiprocessing
 import os
 import threading
+import uuid
 
 import pytest
+from delayed_processes import occupy_processor, run_delayed_process
 from harness import open_descriptor, run_concurrently
 
 ROUND_COUNT = 20
-APPEND_COUNT = 500
+APPEND_COUNT = 300
 TRUNCATED_SIZE = 10
 FINAL_CONTENTS = b"a" * 8 + b"PPPP"
-
-
-def occupy_processor(processor):
-    os.sched_setaffinity(0, {processor})
-    while True:
-        pass
-
-
-def truncate_with_low_priority(descriptor, processor):
-    os.sched_setaffinity(0, {processor})
-    os.nice(15)
-    os.ftruncate(descriptor, TRUNCATED_SIZE)
-
-
-@contextlib.contextmanager
-def run_process(function, *arguments):
-    process = multiprocessing.get_context("fork").Process(target=function, args=arguments)
-    process.start()
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.join()
 
 
 def splice_then_read(descriptor, truncation_finished):
@@ -56,7 +33,7 @@ def splice_then_read(descriptor, truncation_finished):
 def race_truncation(local, remote, processor):
     """Returns what a splice gets that starts while another node writes across the truncated end."""
     truncation_finished = threading.Event()
-    with run_process(truncate_with_low_priority, local, processor) as truncation:
+    with run_delayed_process(processor, os.ftruncate, local, TRUNCATED_SIZE) as truncation:
         while os.fstat(remote).st_size != TRUNCATED_SIZE:
             assert truncation.exitcode in (None, 0)
 
@@ -70,8 +47,7 @@ def race_truncation(local, remote, processor):
 
 def test_local_truncation_zeroes_no_later_write(make_cluster):
     cluster = make_cluster(nodes=2, managers=1, block_servers=3)
-    processor = max(os.sched_getaffinity(0))
-    with run_process(occupy_processor, processor):
+    with occupy_processor() as processor:
         for index in range(ROUND_COUNT):
             local_path, remote_path = cluster.get_paths(f"file-{index}")
             local_path.write_bytes(b"a" * 30)
@@ -82,11 +58,12 @@ def test_local_truncation_zeroes_no_later_write(make_cluster):
             assert local_path.read_bytes() == FINAL_CONTENTS
 
 
-@pytest.mark.parametrize("uses_path", [False, True], ids=["fstat", "stat"])
-def test_stat_that_overtakes_an_announcement_zeroes_no_later_append(make_cluster, uses_path):
-    """The kernel treats each reply that changes its size like a truncation."""
-    cluster = make_cluster(nodes=2, managers=1, block_servers=3)
-    local_path, remote_path = cluster.get_paths("file")
+@pytest.mark.parametrize("operation", ["fstat", "stat", "utime", "link"])
+def test_reply_that_overtakes_an_announcement_zeroes_no_later_append(make_cluster, operation):
+    """The kernel treats each reply that changes its size like a truncation. With two appending nodes,
+    the file also grows while the daemon raises the size for that reply."""
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3)
+    local_path, remote_path, other_remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"a")
 
     def splice_file():
@@ -96,7 +73,15 @@ def test_stat_that_overtakes_an_announcement_zeroes_no_later_append(make_cluster
             os.fstat(reader)
             assert output.read(size) == b"a" * size
 
+    def append_bytes(writer):
+        for _ in range(APPEND_COUNT):
+            os.write(writer, b"a")
+
+    operations = {"fstat": lambda: os.fstat(reader), "stat": local_path.stat,
+                  "utime": lambda: os.utime(reader),
+                  "link": lambda: os.link(local_path, local_path.with_name(uuid.uuid4().hex))}
     with (open_descriptor(local_path, os.O_RDONLY) as reader,
-          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer):
-        run_concurrently([lambda: [os.write(writer, b"a") for _ in range(APPEND_COUNT)]],
-                         background=[splice_file, lambda: os.stat(local_path if uses_path else reader)] * 2)
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
+          open_descriptor(other_remote_path, os.O_WRONLY | os.O_APPEND) as other_writer):
+        run_concurrently([lambda: append_bytes(writer), lambda: append_bytes(other_writer)],
+                         background=[splice_file, operations[operation]] * 2)

@@ -84,6 +84,22 @@ TEST(CachedSizeTest, TreatsWriteThatOverlapsTruncationAsPossiblyEarlier) {
   EXPECT_EQ(size.get_upper_bound(), 10);
 }
 
+TEST(ThreadTableTest, RetryOfRenameWaitsForPermitIfItsSourceDirectoryWasRemoved) {
+  for (const bool is_rename : {false, true}) {
+    ThreadTable threads;
+    Request request{.header = {.opcode = FUSE_GETATTR, .nodeid = 2, .pid = 5}};
+    request.node = std::make_shared<KernelNode>();
+    request.node->attributes.mode = S_IFDIR;
+    ThreadState& thread = threads.get_state(request);
+    thread.record_lookup({{FUSE_ROOT_ID, "source"}, 2});
+    if (is_rename) thread.record_lookup({{3, "target"}, 0});
+    threads.begin_request(request, TimePoint());
+    thread.record_stale_reply(request, TimePoint());
+    threads.begin_request(request, TimePoint());
+    EXPECT_EQ(thread.retry.take_move_permit_request(), is_rename);
+  }
+}
+
 TEST(ThreadTableTest, RecognizesRenameByAdjacentLookupsOfTwoNames) {
   ThreadTable threads;
   const Location target{FUSE_ROOT_ID, "target"};
