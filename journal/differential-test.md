@@ -115,3 +115,15 @@ That version was committed, and removed again. The allowance was not unavoidable
 
 To test that, we ran only the rounds with at least three writes, a truncation and two copies, which are 1.5% of all. They found two further faults: zeros from `sendfile`, and page READs
 that failed after 4 s because the end of a stale append had become the daemon's size of the file. The daemon now records that end as excessive without a suspension before its reply.
+
+## The rounds of the system test
+
+The system test ran for 60 s, which was 228 to about 900 rounds, depending on the load. A fast machine thus reached rounds that had hardly been repeated. It now runs the first 300.
+
+## An open fault: ENOENT from `link`
+
+A draft of another test linked and unlinked a file in two threads, and `link` gave ENOENT. With two more threads in `fstat` and a remote appender, 30 of 5,209 calls failed. Without
+the appender and with one thread in `stat`, none did in 5 s. By reading: `fuse_entry_unlinked` decrements a count that a concurrent GETATTR has already lowered, and `vfs_link` refuses the count 0.
+The lookup of `link` would repair it, but the kernel drops that reply when the size is raised meanwhile.
+
+Delaying each GETATTR until a local `unlink` of the file has been applied would end that, but a stalled `unlink` would then stall `stat`. It was not built.
