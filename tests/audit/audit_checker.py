@@ -272,6 +272,24 @@ def check_permissions(file: str, calls: list[Call], faults: list[Fault]) -> Iter
             yield f"B6 {file}: no current permission explains {probe}"
 
 
+def check_program_uses(calls: list[Call], faults: list[Fault]) -> Iterator[str]:
+    """A node with a fault may lose its claims, or keep them until its expulsion."""
+    uses = select_calls(calls, "use")
+    holds = [call for call in select_calls(calls, "hold") if not list_node_faults(call, faults)]
+    for method in ("execute", "write"):
+        overlaps_hold = make_overlap_test([call for call in holds if call.method != method])
+        overlaps_use = make_overlap_test([
+            dataclasses.replace(call, end=max([call.end, *(fault.end + REJOIN_TIME
+                                                           for fault in list_node_faults(call, faults))]))
+            for call in uses if call.method != method and (call.value or not call.is_acknowledged)])
+        for call in holds:
+            if call.method == method and overlaps_hold(call):
+                yield f"D3 the program was executed and open for writing during {call}"
+        for call in select_acknowledged(uses, "use"):
+            if call.method == method and not call.value and not overlaps_use(call):
+                yield f"D3 {call} got ETXTBSY without a conflicting use"
+
+
 def list_node_faults(call: Call, faults: list[Fault]) -> list[Fault]:
     return [fault for fault in faults
             if call.node in fault.nodes and fault.start < call.end and call.start < fault.end + REJOIN_TIME]
@@ -354,6 +372,7 @@ def check_history(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable
     for call in backdate_unleased_paths(calls, faults):
         files[call.file].append(call)
     violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
+    violations += check_program_uses(files["program"], faults)
     for file, file_calls in files.items():
         violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
         violations += check_log(file, file_calls) if file.startswith("log") else []

@@ -1,22 +1,25 @@
 """The combinations of workloads and settings. Other than "default", each makes a rare mechanism frequent."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from audit_client import Client
 from audit_kernel_client import KernelClient
+from audit_metadata_client import MetadataClient
 
 
 @dataclass
 class Scenario:
-    # Each runs in its own process on each mount.
-    workloads: list[Callable[[KernelClient], None]]
+    # Each runs in its own process on each mount, and is a method of `client_type`.
+    workloads: Sequence[Callable[[Any], None]]
     node_count: int = 4
     disk_size: str = "256MiB"
     settings: dict[str, int | str] = field(default_factory=dict)
     # The kinds of calls that may fail with ENOSPC, because the workloads exceed a capacity.
     enospc_kinds: tuple[str, ...] = ()
     disks_have_io_uring: bool = True
+    client_type: type[KernelClient] = KernelClient
 
 
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
@@ -50,6 +53,11 @@ SCENARIOS = {
     "metadata-full": Scenario([Client.fill_metadata, Client.overwrite_segments, Client.append_record,
                                Client.truncate_file, Client.change_entries], disk_size="64MiB",
                               enospc_kinds=("setxattr", "open", "create", "write", "append")),
+    "metadata-pages": Scenario([*[MetadataClient.access_catalog] * 3, MetadataClient.use_program,
+                                Client.append_record, Client.truncate_file, Client.change_entries],
+                               disk_size="96MiB", client_type=MetadataClient,
+                               settings={"page_size": "4KiB", "page_cache_size": "1MiB",
+                                         "inode_cache_count": 64, "block_server_cache_size": "2MiB"}),
     "read-only": Scenario([KernelClient.resize_file, KernelClient.append_slowly,
                            *[KernelClient.observe_read_only] * 4]),
     "relays": Scenario([Client.append_record] * 2, node_count=7,

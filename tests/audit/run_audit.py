@@ -40,13 +40,13 @@ INVALID_ROWS = re.compile(r"region \d+, rows \[(\d+), (\d+)\): shard \d+ on disk
 MAXIMUM_INVALID_ROW_COUNT = 4
 
 
-def start_clients(cluster: Any, output_directory: Path, schedule: Schedule, first_index: int,
+def start_clients(cluster: Any, arguments: argparse.Namespace, schedule: Schedule, first_index: int,
                   functions: list[Callable[[KernelClient], None]]) -> list[multiprocessing.Process]:
     """Calls each of `functions` on each mount, each in its own process."""
-    processes = []
+    processes, client_type = [], SCENARIOS[arguments.scenario].client_type
     mounts = zip(cluster.get_names("node"), cluster.mounts)
     for index, ((node, mount), function) in enumerate(itertools.product(mounts, functions), first_index):
-        client = KernelClient(index, node, mount / "audit", output_directory, schedule)
+        client = client_type(index, node, mount / "audit", arguments.output_directory, schedule)
         processes.append(multiprocessing.Process(target=function, args=[client], daemon=True))
         processes[-1].start()
     return processes
@@ -142,21 +142,21 @@ def collect_counters(cluster: Any, output_path: Path) -> Iterator[None]:
 
 def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Namespace) -> list[str]:
     """Returns the violations that the history does not show."""
-    workloads = SCENARIOS[arguments.scenario].workloads
+    scenario = SCENARIOS[arguments.scenario]
     directory = cluster.mounts[0] / "audit"
     schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts))
-    KernelClient(0, "node-0", directory, arguments.output_directory, schedule).create_files()
+    scenario.client_type(0, "node-0", directory, arguments.output_directory, schedule).create_files()
     schedule.start = time.monotonic()
     try:
-        clients = start_clients(cluster, arguments.output_directory, schedule, 0,
+        clients = start_clients(cluster, arguments, schedule, 0,
                                 [partial(KernelClient.run_workload, workload=workload)
-                                 for workload in workloads])
+                                 for workload in scenario.workloads])
         while time.monotonic() < schedule.start + schedule.duration:
             injector.run_round(schedule.start + schedule.duration)
         join_clients(clients)
         injector.restart_all_processes()
-        join_clients(start_clients(cluster, arguments.output_directory, schedule, len(clients),
-                                   [KernelClient.read_all_files]))
+        join_clients(start_clients(cluster, arguments, schedule, len(clients),
+                                   [scenario.client_type.read_all_files]))
     finally:
         save_faults(arguments.output_directory, injector.faults)
 

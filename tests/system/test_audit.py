@@ -70,6 +70,10 @@ VALID_HISTORY = {
     "denied_probe": Call("b", "probe", "mode", 7, 8),
     "read_during_expulsion": Call("b", "get", "resized", 60, 66, "EIO", method="pread"),
     "read_only_read": Call("b", "get", "resized", 20, 21, "EIO", method="pread", is_read_only=True),
+    "execution": Call("a", "use", "program", 1, 4, value=True, method="execute"),
+    "execution_hold": Call("a", "hold", "program", 2, 3, method="execute"),
+    "refused_write_open": Call("b", "use", "program", 2, 3, method="write"),
+    "write_hold": Call("b", "hold", "program", 5, 6, method="write"),
     "final_pass_a": Call("a", "final_pass", "", 100, 100),
     "final_pass_b": Call("b", "final_pass", "", 100, 100),
 }
@@ -141,6 +145,8 @@ def test_checker_accepts_valid_history():
     ("failed_append", {"error": SHORT_COUNT}, "P1/P2"),
     ("third_write", {"error": SHORT_COUNT}, "A6"),
     ("read_during_expulsion", {"is_read_only": True}, "C1"),
+    ("write_hold", {"start": 2}, "D3"),
+    ("refused_write_open", {"start": 7, "end": 8}, "D3"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):
     history = copy.deepcopy(VALID_HISTORY)
