@@ -17,15 +17,16 @@ constexpr uint64_t kRegionTableOverhead = 64;
 
 }  // namespace
 
-Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_write(block::MetadataUse use,
-                                                                              InodeId inode,
-                                                                              uint64_t byte_count) {
+Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_write(
+    block::MetadataUse use, InodeId inode, uint64_t byte_count, space::PreallocationCheck check) {
   // A coalesced record repeats the runs that stay inline.
   const uint64_t logged_bytes = 2 * byte_count + kCallOverhead;
   return reserve_space(
-      use, {{block::KeySpace::kWriteLog, owner_, logged_bytes},
-            {block::KeySpace::kObject, inode, storage::estimate_stored_size(byte_count + kCallOverhead)},
-            {block::KeySpace::kObject, kRegionTableObject, kRegionTableOverhead}});
+      use,
+      {{block::KeySpace::kWriteLog, owner_, logged_bytes},
+       {block::KeySpace::kObject, inode, storage::estimate_stored_size(byte_count + kCallOverhead)},
+       {block::KeySpace::kObject, kRegionTableObject, kRegionTableOverhead}},
+      std::move(check));
 }
 
 Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_entries(InodeId inode,
@@ -44,10 +45,14 @@ Task<bool> MetadataAdmission::reclaim_space() {
 }
 
 Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_space(block::MetadataUse use,
-                                                                          Demands demands) {
+                                                                          Demands demands,
+                                                                          space::PreallocationCheck check) {
   GYREFS_CHECK_INVARIANT(I6, co_await MayWaitForResources());
   Backoff backoff(environment_.runtime, kPeerRetry);
-  const Duration grace_period = LeaseTiming(environment_.config).metadata_grace_period;
+  const LeaseTiming timing(environment_.config);
+  const bool is_preallocated = use == block::MetadataUse::kPreallocatedWrite;
+  const Duration grace_period =
+      is_preallocated ? timing.preallocated_write_grace_period : timing.metadata_grace_period;
   std::optional<TimePoint>& full_time = full_times_.at(static_cast<size_t>(use));
   std::optional<TimePoint> first_refusal_time;
   while (true) {
@@ -58,6 +63,8 @@ Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_space(block:
     const Status status = co_await blocks_.request_credit(use, demands);
     if (status.ok()) continue;
     if (has_error(status, ENOSPC)) {
+      if (const auto pending_check = std::exchange(check, nullptr); pending_check && co_await pending_check())
+        co_return co_await reserve_space(block::MetadataUse::kPreallocatedWrite, std::move(demands));
       const TimePoint now = environment_.runtime.get_time();
       full_time = full_time.value_or(now);
       if (!first_refusal_time) {
@@ -65,7 +72,9 @@ Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_space(block:
         co_await run_with_timeout(environment_.runtime, grace_period, reclaim_space());
         continue;
       }
-      if (now >= std::min(full_time.value_or(now), *first_refusal_time) + grace_period) {
+      // A write to a preallocated range keeps waiting while others succeed.
+      const TimePoint start_time = is_preallocated ? *full_time : std::min(*full_time, *first_refusal_time);
+      if (now >= start_time + grace_period) {
         environment_.count_event("metadata_enospc_count");
         co_return status;
       }

@@ -5,6 +5,7 @@
 
 #include "block/versioned_store.h"
 #include "runtime/environment.h"
+#include "space/client/space_demand.h"
 
 namespace gyrefs::fs {
 
@@ -19,9 +20,11 @@ class MetadataAdmission {
       : environment_(environment), blocks_(blocks), owner_(owner), reclaim_space_(std::move(reclaim_space)) {}
 
   // For write records of `inode` whose mappings have `byte_count` bytes, with their inline data. The caller
-  // keeps the result until the metanode has applied them.
+  // keeps the result until the metanode has applied them. If an area is too full for `use` and `check`
+  // returns true, the reservation is one for kPreallocatedWrite.
   Task<Result<block::MetadataReservation>> reserve_for_write(block::MetadataUse use, InodeId inode,
-                                                             uint64_t byte_count);
+                                                             uint64_t byte_count,
+                                                             space::PreallocationCheck check = {});
   // For one or two entries with `byte_count` bytes in total in `inode`, and, unless `new_inode` is 0, a new
   // inode with a symlink target of `target_size` bytes. The caller keeps the result until it has applied
   // them.
@@ -32,7 +35,8 @@ class MetadataAdmission {
  private:
   using Demands = absl::InlinedVector<block::SpaceDemand, 3>;
 
-  Task<Result<block::MetadataReservation>> reserve_space(block::MetadataUse use, Demands demands);
+  Task<Result<block::MetadataReservation>> reserve_space(block::MetadataUse use, Demands demands,
+                                                         space::PreallocationCheck check = {});
   Task<bool> reclaim_space();
 
   Environment environment_;

@@ -11,6 +11,8 @@ namespace {
 // The removal of a record or page cannot be undone, so a transient fault must not cause it.
 constexpr int kMaxCorruptReadCount = 3;
 constexpr Duration kCorruptValueRetryDelay = 100ms;
+// Upper bound of the reservation of a write with inline data.
+constexpr uint64_t kMaxWriteReservationSize = 64 * kKiB;
 
 // Returns the value of `entry` from `bytes`, which were read at `position`, unless it is corrupt.
 std::optional<std::string> verify_value(const MetadataIndex::Entry& entry, const Result<Buffer>& bytes,
@@ -239,11 +241,29 @@ proto::MetadataUsage MetadataStore::get_usage() {
   // The reservation of a later transaction must not end the state.
   const uint64_t byte_count =
       is_nearly_full_ ? usage.live_bytes() - usage.log_bytes() : get_permanent_bytes(usage);
-  is_nearly_full_ = byte_count >= get_level_bytes(usage, kNearlyFullLevel);
+  // The log space that an eviction into withheld space frees is only for writes to preallocated ranges.
+  is_nearly_full_ =
+      byte_count >= get_level_bytes(usage, kNearlyFullLevel) || page_area_.uses_withheld_space();
   usage.set_is_nearly_full(is_nearly_full_);
+  if (!is_out_of_space(usage, MetadataUse::kPreallocatedWrite, kMaxWriteReservationSize)) {
+    full_time_.reset();
+  } else if (!full_time_) {
+    full_time_ = environment_.runtime.get_time();
+  }
   usage.set_page_bytes(page_area_.get_used_count() * kSectorSize);
   usage.set_free_page_bytes(is_nearly_full_ ? 0 : page_area_.get_free_count() * kSectorSize);
   return usage;
+}
+
+// Pages do not return withheld space, so they take none for inline data, which leaves within the grace
+// period.
+uint64_t MetadataStore::get_urgent_quota() {
+  constexpr uint64_t kMaxSpareBytes = 1 * kMiB;
+  // Either limit holds the largest page.
+  const uint64_t spare_count = std::min(get_level_bytes(get_usage(), 2), kMaxSpareBytes) / kSectorSize;
+  const Duration grace_period = LeaseTiming(environment_.config).metadata_grace_period;
+  if (!full_time_ || environment_.runtime.get_time() < *full_time_ + grace_period) return 0;
+  return std::min(page_area_.get_needed_quota(), page_area_.get_used_count() + spare_count);
 }
 
 void MetadataStore::write_local(const StoreKey& key, std::string_view value) {

@@ -83,6 +83,9 @@ class MetadataStore {
   // Returns the values of `records`, which are durable. Each is nullopt if a read has failed.
   Task<std::vector<std::optional<std::string>>> read_values(std::span<const LiveRecord> records);
   proto::MetadataUsage get_usage();
+  // Returns the page quota that lets writes to preallocated ranges continue, or 0 unless the log has been too
+  // full for them for LeaseTiming::metadata_grace_period.
+  uint64_t get_urgent_quota();
 
   // The resident entries of objects are evicted while they exceed this size.
   uint64_t get_resident_limit() const;
@@ -122,6 +125,8 @@ class MetadataStore {
   LossHandler on_loss_;
   uint64_t capacity_;
   bool is_nearly_full_ = false;
+  // Since when the log has been too full for writes to preallocated ranges.
+  std::optional<TimePoint> full_time_;
   DiskLog log_;
   MetadataIndex index_;
   SectorLog sector_log_;

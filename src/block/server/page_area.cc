@@ -117,9 +117,16 @@ void PageArea::raise_quota(uint64_t sector_count) {
   log_.get_progress_condition().notify_all();
 }
 
+void PageArea::accept_grant(uint64_t sector_count, bool has_deficit) {
+  const uint64_t previous_quota = quota_;
+  raise_quota(sector_count);
+  uses_withheld_space_ = has_deficit && (uses_withheld_space_ || quota_ > previous_quota);
+}
+
 void PageArea::set_demand(uint64_t needed_count, uint64_t max_count) {
   GYREFS_CHECK(needed_count <= max_count);
   needed_spare_count_ = needed_count;
+  if (needed_count == 0) uses_withheld_space_ = false;
   // Half of the limit stays, so that the leader is not told of each page that is freed.
   const bool is_excessive = quota_ - used_count_ > max_count;
   if (is_excessive) quota_ = used_count_ + max_count / 2;

@@ -41,6 +41,10 @@ class PageArea {
   uint64_t get_needed_quota() const;
   // Raises the quota toward `sector_count`, as far as it is needed and sectors are free.
   void raise_quota(uint64_t sector_count);
+  // Calls raise_quota for a grant of the leader. `has_deficit` is that of its PageQuotaRequest.
+  void accept_grant(uint64_t sector_count, bool has_deficit);
+  // True from a grant of withheld space until the leader's deficit or the demand for sectors ends.
+  bool uses_withheld_space() const { return uses_withheld_space_; }
   // Sets the number of spare sectors to ask for, and lowers the quota to at most `max_count` spare sectors.
   void set_demand(uint64_t needed_count, uint64_t max_count);
   // Notified when get_quota or get_needed_quota may have changed.
@@ -68,6 +72,7 @@ class PageArea {
   PageDescriptor last_page_;
   PageHandle last_contents_;
   bool is_enabled_ = false;
+  bool uses_withheld_space_ = false;
   uint64_t used_count_ = 0;
   uint64_t quota_ = 0;
   uint64_t needed_spare_count_ = 0;

@@ -98,7 +98,7 @@ Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const prot
   co_await access_.wait_for_lease(context.caller);
   CO_RETURN_IF_ERROR(access_.check_access(context.caller));
   PageArea& area = store_.get_page_area();
-  area.raise_quota(request.sector_count());
+  area.accept_grant(request.sector_count(), request.has_preallocation_deficit());
   // Each request ends the wait of the previous one, whose caller may be gone.
   const uint64_t request_number = ++quota_request_count_;
   area.get_quota_condition().notify_all();
@@ -108,6 +108,7 @@ Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const prot
   proto::PageQuotaReply reply;
   reply.set_sector_count(area.get_quota());
   reply.set_needed_sector_count(area.get_needed_quota());
+  reply.set_urgent_sector_count(store_.get_urgent_quota());
   co_return reply;
 }
 

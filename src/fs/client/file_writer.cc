@@ -143,12 +143,9 @@ Task<Result<block::MetadataReservation>> FileWriter::reserve_metadata(const Inod
                                                                       uint64_t size, uint64_t inline_size) {
   // A payload is split where it reaches the end of a region.
   const uint64_t byte_count = inline_size + (inline_size < size ? (2 + size / kMiB) * kMaxMappingSize : 0);
-  MetadataAdmission& admission = context_.metadata_admission;
-  auto reservation = co_await admission.reserve_for_write(block::MetadataUse::kGrowth, inode->id, byte_count);
-  if (reservation.ok() || !co_await check_preallocation(context_, inode, make_write_range(offset, size)))
-    co_return reservation;
-  co_return co_await admission.reserve_for_write(block::MetadataUse::kPreallocatedWrite, inode->id,
-                                                 byte_count);
+  const auto check = [&] { return check_preallocation(context_, inode, make_write_range(offset, size)); };
+  co_return co_await context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode->id,
+                                                                   byte_count, std::ref(check));
 }
 
 Task<Result<token::TokenPin>> FileWriter::pin_for_logging(InodeReference inode, Range range,

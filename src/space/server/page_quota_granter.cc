@@ -33,26 +33,34 @@ Task<> PageQuotaGranter::serve_disk(DiskId disk) {
         co_await rpc_.call<proto::PageQuotaReply>(block::get_disk_peer(environment_, disk), request);
     const bool has_progress =
         reply.ok() && std::exchange(known_count, reply->sector_count()) != reply->sector_count();
-    if (reply.ok())
-      request.set_sector_count(raise_quota(disk, reply->sector_count(), reply->needed_sector_count()));
+    if (reply.ok()) {
+      request.set_sector_count(raise_quota(disk, *reply));
+      request.set_has_preallocation_deficit(has_preallocation_deficit());
+    }
     if (has_progress) backoff.reset();
     co_await backoff.wait_for_retry();
   }
 }
 
-uint64_t PageQuotaGranter::raise_quota(DiskId disk, uint64_t sector_count, uint64_t needed_count) {
+uint64_t PageQuotaGranter::raise_quota(DiskId disk, const proto::PageQuotaReply& demand) {
+  const uint64_t sector_count = demand.sector_count();
   table_.set_page_quota(disk, sector_count);
-  const uint64_t withheld_bytes = placement_.count_withheld_bytes();
-  uint64_t added_count =
-      std::min(Range{sector_count, needed_count}.get_length(), table_.get_available_sectors(disk));
-  for (; added_count > 0; added_count /= 2) {
+  uint64_t added_count = std::min(Range{sector_count, demand.needed_sector_count()}.get_length(),
+                                  table_.get_available_sectors(disk));
+  const uint64_t urgent_count =
+      std::min(Range{sector_count, demand.urgent_sector_count()}.get_length(), added_count);
+  for (; added_count > urgent_count; added_count = std::max(added_count / 2, urgent_count)) {
     table_.set_page_quota(disk, sector_count + added_count);
-    if (withheld_bytes == 0 ||
-        placement_.count_available_bytes(placement_.get_usable_disks({})) >= withheld_bytes)
-      break;
+    if (!has_preallocation_deficit()) break;
   }
   table_.set_page_quota(disk, sector_count + added_count);
   return sector_count + added_count;
+}
+
+bool PageQuotaGranter::has_preallocation_deficit() const {
+  const uint64_t withheld_bytes = placement_.count_withheld_bytes();
+  return withheld_bytes > 0 &&
+         placement_.count_available_bytes(placement_.get_usable_disks({})) < withheld_bytes;
 }
 
 }  // namespace gyrefs::space

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/block.pb.h"
 #include "space/region_placement.h"
 
 namespace gyrefs::space {
@@ -14,8 +15,9 @@ class PageQuotaGranter {
  private:
   Task<> watch_disks();
   Task<> serve_disk(DiskId disk);
-  // Returns the quota of `disk` after raising it from `sector_count` toward `needed_count`.
-  uint64_t raise_quota(DiskId disk, uint64_t sector_count, uint64_t needed_count);
+  // Returns the quota of `disk` after raising it toward the sector counts in `demand`.
+  uint64_t raise_quota(DiskId disk, const proto::PageQuotaReply& demand);
+  bool has_preallocation_deficit() const;
 
   Environment environment_;
   cluster::Membership& membership_;

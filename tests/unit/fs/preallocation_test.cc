@@ -1,3 +1,5 @@
+#include <random>
+
 #include "file_system_fixture.h"
 
 namespace gyrefs::fs {
@@ -25,6 +27,19 @@ class PreallocationTest : public FileSystemFixture {
     }
     EXPECT_ERROR(ENOSPC, try_write(node, inode, offset, 32 * kKiB));
     return offset;
+  }
+  Status try_set_attribute(InodeId inode, int index) {
+    return observer_.run([&](FileSystem& fs) {
+      return fs.set_extended_attribute(inode, fmt::format("user.{}", index), std::string(8 * kKiB, 'v'),
+                                       ExtendedAttributeMode::kCreateOrReplace);
+    });
+  }
+  // Adds extended attributes to `inode` until ENOSPC. Returns their number.
+  int fill_metadata_areas(InodeId inode) {
+    int attribute_count = 0;
+    while (try_set_attribute(inode, attribute_count).ok()) ++attribute_count;
+    EXPECT_ERROR(ENOSPC, try_set_attribute(inode, attribute_count));
+    return attribute_count;
   }
   uint64_t get_free_bytes() {
     simulator_.run_for(2s);
@@ -104,14 +119,7 @@ TEST_F(PreallocationTest, FirstWritesSucceedAfterMetadataHasTakenTheFreeSpace) {
   ASSERT_OK(allocate(writer_, inode_, {0, kSize}));
   const InodeId other_inode = writer_.create_file("not-preallocated");
   fill_file_system(observer_, "other");
-  Status status;
-  for (int index = 0; status.ok(); ++index) {
-    status = observer_.run([&](FileSystem& fs) {
-      return fs.set_extended_attribute(other_inode, fmt::format("user.{}", index), std::string(8 * kKiB, 'v'),
-                                       ExtendedAttributeMode::kCreateOrReplace);
-    });
-  }
-  ASSERT_TRUE(has_error(status, ENOSPC));
+  fill_metadata_areas(other_inode);
   // The small writes alone are more inline data than the metadata areas have space for.
   for (uint64_t offset = 0, index = 0; offset < kSize; ++index) {
     const uint64_t size = std::min<uint64_t>(offset < kSize / 2 ? 1500 : 17'000, kSize - offset);
@@ -120,6 +128,41 @@ TEST_F(PreallocationTest, FirstWritesSucceedAfterMetadataHasTakenTheFreeSpace) {
   }
   EXPECT_TRUE(observer_.read_file(inode_) == std::string(kSize, 'x'));
   EXPECT_ERROR(ENOSPC, try_write(writer_, other_inode, 0, 1500));
+  expect_clean_fsck();
+}
+
+TEST_F(PreallocationTest, MappingsThatExceedTheLogsTakeWithheldSpace) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  // These writes stay inline, and are more than the logs hold between kNearlyFullLevel and kFullLevel.
+  constexpr uint64_t kSmallWriteCount = 8000;
+  constexpr uint64_t kStride = kMiB / kSmallWriteCount;
+  constexpr int kRemovedAttributeCount = 96;
+  ASSERT_OK(allocate(writer_, inode_, {0, kSize}));
+  const InodeId other_inode = writer_.create_file("not-preallocated");
+  fill_file_system(observer_, "other");
+  const int attribute_count = fill_metadata_areas(other_inode);
+  std::string record(kInlineDataLimit, '\0');
+  std::minstd_rand generator(capacity_);
+  for (uint64_t index = 0; index < kSmallWriteCount; ++index) {
+    // Similar values would share their bytes in a page of the block map.
+    std::ranges::generate(record, [&] { return static_cast<char>(generator()); });
+    writer_.write(inode_, index * kStride, record);
+  }
+
+  // Other calls get no log space while the pages have withheld space.
+  for (int index = attribute_count - kRemovedAttributeCount; index < attribute_count; ++index) {
+    ASSERT_OK(observer_.run([&](FileSystem& fs) {
+      return fs.set_extended_attribute(other_inode, fmt::format("user.{}", index), std::nullopt,
+                                       ExtendedAttributeMode::kReplace);
+    }));
+  }
+  EXPECT_ERROR(ENOSPC, try_set_attribute(other_inode, attribute_count));
+
+  for (uint64_t offset = kMiB; offset < kSize; offset += kMiB)
+    ASSERT_OK(try_write(other_writer_, inode_, offset, kMiB)) << offset;
+  ASSERT_OK(writer_.truncate_file(inode_, kMiB));
+  simulator_.run_for(5s);
+  EXPECT_OK(try_set_attribute(other_inode, attribute_count));
   expect_clean_fsck();
 }
 
