@@ -130,8 +130,9 @@ uint64_t RegionPlacement::count_available_bytes(const DiskMask& disks) const {
 }
 
 uint64_t RegionPlacement::count_withheld_bytes(uint64_t added_bytes) const {
-  // The margin covers partial rows, and the rewritten bytes of writes that are only partly preallocated.
-  constexpr uint64_t kMinMargin = 256 * kKiB;
+  // The margin covers partial rows, the rewritten bytes of writes that are only partly preallocated, and the
+  // urgent page quotas.
+  constexpr uint64_t kMinMargin = 1 * kMiB;
   const uint64_t byte_count = table_.get_totals().preallocated_bytes + added_bytes;
   return byte_count == 0 ? 0 : byte_count + std::max(kMinMargin, byte_count / kPreallocationMarginDivisor);
 }

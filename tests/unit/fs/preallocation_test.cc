@@ -201,7 +201,8 @@ TEST_F(PreallocationTest, EndsWithAHolePunchATruncationAndADeletion) {
   ASSERT_OK(
       other_writer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 25 * kMiB}); }));
   EXPECT_EQ(get_allocated_bytes(), 15 * kMiB);
-  EXPECT_GT(get_free_bytes(), capacity_ - 16 * kMiB);
+  // The margin is at its minimum.
+  EXPECT_EQ(get_free_bytes(), capacity_ - 15 * kMiB - kMiB);
   ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.close(file); }));
   ASSERT_OK(writer_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
   EXPECT_EQ(get_free_bytes(), capacity_);
