@@ -111,7 +111,7 @@ struct LeaseTiming {
         writer_recall_interval(2 * lease_duration),
         unreported_write_timeout(3 * lease_duration),
         metadata_grace_period(lease_duration / 4),
-        preallocated_write_grace_period(lease_duration),
+        preallocated_write_grace_period(3 * lease_duration),
         disk_table_poll_interval(lease_duration / 10),
         retry_interval(lease_duration / 100) {}
 
@@ -143,6 +143,7 @@ struct LeaseTiming {
   // their removals, and move inline data to extents.
   Duration metadata_grace_period;
   // The same for a write to a preallocated range, which also waits for the leader's grant of a page quota.
+  // The target of a region's compaction can occupy all free sectors meanwhile.
   Duration preallocated_write_grace_period;
   // A process that cannot reach a leader asks the block servers for a newer disk table this often.
   Duration disk_table_poll_interval;
