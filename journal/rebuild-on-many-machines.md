@@ -54,6 +54,7 @@ The dispatcher no longer waits for a free executor. Each finished step had woken
   checkpoints were as long as an idle rebuild. It now compares the seconds of one long checkpoint.
 - After one run of each version, the slower checkpoint seemed to come from the appends, with a median of 71 ms against 22. The next two runs of `d6dd66b` had 56
   and 66 ms. The writes differ in every run. `O_WRONLY` removes about half of that difference, but hardly raises the rate. Four sampled cores were 38 to 72% idle.
+  [Later runs with a fixed metanode](checkpoint-on-many-machines.md) showed that `O_WRONLY` does restore the rate.
 
 ## Runs
 
