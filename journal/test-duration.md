@@ -55,3 +55,20 @@ to 79 minutes on 2 cores, which leaves little slack. The system tests use 48% of
 With the debug stage and 565 system tests, the command takes 961 s on 32 shared cores with a warm compiler cache. An empty cache adds about 300 s.
 It then needs about 14,000 CPU seconds, which extrapolates to two hours on 2 cores. The new system tests were run confined to two cores; the whole
 command was not.
+
+## At 700 system tests
+
+The stages added up to an estimated 25 to 30 minutes. Four changes brought a whole run to 1,232 s, with a partly warm compiler cache and a load
+average of 35 to 80 from other work. They were not measured separately.
+
+| Change | Reason |
+|---|---|
+| The other builds run beside the release system tests | They took 4 minutes, in which nothing else ran. |
+| CTest runs each GoogleTest program in six shards | `space_test` took 503 s under ASan. That whole stage now takes 201 s. |
+| 16 system tests at a time instead of 12 | They mostly wait for timeouts. |
+| Most clusters are in `/dev/shm` | Their short timeouts no longer depend on the [latency of a shared device](flaky-tests.md). |
+
+The last change took the coverage of the device path away, because a disk in tmpfs needs no sync and no AIO. A model review found that, and the
+marker `on_device` keeps the forecast, the format tests and some fault tests on a device.
+
+The run takes about 17,000 CPU seconds, which extrapolates to two and a half hours on 2 cores. It was not run there.
