@@ -77,5 +77,5 @@ cannot reserve the mappings, whose number depends on the sizes of the writes. Su
 log. Compaction had that level too, so inline data could have filled it and then never have left. It got a level above.
 
 With metadata pages, the case then ran 15 times, and one run still got ENOSPC. It printed no diagnostics, and the 14 with diagnostics passed. They include one with
-only 1,500-byte writes, which has the most mappings, and one with stalled daemons; a second such run hit its timeout. The cause is unknown. The suspects are the 430 KB
-that 5/64 is on these disks, and stripes that were narrowed around a slow disk.
+only 1,500-byte writes, which has the most mappings, and one with stalled daemons; a second such run hit its timeout. The cause was that
+5/64 of the log is too little; see [preallocation.md](preallocation.md#the-mappings-need-space-too).

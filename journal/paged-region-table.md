@@ -76,7 +76,8 @@ of 60 to 90. A first comparison showed 7 to 13% more CPU time, but its two binar
 
 The case `full_cycles` ran twice on that machine. The first cycle of the empty file system had 769 and 724 MB/s, and the median of the eight
 that fill it 986 and 977. The twenty cycles at 80% had medians of 891 and 1,023 MB/s, and the slowest had 705 and 804. The load varied by
-more than these differences.
+more than these differences. After the changes of placement, one run with 4 nodes and eight disks of 1 GiB in memory, at a load of 45, had 717 MB/s
+in the first cycle, a median of 891 in the first eight, and 845 in the twenty, whose slowest had 674. The last five had 674 to 742, and one run cannot tell whether that was the load.
 
 The first version paused its long loops with a yield. The runtime runs 16 rounds of ready coroutines before it polls, so a yield does not end a
 turn; a sleep of 1 µs does. That was found by reading, before any measurement.
