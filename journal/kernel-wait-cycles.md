@@ -74,3 +74,10 @@ On a machine with a load average of 50 to 110 on 32 cores.
 
 Round 19220 still gave ESTALE twice in those 1,476, and does at `0399850` too, for
 [two other causes](directory-entries.md#replies-that-take-effect-after-a-notice). Rounds selected for three directory renames and an `rmdir` found this round within 400; ordinary soaks had not.
+
+## A second ESTALE after an expulsion
+
+The audit (`kernel-names`, `supervisors`, seed 7203) saw two renames fail with ESTALE just after their nodes had rejoined. The expulsion had failed
+the retry's wait for the move permit. That wait had lasted over 1 s, so the next RENAME counted as a new call, and got another ESTALE, which
+the kernel does not retry. A failed wait now renews the record of the used retry. `test_retry_still_waits_for_the_permit_after_an_expulsion`
+fails without that.

@@ -75,6 +75,9 @@ Task<> RenameSerializer::reserve_permit(const Request& request, fs::KernelLocks 
   const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, locks);
   get_retry(request).set_move_permit(permit.value_or(nullptr));
   if (permit.ok()) tasks_.spawn(release_unused_permit(request.header, *permit));
+  // The retry is still used after a long wait that has failed, as in an expulsion.
+  if (!permit.ok() && locks == fs::KernelLocks::kFree)
+    get_retry(request).record_stale_reply(context_.runtime.get_time());
 }
 
 // The kernel ends a rename without a request if its own checks fail, and the permit would then delay the

@@ -7,9 +7,10 @@ import os
 import signal
 import struct
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from fault_support import SHORT_LEASE
 from harness import open_descriptor, wait_until
 from page_readers import PageReader
 from process_control import get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop
@@ -102,6 +103,33 @@ def test_permit_of_a_retry_that_the_kernel_refuses_is_released(make_cluster):
         with expect_error(errno.EEXIST):
             retry.result()
         wait_until(lambda: get_counter(remote, "probe_unused_move_permit") > 0)
+
+
+def test_retry_still_waits_for_the_permit_after_an_expulsion(make_cluster):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration=SHORT_LEASE)
+    local, remote, watcher = cluster.mounts
+    (local / "initial").mkdir()
+    (local / "a/source").mkdir(parents=True)
+    os.stat(local / "a/source")
+    os.stat(watcher / "initial")
+    (local / "initial").rename(local / "first")
+    with ThreadPoolExecutor(2) as executor:
+        with stop_agent(cluster.pids["node-2"]):
+            holder = executor.submit(os.rename, local / "first", local / "second")
+            wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
+            retry = executor.submit(os.rename, remote / "a/source", remote / "a/target")
+            wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
+            cluster.pause("node-1")
+            try:
+                wait_until(lambda: "recovered node-1" in cluster.read_logs()["manager-0"])
+            finally:
+                cluster.resume("node-1")
+            # Gives the second RENAME time to find the permit in use.
+            wait([retry], timeout=2)
+        holder.result()
+        # The expulsion may fail the call, but the kernel does not retry a second ESTALE.
+        assert retry.exception() is None or retry.exception().errno == errno.EIO
+    assert os.listdir(local / "a") == ["source" if retry.exception() else "target"]
 
 
 def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):
