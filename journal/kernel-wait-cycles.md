@@ -81,3 +81,8 @@ The audit (`kernel-names`, `supervisors`, seed 7203) saw two renames fail with E
 the retry's wait for the move permit. That wait had lasted over 1 s, so the next RENAME counted as a new call, and got another ESTALE, which
 the kernel does not retry. A failed wait now renews the record of the used retry. `test_retry_still_waits_for_the_permit_after_an_expulsion`
 fails without that.
+
+The same seed then still gave two ESTALE results, without effect. One call had waited 16 s on a node without a fault, and the run counted one
+refused rename, so it probably met a blocked notice. The other was on a node that was paused and expelled. Their causes are not established. Any stall
+above 1 s between the first ESTALE and the retried RENAME still makes the retry look unused. Counting it as used until the thread's next RENAME, whatever
+the time, was not tried.
