@@ -83,23 +83,31 @@ def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster)
     assert cluster.get_stats(0)["expulsion_count"] == cluster.get_stats(1)["expulsion_count"] == 0
 
 
-def test_permit_of_a_retry_that_the_kernel_refuses_is_released(make_cluster):
-    cluster = make_cluster(nodes=3, managers=1, block_servers=3)
+@contextlib.contextmanager
+def block_rename_retry(cluster, executor, rename):
+    """Yields the future of `rename` on node 1, whose retry waits for the move permit within this context."""
     local, remote, watcher = cluster.mounts
     (local / "initial").mkdir()
     (local / "a/source").mkdir(parents=True)
     os.stat(local / "a/source")
     os.stat(watcher / "initial")
     (local / "initial").rename(local / "first")
+    with stop_agent(cluster.pids["node-2"]):
+        holder = executor.submit(os.rename, local / "first", local / "second")
+        wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
+        retry = executor.submit(rename, remote / "a/source", remote / "a/target")
+        wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
+        yield retry
+    holder.result()
+
+
+def test_permit_of_a_retry_that_the_kernel_refuses_is_released(make_cluster):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3)
+    remote = cluster.mounts[1]
     with ThreadPoolExecutor(2) as executor:
-        with stop_agent(cluster.pids["node-2"]):
-            holder = executor.submit(os.rename, local / "first", local / "second")
-            wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
-            retry = executor.submit(rename_with_flags, remote / "a/source", remote / "a/target",
-                                    RENAME_NOREPLACE)
-            wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
+        with block_rename_retry(cluster, executor,
+                                lambda *paths: rename_with_flags(*paths, RENAME_NOREPLACE)) as retry:
             (remote / "a/target").touch()
-        holder.result()
         with expect_error(errno.EEXIST):
             retry.result()
         wait_until(lambda: get_counter(remote, "probe_unused_move_permit") > 0)
@@ -107,29 +115,17 @@ def test_permit_of_a_retry_that_the_kernel_refuses_is_released(make_cluster):
 
 def test_retry_still_waits_for_the_permit_after_an_expulsion(make_cluster):
     cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration=SHORT_LEASE)
-    local, remote, watcher = cluster.mounts
-    (local / "initial").mkdir()
-    (local / "a/source").mkdir(parents=True)
-    os.stat(local / "a/source")
-    os.stat(watcher / "initial")
-    (local / "initial").rename(local / "first")
-    with ThreadPoolExecutor(2) as executor:
-        with stop_agent(cluster.pids["node-2"]):
-            holder = executor.submit(os.rename, local / "first", local / "second")
-            wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
-            retry = executor.submit(os.rename, remote / "a/source", remote / "a/target")
-            wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
-            cluster.pause("node-1")
-            try:
-                wait_until(lambda: "recovered node-1" in cluster.read_logs()["manager-0"])
-            finally:
-                cluster.resume("node-1")
-            # Gives the second RENAME time to find the permit in use.
-            wait([retry], timeout=2)
-        holder.result()
-        # The expulsion may fail the call, but the kernel does not retry a second ESTALE.
-        assert retry.exception() is None or retry.exception().errno == errno.EIO
-    assert os.listdir(local / "a") == ["source" if retry.exception() else "target"]
+    with ThreadPoolExecutor(2) as executor, block_rename_retry(cluster, executor, os.rename) as retry:
+        cluster.pause("node-1")
+        try:
+            wait_until(lambda: "recovered node-1" in cluster.read_logs()["manager-0"])
+        finally:
+            cluster.resume("node-1")
+        # Gives the second RENAME time to find the permit in use.
+        wait([retry], timeout=2)
+    # The expulsion may fail the call, but the kernel does not retry a second ESTALE.
+    assert retry.exception() is None or retry.exception().errno == errno.EIO
+    assert os.listdir(cluster.mounts[0] / "a") == ["source" if retry.exception() else "target"]
 
 
 def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):
