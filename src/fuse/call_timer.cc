@@ -136,33 +136,40 @@ CallTimer::CallTimer(Duration timeout)
 TimePoint CallTimer::begin_request(const Request& request, CallState& call, TimePoint now) {
   if (!is_timed_with_call(request)) return now + timeout_;
   const bool continues_call =
-      call.watch != nullptr || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
+      call.watch || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
   if (!continues_call) {
     call.stall_end = TimePoint::min();
-    call.unwatched_duration = {};
+    call.ambiguous_calls.clear();
   }
   const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
   const TimePoint begin =
       may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(now)) : now;
-  if (call.watch != nullptr) {
-    // The time outside this file system does not count, such as that in which sendfile waits for a socket.
-    call.start_time += begin - std::min(begin, call.reply_time);
+  // The time outside this file system does not count, such as that in which sendfile waits for a socket.
+  const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
+  for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;
+  if (call.watch) {
+    call.start_time += idle_time;
   } else {
-    const bool is_same_call = continues_call && add_boundaries(call, request, begin - call.reply_time,
-                                                               now >= call.start_time + timeout_);
-    if (!is_same_call && begin > call.stall_end + kStallDuration) start_call(call, begin);
+    const bool is_same_call =
+        continues_call && add_boundaries(call, request, idle_time, now >= call.start_time + timeout_);
+    if (!is_same_call && begin > call.stall_end + kStallDuration) {
+      if (call.stall_end > call.start_time)
+        call.ambiguous_calls.push_back({call.start_time, call.boundaries.idle_time});
+      start_call(call, begin);
+    }
   }
   if (now - begin >= kStallDuration) end_stall(call, now);
+  if (has_expired(call.start_time, now)) start_call(call, now);
+  std::erase_if(call.ambiguous_calls,
+                [&](const AmbiguousCall& earlier) { return has_expired(earlier.start_time, now); });
 
   const TimePoint limit = call.start_time + timeout_ + 2 * grace_period_;
-  // Every call that started then has been failed, so this is a later one.
-  if (now > limit + kStallDuration) {
-    start_call(call, now);
-    return now + timeout_;
-  }
   // The calls that wait for one kernel lock run one at a time, so their grace periods would add up.
   const TimePoint grace_end = has_recent_timeout(request, now) ? now : std::min(now + grace_period_, limit);
-  return std::max(call.start_time + timeout_, grace_end);
+  TimePoint start_time = call.start_time;
+  for (const AmbiguousCall& earlier : call.ambiguous_calls)
+    start_time = std::min(start_time, earlier.start_time + earlier.idle_time);
+  return std::max(start_time + timeout_, grace_end);
 }
 
 void CallTimer::end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
@@ -176,7 +183,6 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   call.node_id = request.header.nodeid;
   if (call.opcode == FUSE_LOOKUP) call.node_id = reply.ok() ? decode_entry_node_id(*reply) : 0;
   call.reply_time = now;
-  call.unwatched_duration += now - begin;
   // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
   // wait.
   if (request.header.opcode == FUSE_SETLKW) call.start_time = begin = request.deadline - timeout_;
@@ -190,11 +196,6 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   // A stall that ended earlier and started later tells nothing more.
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return stall.call_start >= call.start_time; });
   recent_stalls_.push_back({call.start_time, now});
-}
-
-bool CallTimer::needs_watch(const Request& request, const CallState& call) {
-  return (make_opcode_set(request.header.opcode) & kPathOpcodes) != 0 &&
-         call.unwatched_duration >= kWatchDelay;
 }
 
 void CallTimer::add_pending_request(const Request& request, PendingRequest& pending) {

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "fuse/caller_thread.h"
 #include "fuse/request.h"
-#include "fuse/return_breakpoint.h"
 #include "runtime/synchronization.h"
 
 namespace gyrefs::fuse {
@@ -12,10 +12,20 @@ namespace gyrefs::fuse {
 // A set of FUSE opcodes, with one bit for each.
 using OpcodeSet = uint64_t;
 
-// Identifies one system call of a thread.
+// Identifies one sendfile call of a thread.
 struct CallWatch {
+  bool operator==(const CallWatch&) const = default;
+
   SystemCall registers;
-  ReturnBreakpoint breakpoint;
+  // The thread's count of finished reading calls, which includes sendfile.
+  uint64_t finished_call_count = 0;
+};
+
+// A call that has stalled, and whose later requests equal those of a loop of calls.
+struct AmbiguousCall {
+  TimePoint start_time;
+  // The time since start_time without a request in progress.
+  Duration idle_time{};
 };
 
 // What may have ended a call between two requests, although their opcodes can follow each other.
@@ -50,10 +60,10 @@ struct CallState {
   CallBoundaries boundaries;
   // The node id that execve has opened last, until the new program makes a call of its own.
   uint64_t executed_node_id = 0;
-  // The time in requests that can be steps of one call, since the last attempt to start a watch.
-  Duration unwatched_duration{};
+  // The earlier calls that may still be in progress, oldest first.
+  std::vector<AmbiguousCall> ambiguous_calls;
   // Set by CallWatcher. Every request then belongs to this call.
-  std::shared_ptr<CallWatch> watch;
+  std::optional<CallWatch> watch;
 };
 
 // A request in progress, whose caller may hold a kernel lock.
@@ -73,13 +83,14 @@ struct PendingRequest : ListHook {
 // So a request shares the timeout of its thread's earlier requests if their call has a watch, or else if each
 // can have been followed by the next and they are too few for a loop of calls. It also shares that of another
 // thread's stall that has just ended, for the time in which its own thread was silent.
+//
+// A path with many ".." has the requests of a loop. After a stall, such a request gets the rest of the
+// stalled call's timeout, but always the grace period, so that only another stall can fail.
 class CallTimer {
  public:
   // A wait of at least this duration is a stall, and two stalls with at most this time between them are
   // consecutive.
   static constexpr Duration kStallDuration = 1s;
-  // A call gets a watch once its requests have taken this long.
-  static constexpr Duration kWatchDelay = kStallDuration / 2;
 
   explicit CallTimer(Duration timeout);
 
@@ -88,9 +99,6 @@ class CallTimer {
   // Records the reply to a request that has waited since `begin`.
   void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
                    TimePoint now);
-
-  // Returns true if `request` may continue a path resolution that is slow without any single slow request.
-  static bool needs_watch(const Request& request, const CallState& call);
 
   // Lists `pending` until its destruction, if the caller of `request` may hold a kernel lock.
   void add_pending_request(const Request& request, PendingRequest& pending);
@@ -109,6 +117,10 @@ class CallTimer {
   // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
   TimePoint find_lock_holder_start(TimePoint now);
 
+  // Returns true if every call that began at `start_time` has been failed by `now`.
+  bool has_expired(TimePoint start_time, TimePoint now) const {
+    return now > start_time + timeout_ + 2 * grace_period_ + kStallDuration;
+  }
   bool has_recent_timeout(const Request& request, TimePoint now) const;
 
   const Duration timeout_;

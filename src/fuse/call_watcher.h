@@ -4,8 +4,7 @@
 
 namespace gyrefs::fuse {
 
-// Tells CallTimer exactly which requests belong to a slow system call. The requests of a path with "..", or
-// of sendfile, equal those of a loop of calls, so the thread gets a ReturnBreakpoint.
+// Tells CallTimer exactly which requests belong to a stalled sendfile. They equal those of a loop of writes.
 class CallWatcher {
  public:
   explicit CallWatcher(const SessionContext& context) : context_(context) {}
@@ -14,14 +13,12 @@ class CallWatcher {
   // it.
   Task<> confirm_call(const Request& request);
   bool can_start_watch(const Request& request) const;
-  // Runs beside `request`, and is cancelled with it. Starts a watch if it lasts for CallTimer::kWatchDelay.
+  // Runs beside `request`, and is cancelled with it. Starts no watch if the thread cannot be inspected.
   Task<> watch_stalled_call(const Request& request);
-  // Leaves the call to the inference of CallTimer if the thread cannot be traced.
-  Task<> start_watch(const Request& request);
 
  private:
-  Request make_inspection_request(const Request& request) const;
-  Task<> release_watch(fuse_in_header header, std::shared_ptr<CallWatch> watch);
+  // Returns nullopt unless the thread of `request` is in sendfile.
+  Task<Result<std::optional<CallWatch>>> inspect_call(const Request& request);
 
   SessionContext context_;
 };

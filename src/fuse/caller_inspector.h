@@ -24,8 +24,8 @@ class CallerInspector {
   Task<Value> inspect_thread(uint32_t user_id, uint32_t thread_id, TimePoint deadline, Inspect inspect) {
     const auto result = std::make_shared<std::optional<Value>>();
     UserThreadPool::Function function = [result, inspect = std::move(inspect),
-                                         thread_id](UserThreadPool::Job& job) {
-      result->emplace(inspect(CallerThread(thread_id, job.is_cancelled())));
+                                         thread_id](const std::atomic<bool>& is_cancelled) {
+      result->emplace(inspect(CallerThread(thread_id, is_cancelled)));
     };
     if (!co_await threads_.run_function(user_id, std::move(function), deadline)) {
       environment_.count_event("caller_inspection_timeout_count");

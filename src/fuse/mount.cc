@@ -1,6 +1,5 @@
 #include "fuse/mount.h"
 
-#include "fuse/file_lease_switch.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/local_lock_filter.h"
 #include "fuse/request_reader.h"
@@ -38,32 +37,22 @@ struct Server {
   Supervisor supervisor;
 };
 
-// What refuses the locks that the kernel does not forward. At most one member is set.
-struct LocalLockRefusal {
-  std::unique_ptr<LocalLockFilter> filter;
-  std::unique_ptr<FileLeaseSwitch> lease_switch;
-};
-
-LocalLockRefusal refuse_local_locks(spdlog::logger& logger) {
+// Returns null if the kernel refuses the filter.
+std::unique_ptr<LocalLockFilter> refuse_local_locks(spdlog::logger& logger) {
   auto filter = LocalLockFilter::create();
-  if (filter.ok()) return {.filter = *std::move(filter)};
-  logger.warn("locks on directories may be local to this node: {}", std::string(filter.status().message()));
-  auto lease_switch = FileLeaseSwitch::create({});
-  if (lease_switch.ok()) {
-    logger.warn("fs.leases-enable is 0, so F_SETLEASE fails on all file systems of this machine");
-  } else {
-    logger.warn("file leases may be local to this node: {}", std::string(lease_switch.status().message()));
-  }
-  return {.lease_switch = std::move(lease_switch).value_or(nullptr)};
+  if (filter.ok()) return *std::move(filter);
+  logger.warn("file leases and locks on directories may be local to this node: {}",
+              std::string(filter.status().message()));
+  return nullptr;
 }
 
 class KernelMount : public Mount {
  public:
   KernelMount(Runtime& runtime, fs::Node& node, std::unique_ptr<MountPoint> mount_point,
-              std::unique_ptr<Server> server, LocalLockRefusal lock_refusal)
+              std::unique_ptr<Server> server, std::unique_ptr<LocalLockFilter> lock_filter)
       : runtime_(runtime),
         node_(node),
-        lock_refusal_(std::move(lock_refusal)),
+        lock_filter_(std::move(lock_filter)),
         mount_point_(std::move(mount_point)),
         server_(std::move(server)) {
     node_.set_kernel_cache_listener(&server_->session.get_cache_listener());
@@ -96,7 +85,7 @@ class KernelMount : public Mount {
  private:
   Runtime& runtime_;
   fs::Node& node_;
-  LocalLockRefusal lock_refusal_;
+  std::unique_ptr<LocalLockFilter> lock_filter_;
   std::unique_ptr<MountPoint> mount_point_;
   std::unique_ptr<Server> server_;
 };
@@ -105,7 +94,7 @@ class KernelMount : public Mount {
 
 Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs::Node& node,
                                              Connection connection, const std::string& config_path) {
-  LocalLockRefusal lock_refusal = refuse_local_locks(environment.logger);
+  auto lock_filter = refuse_local_locks(environment.logger);
   auto& [kernel_mount, device, limit] = connection;
   const int descriptor = device->get_descriptor();
   ASSIGN_OR_RETURN(auto notifier, KernelNotifier::create(environment.runtime, descriptor));
@@ -114,7 +103,7 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs:
       std::make_unique<Server>(environment, node, device, std::move(notifier), limit, identity, config_path);
   RETURN_IF_ERROR(server->supervisor.start());
   return std::make_unique<KernelMount>(environment.runtime, node, std::move(kernel_mount), std::move(server),
-                                       std::move(lock_refusal));
+                                       std::move(lock_filter));
 }
 
 }  // namespace gyrefs::fuse

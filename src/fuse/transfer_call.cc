@@ -143,7 +143,6 @@ Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thr
                     .size = transfer.size,
                     .is_append = is_appending(submission, transfer)};
   if (!is_plausible(submission, transfer)) return std::nullopt;
-  if (submission.offset == Submission::kFilePosition) call.position_descriptor = submission.descriptor;
   if (is_single_request(submission, transfer)) return call;
 
   Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);

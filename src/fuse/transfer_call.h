@@ -52,8 +52,6 @@ struct TransferCall {
   std::vector<iovec> buffers;
   // For a WRITE.
   std::optional<bool> is_append;
-  // The descriptor of a system call that changes its position.
-  std::optional<int> position_descriptor;
 
   // The process has an io_uring queue, but the entry of the request is no longer in it.
   bool has_replaced_entry = false;

@@ -22,6 +22,13 @@ constexpr Duration kIdleThreadTimeout = 10s;
 
 }  // namespace
 
+struct UserThreadPool::Job {
+  Function function;
+  // Event loop only.
+  Event& finished;
+  std::atomic<bool> is_cancelled = false;
+};
+
 struct UserThreadPool::SharedState {
   struct User {
     std::deque<std::shared_ptr<Job>> jobs;
@@ -40,17 +47,6 @@ struct UserThreadPool::SharedState {
   bool is_stopped = false;
 };
 
-void UserThreadPool::Job::resume_waiter() {
-  if (std::exchange(has_resumed_waiter_, true)) return;
-  {
-    const std::lock_guard lock(state_.mutex);
-    state_.finished_jobs.push_back(shared_from_this());
-    if (state_.finished_jobs.size() > 1) return;
-  }
-  uint64_t increment = 1;
-  write_raw(state_.completion_descriptor, std::array{iovec{&increment, sizeof(increment)}});
-}
-
 void UserThreadPool::SharedState::serve_user(uint32_t user_id, std::unique_lock<std::mutex>& lock) {
   User& user = *users.at(user_id);
   while (user.job_added.wait_for(lock, kIdleThreadTimeout, [&] {
@@ -60,12 +56,15 @@ void UserThreadPool::SharedState::serve_user(uint32_t user_id, std::unique_lock<
     user.jobs.pop_front();
     --user.idle_thread_count;
     lock.unlock();
-    std::exchange(job->function_, nullptr)(*job);
+    std::exchange(job->function, nullptr)(job->is_cancelled);
     // The thread counts as idle before the waiter can add its next job.
     lock.lock();
     ++user.idle_thread_count;
+    finished_jobs.push_back(std::move(job));
+    if (finished_jobs.size() > 1) continue;
     lock.unlock();
-    job->resume_waiter();
+    uint64_t increment = 1;
+    write_raw(completion_descriptor, std::array{iovec{&increment, sizeof(increment)}});
     lock.lock();
   }
   --user.idle_thread_count;
@@ -89,10 +88,10 @@ UserThreadPool::~UserThreadPool() {
 
 Task<bool> UserThreadPool::run_function(uint32_t user_id, Function function, TimePoint deadline) {
   Event finished;
-  const auto job = std::make_shared<Job>(*state_, std::move(function), finished);
+  const std::shared_ptr<Job> job(new Job{std::move(function), finished});
   const absl::Cleanup cancel_job = [&job, &finished, user_id, state = state_] {
     if (finished.is_set()) return;
-    job->is_cancelled_ = true;
+    job->is_cancelled = true;
     const std::lock_guard lock(state->mutex);
     if (const auto user = state->users.find(user_id); user != state->users.end()) {
       std::erase(user->second->jobs, job);
@@ -135,7 +134,7 @@ Task<> UserThreadPool::receive_completions() {
     eventfd_read(state_->completion_descriptor, &count);
     const std::lock_guard lock(state_->mutex);
     for (const std::shared_ptr<Job>& job : state_->finished_jobs) {
-      if (!job->is_cancelled_) job->resumed_.set();
+      if (!job->is_cancelled) job->finished.set();
     }
     state_->finished_jobs.clear();
   }

@@ -8,8 +8,6 @@ import errno
 import fcntl
 import os
 import re
-import select
-import signal
 import stat
 import struct
 import subprocess
@@ -18,7 +16,7 @@ from itertools import takewhile
 from pathlib import Path
 
 import pytest
-from harness import find_supervisor_of, list_mount_points, make_command, open_descriptor, wait_until
+from harness import list_mount_points, make_command, open_descriptor, wait_until
 from system_calls import LIBC, call_fcntl_lock, drop_privileges, expect_error, raise_if_failed
 
 F_SETDELEG = 1040
@@ -30,7 +28,6 @@ FUSE_ROOT_ID, FILE_NODE_ID = 1, 2
 MNT_DETACH = 2
 IN_CREATE = 0x100
 USER_ID = 1001
-LEASE_SETTING = Path("/proc/sys/fs/leases-enable")
 # The errors that come from the kernel's configuration. A faulty program gives EACCES or EINVAL.
 FILTER_REFUSAL = re.compile(
     "directories may be local to this node: .*(Operation not permitted|lacks bpf|btf/vmlinux.*)")
@@ -154,20 +151,6 @@ def open_directory_and_file(path):
         yield directory, file
 
 
-def test_leases_are_refused_on_every_kernel(cluster):
-    """The refusal outlasts another mount of the machine, and needs no running daemon."""
-    local, remote = cluster.get_paths("file")
-    remote.touch()
-    with open_descriptor(local, os.O_RDONLY) as descriptor:
-        assert_leases_are_refused(descriptor)
-        cluster.terminate("node-1")
-        cluster.pause("node-0")
-        try:
-            assert_leases_are_refused(descriptor)
-        finally:
-            cluster.resume("node-0")
-
-
 @pytest.mark.parametrize("create_inode", [os.mkdir, os.mkfifo])
 def test_locks_on_other_types_than_regular_files_are_refused(filtered_cluster, create_inode):
     local, remote = filtered_cluster.get_paths("inode")
@@ -212,51 +195,6 @@ def test_local_file_systems_keep_their_directory_locks_on_every_kernel(tmp_path)
             fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.usefixtures("unfiltered_cluster")
-def test_mount_disables_leases_on_local_file_systems_if_the_kernel_refuses_the_filter(tmp_path):
-    assert int(LEASE_SETTING.read_text()) == 0
-    (tmp_path / "file").touch()
-    with open_descriptor(tmp_path / "file", os.O_RDONLY) as file:
-        assert_leases_are_refused(file)
-
-
-@contextlib.contextmanager
-def start_isolated_node(cluster, directory):
-    """Yields the process of a node whose /run is `directory`, and whose LEASE_SETTING is the file "setting"
-    in it, so that the mounts of other tests have no effect. The user namespace makes the filter fail."""
-    script = f'mount --bind "$0/setting" {LEASE_SETTING} && mount --bind "$0" /run && exec "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory,
-               *make_command("mount", cluster.config_path, directory / "mount")]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
-        try:
-            assert any("Mounted at" in line for line in node.stderr)
-            yield node
-        finally:
-            node.kill()
-
-
-def stop_node(node, signal_number):
-    """Signals only the daemon, and returns when its supervisor has exited too."""
-    with open(os.pidfd_open(find_supervisor_of(node.pid)), "rb") as supervisor:
-        node.send_signal(signal_number)
-        _, log = node.communicate()
-        assert node.returncode == (0 if signal_number == signal.SIGTERM else -signal_number), log
-        select.select([supervisor], [], [])
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
-def test_last_mount_restores_the_lease_setting(cluster, tmp_path, signal_number):
-    directory = tmp_path / "isolated"
-    (directory / "mount").mkdir(parents=True)
-    setting = directory / "setting"
-    setting.write_text("1")
-    with start_isolated_node(cluster, directory) as first, start_isolated_node(cluster, directory) as second:
-        stop_node(first, signal_number)
-        assert setting.read_text() == "0"
-        stop_node(second, signal_number)
-        assert setting.read_text() == "1"
-
-
 @pytest.mark.usefixtures("filtered_cluster")
 @pytest.mark.parametrize("subtype", [None, "gyre", "gyrefs2"])
 def test_filter_leaves_the_locks_of_other_file_systems(tmp_path, subtype):
@@ -294,15 +232,20 @@ def test_getcwd_fails_only_after_an_invalidation_that_detaches_mounts(tmp_path):
         assert mount_point.is_dir()
 
 
-def test_node_without_privileges_for_the_filter_mounts_with_a_warning(cluster, tmp_path):
+def test_node_without_the_filter_warns_and_leaves_leases_enabled(cluster, tmp_path):
     """Root of a user namespace can mount FUSE, but has no access to BPF."""
-    command = ["unshare", "--map-root-user", "--mount", *make_command("mount", cluster.config_path, tmp_path)]
+    setting = tmp_path / "leases-enable"
+    setting.write_text("1")
+    script = 'mount --bind "$0" /proc/sys/fs/leases-enable && exec "$@"'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, setting,
+               *make_command("mount", cluster.config_path, tmp_path)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         log = "".join(takewhile(lambda line: "Mounted at" not in line, node.stderr))
+        value = setting.read_text()
         node.terminate()
         node.communicate()
     assert FILTER_REFUSAL.search(log)
-    assert node.returncode == 0
+    assert (node.returncode, value) == (0, "1")
 
 
 def test_kernel_checks_fchmod_against_the_cached_owner_without_a_request(tmp_path):

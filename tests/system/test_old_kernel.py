@@ -57,15 +57,6 @@ def test_execution_is_not_inspected(cluster):
     assert "caller_inspection_failure_count" not in cluster.get_stats(0)
 
 
-def test_position_after_a_remote_append_is_a_known_limit(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
-        remote.write_bytes(b"remote\n")
-        os.write(descriptor, b"local\n")
-    assert remote.read_bytes() == b"remote\nlocal\n"
-    assert cluster.get_stats(0)["position_correction_failure_count"] == 1
-
-
 def test_agent_lowers_the_cached_size(cluster):
     local, remote = cluster.get_paths("file")
     remote.write_bytes(bytes(MIB))

@@ -90,23 +90,21 @@ def test_stalls_of_a_path_with_many_parent_components_share_its_timeout(make_clu
     assert (root / "0").is_dir()
 
 
-def test_repeated_call_gets_a_new_watch_and_the_last_one_is_released(make_cluster):
-    """Both calls have the same registers and requests."""
-    cluster = make_cluster(nodes=2, operation_timeout="1h", lease_duration="60s")
-    local, remote = cluster.get_paths("directory")
-    local.mkdir()
-    cluster.mounts[0].chmod(0o751)
-    with ThreadPoolExecutor(1) as executor:
+def test_repeated_sendfile_gets_a_new_watch(make_cluster):
+    """Both calls have the same registers."""
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="1h", lease_duration="60s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    with (open(os.memfd_create("source"), "wb") as source,
+          open_descriptor(cluster.mounts[0] / "file") as target, ThreadPoolExecutor(1) as executor):
+        source.truncate(2 * KIB)
         for count in (1, 2):
-            remote.chmod(0o750 + count)
-            cluster.pause("node-1")
+            cluster.pause(*block_servers)
             try:
-                status = executor.submit(local.stat)
-                wait_until(lambda: cluster.get_stats(0).get("watched_call_count", 0) >= count)
+                size = executor.submit(os.sendfile, target, source.fileno(), None, KIB)
+                wait_until(lambda: cluster.get_stats(0).get("watched_call_count", 0) == count)
             finally:
-                cluster.resume("node-1")
-            status.result()
-        wait_until(lambda: "perf_event" not in Path(f"/proc/{cluster.pids['node-0']}/maps").read_text())
+                cluster.resume(*block_servers)
+            assert size.result() == KIB
 
 
 def test_stalls_of_one_execve_share_its_timeout(make_cluster):

@@ -2,19 +2,10 @@
 
 import ctypes
 import os
-import subprocess
-import sys
 
 import pytest
 from harness import open_descriptor
 from system_calls import RWF_NOAPPEND, submit_io_uring
-
-# Appends one byte to the descriptor sys.argv[1] while its parent traces it.
-TRACED_APPEND = """
-import ctypes, os, sys
-assert ctypes.CDLL(None).ptrace(0, 0, None, None) == 0
-os.write(int(sys.argv[1]), b"x")
-"""
 
 
 @pytest.fixture
@@ -53,14 +44,3 @@ def test_io_uring_offset_of_minus_one_is_not_in_the_request(paths):
         assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"data"), 4, -1) == 4
         version = tuple(map(int, os.uname().release.split(".")[:2]))
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == (4 if version < (6, 13) else 0)
-
-
-def test_position_after_an_append_ignores_other_nodes_under_a_debugger(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
-        remote.write_bytes(b"remote")
-        subprocess.run([sys.executable, "-c", TRACED_APPEND, str(descriptor)], pass_fds=[descriptor],
-                       check=True)
-        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 1
-    assert remote.read_bytes() == b"remotex"
-    assert cluster.get_stats(0)["position_correction_failure_count"] == 1

@@ -12,7 +12,6 @@
 #include "base/timeouts.h"
 #include "fuse/child_process.h"
 #include "fuse/device.h"
-#include "fuse/file_lease_switch.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/clocks.h"
 
@@ -58,7 +57,6 @@ class SupervisorProcess {
       });
     }
     invalidate_after_exit();
-    FileLeaseSwitch::restore_if_unused({});
   }
 
  private:

@@ -33,10 +33,6 @@ inline ssize_t write_raw(int descriptor, std::span<const iovec> sources) {
   return syscall(SYS_writev, descriptor, sources.data(), sources.size());
 }
 
-inline off_t seek_raw(int descriptor, uint64_t offset) {
-  return syscall(SYS_lseek, descriptor, offset, SEEK_SET);
-}
-
 template <typename Argument>
 long send_raw_ioctl(int descriptor, unsigned long request, Argument argument) {
   return syscall(SYS_ioctl, descriptor, request, argument);

@@ -96,11 +96,11 @@ TEST_F(CallTimerTest, LongPathWithoutAStallHasOneTimeout) {
   EXPECT_LT(get_elapsed_time(), kCallLimit);
 }
 
-TEST_F(CallTimerTest, LoopOfPathResolutionsGetsAFullTimeoutAfterAStall) {
+TEST_F(CallTimerTest, LoopOfPathResolutionsOutlastsTheTimeoutOfAStalledCall) {
   for (const Duration idle_time : {0ms, 400ms}) {
-    now_ += 10s;
+    const TimePoint start_time = now_ += kCallLimit;
     ASSERT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
-    for (int count = 0; count < (idle_time == 0ms ? 20 : 6); ++count) {
+    while (now_ <= start_time + kCallLimit) {
       now_ += idle_time;
       ASSERT_TRUE(serve_call(1, make_walk(1, 3, 50ms)));
     }
@@ -139,21 +139,20 @@ TEST_F(CallTimerTest, ExecutionSharesOneTimeoutWithItsInterpreterButNotWithThePr
 
 TEST_F(CallTimerTest, RequestsOfOneSendfileShareOneTimeout) {
   ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
-  calls_[1].watch = std::make_shared<CallWatch>();
+  calls_[1].watch = CallWatch();
   for (int count = 0; count < 100; ++count)
     ASSERT_TRUE(serve_call(1, {{FUSE_READ, kFile + 1, 10ms}, {FUSE_WRITE, kFile, 10ms}}));
   EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
   EXPECT_EQ(get_elapsed_time(), kTimeout);
 }
 
-TEST_F(CallTimerTest, WatchedPathSharesOneTimeoutAcrossAnyNumberOfParentComponents) {
+TEST_F(CallTimerTest, PathSharesOneTimeoutAcrossAnyNumberOfParentComponents) {
   ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
-  calls_[1].watch = std::make_shared<CallWatch>();
   for (int count = 0; count < 1000; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 3, 1ms)));
   // The path leads through another file system.
-  now_ += 20s;
+  now_ += 10s;
   EXPECT_FALSE(serve_call(1, make_walk(1, 2, 40s)));
-  EXPECT_EQ(get_elapsed_time(), kTimeout + 20s);
+  EXPECT_EQ(get_elapsed_time(), kTimeout + 10s);
 }
 
 TEST_F(CallTimerTest, CallAfterAWatchedCallGetsAFullTimeout) {
@@ -162,22 +161,11 @@ TEST_F(CallTimerTest, CallAfterAWatchedCallGetsAFullTimeout) {
   EXPECT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
 }
 
-TEST_F(CallTimerTest, PathOfPromptRequestsNeedsAWatchOnceItIsSlow) {
-  const Request lookup{.header = {.opcode = FUSE_LOOKUP, .pid = 1}};
-  for (int count = 0; count < 5; ++count) {
-    EXPECT_FALSE(CallTimer::needs_watch(lookup, calls_[1]));
-    ASSERT_TRUE(serve_call(1, make_walk(1, 2, CallTimer::kWatchDelay / 5)));
+TEST_F(CallTimerTest, PollingLoopWithOccasionalStallsDoesNotFail) {
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(serve_call(1, make_walk(1, 2, count % 5 == 0 ? 15s : 1ms)));
+    now_ += 1s;
   }
-  EXPECT_TRUE(CallTimer::needs_watch(lookup, calls_[1]));
-  ASSERT_TRUE(serve_call(1, {{FUSE_WRITE, kFile}, {FUSE_GETATTR, kDirectory}}));
-  EXPECT_FALSE(CallTimer::needs_watch(lookup, calls_[1]));
-}
-
-// A known limit of callers that cannot be traced: these requests equal those of a loop of calls.
-TEST_F(CallTimerTest, StallsOfAnUnwatchedPathCountSeparatelyAcrossManyParentComponents) {
-  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
-  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(serve_call(1, make_walk(1, 3, 1ms)));
-  EXPECT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
 }
 
 TEST_F(CallTimerTest, StalledLookupWaitsForLockHoldersThatCanOutlastItsCall) {
@@ -252,9 +240,9 @@ TEST_F(CallTimerTest, SlowCallsInALoopDoNotFail) {
   }
 }
 
-TEST_F(CallTimerTest, BusyThreadGetsAFullTimeoutSoonAfterAStall) {
+TEST_F(CallTimerTest, BusyThreadGetsAFullTimeoutAfterTheLimitOfAStalledCall) {
   ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 54s}));
-  while (get_elapsed_time() < 56s) ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 10ms}));
+  while (get_elapsed_time() <= kCallLimit) ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 10ms}));
   EXPECT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 54s}));
   while (get_elapsed_time() < 10min) ASSERT_TRUE(serve_request(1, {FUSE_LOOKUP, kDirectory, 900ms}));
 }

@@ -30,15 +30,22 @@ TEST_F(UserLimitsTest, BlockedFunctionsDelayOnlyTheirUser) {
   constexpr size_t kThreadCount = 2;
   UserThreadPool pool(environment_, kThreadCount);
   const auto release = std::make_shared<std::latch>(1);
-  for (size_t index = 0; index < kThreadCount; ++index) {
-    const auto block_thread = [release](UserThreadPool::Job& job) {
-      job.resume_waiter();
-      release->wait();
-    };
-    EXPECT_TRUE(runtime_.run(pool.run_function(kUserId, block_thread, TimePoint::max())));
-  }
+  const auto blocked_count = std::make_shared<std::atomic<size_t>>(0);
+  const UserThreadPool::Function block_thread = [release, blocked_count](const std::atomic<bool>&) {
+    ++*blocked_count;
+    release->wait();
+  };
+  const auto run_blocked_function = [&]() -> Task<> {
+    EXPECT_TRUE(co_await pool.run_function(kUserId, block_thread, TimePoint::max()));
+  };
+  TaskGroup blocked_functions(runtime_);
+  for (size_t index = 0; index < kThreadCount; ++index) blocked_functions.spawn(run_blocked_function());
+  const auto wait_until_blocked = [&]() -> Task<> {
+    while (*blocked_count < kThreadCount) co_await runtime_.sleep_for(1ms);
+  };
+  runtime_.run(wait_until_blocked());
   const auto run_count = std::make_shared<std::atomic<int>>(0);
-  const auto count_run = [run_count](UserThreadPool::Job&) { ++*run_count; };
+  const auto count_run = [run_count](const std::atomic<bool>&) { ++*run_count; };
   EXPECT_FALSE(runtime_.run(pool.run_function(kUserId, count_run, get_short_deadline())));
   EXPECT_TRUE(runtime_.run(pool.run_function(kOtherUserId, count_run, TimePoint::max())));
 
