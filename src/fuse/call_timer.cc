@@ -81,6 +81,8 @@ OpcodeSet get_continuing_opcodes(const Request& request, int error_number, const
       return error_number == 0 ? kPathOpcodes : 0;
     case FUSE_OPEN:  // O_TRUNC follows.
       return error_number == 0 ? make_opcode_set(FUSE_SETATTR) : 0;
+    case FUSE_WRITE:  // The kernel truncates the file after a failed asynchronous extension.
+      return error_number != 0 ? make_opcode_set(FUSE_SETATTR) : 0;
     case FUSE_FLUSH:  // An exit closes every descriptor, and follows the wait for a lock that it interrupts.
     case FUSE_SETLKW:
       return make_opcode_set(FUSE_FLUSH);

@@ -209,6 +209,12 @@ TEST_F(CallTimerTest, RequestThatTheKernelRepeatsFailsAtOnce) {
   }
 }
 
+TEST_F(CallTimerTest, TruncationAfterAFailedAsynchronousWriteBelongsToItsCall) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 8s, EIO}));
+  EXPECT_FALSE(serve_request(1, {FUSE_SETATTR, kFile, kEndlessStall}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
 TEST_F(CallTimerTest, ExitSharesOneTimeoutAmongItsDescriptors) {
   EXPECT_FALSE(serve_request(1, {FUSE_SETLKW, kFile, kEndlessStall}));
   for (InodeId inode = kFile; inode < kFile + 1000; ++inode)
