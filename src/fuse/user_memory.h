@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/result.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {

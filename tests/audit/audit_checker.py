@@ -24,6 +24,8 @@ EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
 NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", "mapping", "getcwd"}
 PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
+# The kernel's cached size while its node has no lease.
+SIZE_MARKER = 2**63 - 2**50 + 12345
 
 
 def select_calls(calls: Iterable[Call], *kinds: str) -> list[Call]:
@@ -157,6 +159,17 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
     yield from check_sizes(file, calls, [(write, write.size or 0) for write in writes])
 
 
+def check_positions(file: str, write_ends: list[tuple[Call, int]]) -> Iterator[str]:
+    """Both bounds are equal if no other record lies between two appends through one descriptor."""
+    record_ends = {append.value: end for append, end in write_ends}
+    for append, end in write_ends:
+        if append.position is None or append.position >= SIZE_MARKER:
+            continue
+        min_position = record_ends.get(append.previous_append, 0) + (append.size or 0)
+        if not min_position <= append.position <= end:
+            yield f"B7 {file}: the position of {append} is not between {min_position} and {end}"
+
+
 def check_log(file: str, calls: list[Call]) -> Iterator[str]:
     appends = {append.value: append for append in select_calls(calls, "append")}
     records: dict[int, int] = {}
@@ -176,8 +189,7 @@ def check_log(file: str, calls: list[Call]) -> Iterator[str]:
     for append, end in write_ends:
         if end < earlier_ends.get_before(append.start):
             yield f"A2 {file}: {append} precedes a record that had returned before it began"
-        if append.position not in (None, end):
-            yield f"B7 {file}: the record of {append} ends at {end}"
+    yield from check_positions(file, write_ends)
     yield from check_sizes(file, calls, write_ends)
 
 

@@ -59,6 +59,7 @@ class Client:
         self._random = random.Random(f"{schedule.seed} {index}")
         self._last_id = (index + 1) * 10**7
         self._descriptors: dict[str, int] = {}
+        self._last_append_ids: dict[str, int] = {}
         self._log_offsets: dict[str, int] = {}
         self._created_entries: list[int] = []
         self._used_values: set[int] = set()
@@ -249,8 +250,11 @@ class Client:
     def _append_to_log(self, file: str, size: int) -> None:
         descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
         data = make_record(file, 0, write_id, size)
-        with self._record("append", file, value=write_id, size=size) as call:
+        # Only appends move the position, so it is 0 for a new descriptor.
+        previous_id = self._last_append_ids.get(file, 0) if os.lseek(descriptor, 0, os.SEEK_CUR) else 0
+        with self._record("append", file, value=write_id, size=size, previous_append=previous_id) as call:
             check_count(os.write(descriptor, data), data)
+            self._last_append_ids[file] = write_id
             call.position = os.lseek(descriptor, 0, os.SEEK_CUR)
         self._sync_randomly(file)
 

@@ -50,6 +50,8 @@ class Call:
     mtime: int | None = None
     # The file position after an append.
     position: int | None = None
+    # The id of the last acknowledged append through the same descriptor, or 0.
+    previous_append: int = 0
     # Whether the client opens its files with O_RDONLY.
     is_read_only: bool = False
 

@@ -1,10 +1,12 @@
 """The file position after an append is the end of its data, if it starts with a current cached size."""
 
 import ctypes
+import fcntl
+import functools
 import os
 
 import pytest
-from harness import open_descriptor
+from harness import KIB, open_descriptor, run_concurrently
 from system_calls import submit_io_uring
 
 pytestmark = pytest.mark.sanitizer
@@ -27,6 +29,39 @@ def test_position_is_exact_after_seek_end(cluster):
         assert os.lseek(descriptor, 0, os.SEEK_END) == len(b"remote")
         os.write(descriptor, b"local")
         assert get_position(descriptor) == len(b"remotelocal")
+
+
+@pytest.mark.parametrize("is_inspected", [True, False], ids=["inspected", "uninspected"])
+def test_second_append_after_a_remote_append_has_an_exact_position(cluster, is_inspected):
+    if not is_inspected:
+        cluster.restart_without_tracing("node-0")
+    local, remote = cluster.get_paths("log")
+    with open_descriptor(local, APPEND_FLAGS) as descriptor, open_descriptor(remote, APPEND_FLAGS) as other:
+        size = 0
+        for length in (10, 300 * KIB if is_inspected else 30 * KIB):
+            size += os.write(other, b"b" * 100) + os.write(descriptor, b"a" * length)
+            for _ in range(2):
+                size += os.write(descriptor, b"a" * length)
+                assert get_position(descriptor) == size
+
+
+def test_positions_after_racing_appends_under_a_lock_name_their_records(cluster):
+    paths = cluster.get_paths("log") * 2
+
+    def append_records(writer):
+        positions = {}
+        with open_descriptor(paths[writer], APPEND_FLAGS) as descriptor:
+            for number in range(50):
+                record = f"{writer}{number:09}".encode()
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                os.write(descriptor, record)
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+                positions[record] = get_position(descriptor)
+        return positions
+
+    results = run_concurrently([functools.partial(append_records, writer) for writer in range(len(paths))])
+    content = paths[0].read_bytes()
+    assert all(content[:end].endswith(record) for positions in results for record, end in positions.items())
 
 
 def test_position_after_an_io_uring_append_is_a_known_limit(cluster):

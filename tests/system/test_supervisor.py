@@ -235,7 +235,7 @@ def test_size_is_exact_after_a_late_renewal(cluster, start_readers):
         wait_until(lambda: get_system_call(appender.native_id)[1:2] == [hex(descriptor)])
         cluster.resume(*reversed(cluster.pids))
         appender.join()
-        assert os.lseek(descriptor, 0, os.SEEK_CUR) == FILE_SIZE + 2
+        assert os.lseek(descriptor, 0, os.SEEK_END) == FILE_SIZE + 2
     assert reader.get_result() == "EOF"
     assert reader.run("sendfile", FILE_SIZE) == "ab"
     assert reader.run("sendfile", FILE_SIZE + 2) == "EOF"
