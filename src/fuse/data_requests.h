@@ -13,6 +13,8 @@ class DataRequests {
 
   Task<Reply> read_file(const Request& request);
   Task<Reply> write_file(Request& request);
+  // Precedes the error reply to a WRITE, or to a READ that bypasses the page cache.
+  void record_failure(const Request& request) { transfers_.record_failure(request); }
   // True if a split write has taken effect and is unfinished: of any thread, or of the thread of a WRITE.
   bool has_split_write() const { return !transfers_.split_calls.list_writing_threads().empty(); }
   bool continues_write(const Request& request) const;
@@ -20,7 +22,7 @@ class DataRequests {
   Task<Reply> seek_file(const Request& request);
   Task<Reply> copy_file_range(const Request& request);
   // For the RELEASE of the file `number`.
-  void forget_file(uint64_t number);
+  void forget_file(uint64_t number) { transfers_.forget_file(number); }
 
  private:
   Task<Result<uint64_t>> get_copy_length(const Request& request);

@@ -1,14 +1,6 @@
 #include "fuse/direct_reader.h"
 
 namespace gyrefs::fuse {
-namespace {
-
-// Returns a size below `size`, in whole sectors if possible. A reply of that size ends its call.
-uint64_t shorten_read(uint64_t size) {
-  return size > kSectorSize ? (size - 1) / kSectorSize * kSectorSize : size - 1;
-}
-
-}  // namespace
 
 Task<Reply> DirectReader::read_file(const Request& request, fs::FileHandle file) {
   const auto input = request.get_argument<fuse_read_in>();
@@ -17,7 +9,8 @@ Task<Reply> DirectReader::read_file(const Request& request, fs::FileHandle file)
                           .inode_number = request.inode,
                           .offset = input.offset,
                           .size = input.size,
-                          .limit = context_.limit};
+                          .limit = context_.limit,
+                          .has_offset_defect = context_.has_offset_defect(input.flags)};
   const uint32_t thread_id = request.header.pid;
   if (const auto split = context_.split_calls.find_call(thread_id, transfer)) {
     const Result<bool> is_same_call = co_await context_.confirm_call(request, *split, transfer);
@@ -39,14 +32,9 @@ Task<Reply> DirectReader::begin_call(const Request& request, fs::FileHandle file
         context_.session.call(request, &fs::FileSystem::read, file, transfer.offset, transfer.size), result));
   }
   CO_ASSIGN_OR_RETURN(TransferCall call, co_await context_.identify_call(request, transfer));
-  if (short_reads_[transfer.file_number].take_continuation(thread_id, transfer, call)) {
-    context_.session.count_event("continued_short_read_count");
-    co_return make_error(EINTR);
-  }
-  CO_RETURN_IF_ERROR(context_.check_ring_call(request, call));
+  CO_RETURN_IF_ERROR(context_.check_ring_call(request, transfer, call));
 
-  const uint64_t size =
-      call.may_be_split(transfer) ? shorten_read(transfer.size) : call.size.value_or(transfer.size);
+  const uint64_t size = call.size.value_or(transfer.size);
   CO_ASSIGN_OR_RETURN(UserMemory::Permit permit,
                       co_await context_.memory.acquire(request.header.uid, size, request.deadline));
   co_await early_read.join();
@@ -56,7 +44,7 @@ Task<Reply> DirectReader::begin_call(const Request& request, fs::FileHandle file
   CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
   if (const uint64_t result_size = get_total_size(data);
       size <= transfer.size || result_size < transfer.size) {
-    short_reads_[transfer.file_number].record_result(thread_id, transfer, call, result_size);
+    context_.record_result(request, transfer, call, result_size);
     co_return data;
   }
   SplitCall split{.first_transfer = transfer,
@@ -69,14 +57,9 @@ Task<Reply> DirectReader::begin_call(const Request& request, fs::FileHandle file
 }
 
 Reply DirectReader::continue_call(uint32_t thread_id, SplitCall& split, uint64_t size) {
-  const uint64_t previous_size = split.finished_size;
   std::optional<BufferList> data = split.take_data(size);
   const uint64_t result_size = data ? get_total_size(*data) : 0;
-  if (result_size < size || split.get_remaining_size() == 0) {
-    short_reads_[split.first_transfer.file_number].record_result(thread_id, split.first_transfer, *split.call,
-                                                                 previous_size + result_size);
-    context_.split_calls.remove_call(thread_id);
-  }
+  if (result_size < size || split.get_remaining_size() == 0) context_.split_calls.remove_call(thread_id);
   if (!data) return make_error(EIO, "the requests of a split read took too long");
   return *std::move(data);
 }

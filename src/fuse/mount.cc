@@ -4,7 +4,6 @@
 #include "fuse/local_lock_filter.h"
 #include "fuse/request_reader.h"
 #include "fuse/session.h"
-#include "fuse/short_read_tracker.h"
 #include "fuse/supervisor/supervisor.h"
 #include "runtime/combinators.h"
 

@@ -41,6 +41,15 @@ bool uses_position(const Submission& submission, const Transfer& transfer) {
   return submission.offset == Submission::kFilePosition && !is_appending(submission, transfer);
 }
 
+// True if `transfer` may be a further request of `submission`.
+bool begins_earlier(const Submission& submission, const Transfer& transfer) {
+  if (submission.offset >= transfer.offset || is_appending(submission, transfer)) return false;
+  const uint64_t distance = transfer.offset - submission.offset;
+  return (submission.is_vector || submission.length >= distance + transfer.size) &&
+         transfer.limit.can_be_filled_by(distance, submission.get_buffer_count());
+}
+
+// True if `transfer` may be the first request of `submission`.
 bool is_plausible(const Submission& submission, const Transfer& transfer) {
   return (submission.is_vector || submission.length >= transfer.size) &&
          (submission.offset == transfer.offset || submission.offset == Submission::kFilePosition ||
@@ -67,19 +76,24 @@ bool is_single_request(const Submission& submission, const Transfer& transfer) {
 // Returns nullopt if the descriptor is closed or unknown.
 std::optional<bool> has_same_file(const CallerThread& thread, const Submission& submission,
                                   const Transfer& transfer) {
+  // overlayfs with xino stores the index of the layer in the bits above these.
+  constexpr uint64_t kInodeNumberMask = (uint64_t{1} << 52) - 1;
   if (!submission.descriptor) return {};
   if (uses_position(submission, transfer)) {
     const std::string text = thread.read_file(absl::StrCat("fdinfo/", *submission.descriptor)).value_or("");
     if (find_labelled_number(text, "pos:").value_or(transfer.offset) != transfer.offset) return false;
   }
   const Result<uint64_t> inode_number = thread.get_inode_number(*submission.descriptor);
-  return inode_number.ok() ? std::optional(*inode_number == transfer.inode_number) : std::nullopt;
+  if (!inode_number.ok()) return {};
+  return ((*inode_number ^ transfer.inode_number) & kInodeNumberMask) == 0;
 }
 
 Candidate examine_submission(const CallerThread& thread, const Submission& submission,
                              const Transfer& transfer, size_t compared_size) {
   Candidate candidate{.submission = submission,
                       .buffers = read_buffer_list(thread, submission).value_or(std::vector<iovec>())};
+  if (begins_earlier(submission, transfer))
+    candidate.buffers = skip_bytes(candidate.buffers, transfer.offset - submission.offset);
   for (const iovec& buffer : candidate.buffers) candidate.size += buffer.iov_len;
   if (candidate.size < transfer.size) return candidate;
   if (const size_t size = std::min(compared_size, transfer.data.size()); size > 0) {
@@ -110,22 +124,23 @@ std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector
   return candidates;
 }
 
-// The kernel counts a call of the read or write family when it returns.
+Result<uint64_t> read_file_size_limit(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const std::string limits, thread.read_file("limits"));
+  return find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
+}
+
 // Sets the size and the buffers of `call`, whose submission is that of `candidate`.
 Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
                      TransferCall& call) {
   uint64_t size =
       transfer.limit.is_filled_by(transfer.size, candidate.buffers) ? candidate.size : transfer.size;
   if (transfer.direction == Direction::kWrite && size > transfer.size) {
-    ASSIGN_OR_RETURN(const std::string limits, thread.read_file("limits"));
-    const uint64_t file_size_limit = find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
     size = std::clamp(file_size_limit - std::min(file_size_limit, transfer.offset), transfer.size, size);
   }
   call.size = size;
   call.max_buffer_count = candidate.buffers.size();
   call.buffers = std::move(candidate.buffers);
-  call.is_shortened_ring_write = call.interface == Interface::kIoUring &&
-                                 transfer.direction == Direction::kWrite && size < candidate.size;
   return {};
 }
 
@@ -139,17 +154,17 @@ Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction dire
 Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thread,
                                                          const Submission& submission,
                                                          const Transfer& transfer) {
-  TransferCall call{.interface = Interface::kSystemCall,
-                    .size = transfer.size,
-                    .is_append = is_appending(submission, transfer)};
+  TransferCall call{
+      .is_identified = true, .size = transfer.size, .is_append = is_appending(submission, transfer)};
   if (!is_plausible(submission, transfer)) return std::nullopt;
   if (is_single_request(submission, transfer)) return call;
 
   Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);
   if (candidate.size < transfer.size) return std::nullopt;
-  // Equal data also identifies a write through a stacked file system, whose descriptor has another inode.
-  const bool is_confirmed = transfer.direction == Direction::kWrite ? candidate.fit != Fit::kUnconfirmed
-                                                                    : candidate.size == transfer.size;
+  // Equal data also identifies a single request through a stacked file system, whose descriptor has another
+  // inode.
+  const bool is_confirmed =
+      candidate.size == transfer.size && candidate.fit == Fit::kExact && !lacks_data(transfer);
   if (!is_confirmed && !has_same_file(thread, submission, transfer).value_or(true)) return std::nullopt;
   RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidate), transfer, call));
   if (call.size > transfer.size) {
@@ -170,56 +185,44 @@ std::optional<Value> find_common_value(const std::vector<Element>& elements, Fun
   return get_value(elements[0]);
 }
 
-// True if all plausible `submissions` lead to the same handling of the request, so that none is examined.
-bool is_unambiguous(const std::vector<Submission>& submissions, const Transfer& transfer, bool is_complete) {
-  const std::optional<bool> is_append = find_common_value(
-      submissions, [&](const Submission& submission) { return is_appending(submission, transfer); });
-  if (!is_append) return false;
-  // An append must not be mistaken for a finished entry, nor the reverse.
-  if (!is_complete && *is_append != transfer.has_append_descriptor) return false;
-  if (!is_complete && !*is_append && transfer.may_be_append) return false;
+std::optional<bool> find_common_append_flag(const std::vector<Submission>& submissions,
+                                            const Transfer& transfer) {
+  return find_common_value(submissions,
+                           [&](const Submission& submission) { return is_appending(submission, transfer); });
+}
+
+std::optional<bool> find_common_append_flag(const std::vector<Candidate>& candidates,
+                                            const Transfer& transfer) {
+  return find_common_value(
+      candidates, [&](const Candidate& candidate) { return is_appending(candidate.submission, transfer); });
+}
+
+bool are_single_requests(const std::vector<Submission>& submissions, const Transfer& transfer) {
   return std::ranges::all_of(submissions, [&](const Submission& submission) {
     return !uses_position(submission, transfer) && is_single_request(submission, transfer);
   });
 }
 
-// Those of libaio include the current submission. Those of io_uring may not.
-Result<TransferCall> identify_submission(const CallerThread& thread, Interface interface,
-                                         const std::vector<Submission>& all_submissions,
-                                         const Transfer& transfer) {
-  const bool is_complete = interface == Interface::kLibaio;
-  TransferCall call{.interface = interface};
+Result<TransferCall> identify_libaio_call(const CallerThread& thread,
+                                          const std::vector<Submission>& all_submissions,
+                                          const Transfer& transfer) {
   const std::vector<Submission> submissions = filter_plausible(all_submissions, transfer);
-  if (is_unambiguous(submissions, transfer, is_complete)) {
+  TransferCall call{
+      .is_identified = true, .is_libaio = true, .is_append = find_common_append_flag(submissions, transfer)};
+  if (call.is_append && are_single_requests(submissions, transfer)) {
     call.size = transfer.size;
-    call.is_append = is_appending(submissions[0], transfer);
     return call;
   }
 
   std::vector<Candidate> candidates = select_candidates(thread, submissions, transfer);
-  if (candidates.empty()) return call;
-  const Fit fit = candidates[0].fit;
-  // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
-  const bool has_offset = std::ranges::any_of(
-      candidates, [&](const Candidate& candidate) { return !uses_position(candidate.submission, transfer); });
-  for (const Candidate& candidate : candidates) {
-    const Submission& submission = candidate.submission;
-    call.max_buffer_count = std::max(call.max_buffer_count, submission.get_buffer_count());
-    call.uses_ring_position |=
-        !is_complete && uses_position(submission, transfer) &&
-        has_same_file(thread, submission, transfer).value_or(fit == Fit::kExact && !has_offset);
-  }
-  if (!is_complete && fit == Fit::kUnconfirmed) return call;
-  call.is_append = find_common_value(
-      candidates, [&](const Candidate& candidate) { return is_appending(candidate.submission, transfer); });
-
-  const bool is_write = transfer.direction == Direction::kWrite;
-  // A read that is longer may be the one that this request continues.
-  if (!is_complete && !is_write && fit == Fit::kShortened) return call;
+  for (const Candidate& candidate : candidates)
+    call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+  call.is_append = find_common_append_flag(candidates, transfer);
   const std::optional<uint64_t> size = find_common_value(candidates, std::mem_fn(&Candidate::size));
   if (size < transfer.size) return call;
   // Writes that have the same first request can differ in the rest.
-  const bool needs_buffers = is_write && (size > transfer.size || lacks_data(transfer));
+  const bool needs_buffers =
+      transfer.direction == Direction::kWrite && (size > transfer.size || lacks_data(transfer));
   const auto get_address = [](const Candidate& candidate) { return candidate.submission.address; };
   if (needs_buffers && !find_common_value(candidates, get_address)) return call;
   RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidates[0]), transfer, call));
@@ -238,39 +241,75 @@ bool has_descriptor_at_offset(const CallerThread& thread, const Transfer& transf
   return false;
 }
 
-TransferCall make_kernel_call(const Transfer& transfer) {
-  return {
-      .interface = Interface::kKernel, .size = transfer.size, .is_append = transfer.has_append_descriptor};
-}
-
+// Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their queues.
 bool is_ring_kernel_thread(const CallerThread& thread) {
   const std::string name = thread.read_file("comm").value_or("");
   return name.starts_with("io_wq") || name.starts_with("io_uring") || absl::StrContains(name, "io_ring");
 }
 
+// Derives the flags of the request from those `entries` that may have caused it.
+TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submission> entries,
+                                const Transfer& transfer) {
+  const std::vector<Submission> plausible = filter_plausible(entries, transfer);
+  // They may all be finished entries, so they decide without an examination only what an unknown call gets.
+  if (find_common_append_flag(plausible, transfer) == transfer.has_append_descriptor &&
+      (transfer.has_append_descriptor || !transfer.may_be_append) &&
+      are_single_requests(plausible, transfer)) {
+    return {.is_identified = true};
+  }
+
+  TransferCall call;
+  std::vector<Candidate> candidates = select_candidates(thread, plausible, transfer);
+  // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
+  const bool has_offset = std::ranges::any_of(
+      candidates, [&](const Candidate& candidate) { return !uses_position(candidate.submission, transfer); });
+  for (const Candidate& candidate : candidates) {
+    call.uses_ring_position |= transfer.has_offset_defect && uses_position(candidate.submission, transfer) &&
+                               has_same_file(thread, candidate.submission, transfer)
+                                   .value_or(candidate.fit == Fit::kExact && !has_offset);
+  }
+  if (candidates.empty()) {
+    std::erase_if(entries, [&](const Submission& entry) { return !begins_earlier(entry, transfer); });
+    candidates = select_candidates(thread, std::move(entries), transfer);
+  }
+  for (const Candidate& candidate : candidates) {
+    if (candidate.fit == Fit::kUnconfirmed || candidate.size > transfer.size)
+      call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+  }
+  call.is_identified = !candidates.empty() && candidates[0].fit != Fit::kUnconfirmed;
+  if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
+  // A read that is longer may be the one that this request continues.
+  if (call.is_identified && transfer.direction == Direction::kRead)
+    call.is_identified = candidates[0].fit == Fit::kExact;
+  return call;
+}
+
 Result<TransferCall> identify_ring_entry(const CallerThread& thread, const SystemCall& system_call,
                                          const Transfer& transfer, bool uses_cache) {
   ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction, uses_cache));
-  if (rings.is_kernel_thread && !uses_cache) {
-    return is_ring_kernel_thread(thread) ? TransferCall{.has_hidden_ring = true} : make_kernel_call(transfer);
+  if (rings.is_kernel_thread && !uses_cache)
+    return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
+  TransferCall call = match_ring_entries(thread, rings.submissions, transfer);
+  if (!transfer.has_offset_defect || (uses_cache && !call.is_identified)) return call;
+
+  call.has_replaced_entry = rings.has_entries && !call.is_identified;
+  if (call.has_replaced_entry && transfer.repeats_replaced_entry && !transfer.has_append_descriptor)
+    call.uses_ring_position |= has_descriptor_at_offset(thread, transfer);
+  if (transfer.direction == Direction::kWrite) {
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
+    call.ends_at_size_limit = transfer.offset + transfer.size == file_size_limit;
+  } else if (system_call.has_no_user_code) {
+    // The polling thread of a ring has no user code either.
+    call.is_ring_worker = thread.read_file("comm").value_or("").starts_with("iou-wrk");
   }
   const auto may_be_waiting = [&](const Submission& entry) {
-    return (rings.is_submitting || entry.is_deferred) && is_plausible(entry, transfer) &&
-           (entry.is_vector || entry.length == transfer.size ||
-            transfer.limit.can_be_filled_by(transfer.size, 1));
+    return (rings.is_submitting || entry.is_deferred) &&
+           (begins_earlier(entry, transfer) ||
+            (is_plausible(entry, transfer) && (entry.is_vector || entry.length == transfer.size ||
+                                               transfer.limit.can_be_filled_by(transfer.size, 1))));
   };
-  const size_t waiting_count = std::ranges::count_if(rings.submissions, may_be_waiting);
-  ASSIGN_OR_RETURN(TransferCall call,
-                   identify_submission(thread, Interface::kIoUring, rings.submissions, transfer));
-  call.has_replaced_entry = rings.has_entries && !call.size && !call.is_append;
-  if (call.has_replaced_entry && transfer.repeats_replaced_entry && !transfer.has_append_descriptor &&
-      !uses_cache) {
-    call.uses_ring_position |= has_descriptor_at_offset(thread, transfer);
-  }
-  // The polling thread of a ring has no user code either.
-  call.is_ring_worker = transfer.direction == Direction::kRead && system_call.has_no_user_code &&
-                        thread.read_file("comm").value_or("").starts_with("iou-wrk");
-  if (!call.is_ring_worker) call.waiting_entry_count = waiting_count;
+  if (!call.is_ring_worker)
+    call.waiting_entry_count = std::ranges::count_if(rings.submissions, may_be_waiting);
   return call;
 }
 
@@ -282,6 +321,10 @@ bool is_kernel_transfer(const SystemCall& call) {
 
 }  // namespace
 
+TransferCall make_kernel_call(const Transfer& transfer) {
+  return {.is_identified = true, .size = transfer.size, .is_append = transfer.has_append_descriptor};
+}
+
 Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
   if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {
@@ -291,33 +334,26 @@ Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& t
     ASSIGN_OR_RETURN(const auto submissions,
                      read_libaio_submissions(thread, system_call, transfer.direction));
     if (!filter_plausible(submissions, transfer).empty()) {
-      return identify_submission(thread, Interface::kLibaio, submissions, transfer);
+      return identify_libaio_call(thread, submissions, transfer);
     }
   } else if (is_kernel_transfer(system_call)) {
     return make_kernel_call(transfer);
   }
+  if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) return TransferCall();
   Result<TransferCall> call = identify_ring_entry(thread, system_call, transfer, true);
-  return call.ok() && call->size ? call : identify_ring_entry(thread, system_call, transfer, false);
+  return call.ok() && call->is_identified ? call : identify_ring_entry(thread, system_call, transfer, false);
 }
 
 Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
-  const std::optional<Submission> synchronous = decode_system_call(system_call, transfer.direction);
-  if (call.interface == Interface::kSystemCall) {
-    if (synchronous != call.submissions.at(0)) return false;
+  if (!call.is_libaio) {
+    if (decode_system_call(system_call, transfer.direction) != call.submissions.at(0)) return false;
     return !call.finished_call_count ||
            count_finished_calls(thread, transfer.direction).value_or(UINT64_MAX) == call.finished_call_count;
   }
   // An asynchronous call has ended if a submission that is newer than its first request explains this one.
-  std::vector<Submission> submissions;
-  if (call.interface == Interface::kLibaio) {
-    if (system_call.number != SYS_io_submit) return false;
-    ASSIGN_OR_RETURN(submissions, read_libaio_submissions(thread, system_call, transfer.direction));
-  } else {
-    ASSIGN_OR_RETURN(RingContents rings, read_ring_submissions(thread, transfer.direction, true));
-    submissions = std::move(rings.submissions);
-    if (synchronous) submissions.push_back(*synchronous);
-  }
+  if (system_call.number != SYS_io_submit) return false;
+  ASSIGN_OR_RETURN(auto submissions, read_libaio_submissions(thread, system_call, transfer.direction));
   submissions = filter_plausible(std::move(submissions), transfer);
   std::erase_if(submissions, [&](const Submission& submission) {
     return std::ranges::find(call.submissions, submission) != call.submissions.end();

@@ -1,21 +1,25 @@
 #include "fuse/transfer_context.h"
 
+#include <fcntl.h>
+
 namespace gyrefs::fuse {
 
+bool TransferContext::has_offset_defect(uint32_t open_flags) const {
+  return !((open_flags & O_DIRECT) != 0 ? features_.advances_direct_ring_offset
+                                        : features_.advances_ring_offset);
+}
+
 Task<Result<TransferCall>> TransferContext::identify_call(const Request& request, Transfer transfer) {
-  // Before Linux 5.7, execve holds a lock that the inspection needs. The flag is the kernel's __FMODE_EXEC.
-  constexpr uint32_t kExecutionFlag = 0x20;
+  // Before Linux 5.7, execve holds a lock that the inspection needs.
   if (request.header.opcode == FUSE_READ &&
-      (request.get_argument<fuse_read_in>().flags & kExecutionFlag) != 0)
-    co_return TransferCall{.interface = Interface::kKernel, .size = transfer.size};
+      (request.get_argument<fuse_read_in>().flags & kExecutionOpenFlag) != 0)
+    co_return make_kernel_call(transfer);
   // The offset -1 does no harm until a second request uses the same position.
-  const std::pair key(transfer.file_number, transfer.direction);
-  const auto previous = replaced_entry_offsets_.find(key);
   transfer.repeats_replaced_entry =
-      previous != replaced_entry_offsets_.end() && previous->second == transfer.offset;
+      transfer.has_offset_defect && get_ring_state(transfer).replaced_entry_offset == transfer.offset;
   Result<TransferCall> call = co_await session.callers.inspect_caller(
       request, [transfer](const CallerThread& thread) { return fuse::identify_call(thread, transfer); });
-  if (call.ok() && call->has_replaced_entry) replaced_entry_offsets_[key] = transfer.offset;
+  if (call.ok() && call->has_replaced_entry) get_ring_state(transfer).replaced_entry_offset = transfer.offset;
   if (call.ok()) co_return call;
   if (has_error(call, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
   co_return TransferCall();
@@ -34,7 +38,7 @@ Task<Result<bool>> TransferContext::confirm_call(const Request& request, const S
 void TransferContext::forget_file(uint64_t number) {
   split_calls.remove_calls_of_file(number);
   for (const Direction direction : {Direction::kRead, Direction::kWrite})
-    replaced_entry_offsets_.erase({number, direction});
+    ring_states_.erase({number, direction});
 }
 
 Status TransferContext::refuse_call(const Request& request, int error_number, std::string_view reason) {
@@ -46,9 +50,27 @@ Status TransferContext::refuse_call(const Request& request, int error_number, st
   return make_error(error_number, reason);
 }
 
-Status TransferContext::check_ring_call(const Request& request, const TransferCall& call) {
-  if (call.has_hidden_ring)
-    return refuse_call(request, EOPNOTSUPP, "io_uring requests are atomic only from Linux 5.12 on");
+void TransferContext::record_result(const Request& request, const Transfer& transfer,
+                                    const TransferCall& call, uint64_t result_size) {
+  if (transfer.has_offset_defect)
+    get_ring_state(transfer).continuations.record_result(request.header.pid, transfer, call, result_size);
+}
+
+void TransferContext::record_failure(const Request& request) {
+  // fuse_write_in begins with the same members.
+  const auto input = request.get_argument<fuse_read_in>();
+  const Direction direction = request.header.opcode == FUSE_READ ? Direction::kRead : Direction::kWrite;
+  if (const auto state = ring_states_.find({input.fh, direction}); state != ring_states_.end())
+    state->second.continuations.record_failure(request.header.pid, input.offset);
+}
+
+Status TransferContext::check_ring_call(const Request& request, const Transfer& transfer,
+                                        const TransferCall& call) {
+  if (!transfer.has_offset_defect) return {};
+  if (get_ring_state(transfer).continuations.take_continuation(request.header.pid, transfer, call)) {
+    session.count_event("refused_continuation_count");
+    return make_error(EINTR);
+  }
   if (!call.uses_ring_position) return {};
   return refuse_call(
       request, EINVAL,

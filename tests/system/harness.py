@@ -261,6 +261,11 @@ class Cluster:
     def get_stats(self, index):
         return json.loads(run_gyrefs("stats", self.mounts[index], "--json").stdout)
 
+    def has_ring_offset_defect(self, open_flags=0):
+        """Returns what node-0 has probed: io_uring does not advance offsets in a file with `open_flags`."""
+        feature = "advances_direct_ring_offset" if open_flags & os.O_DIRECT else "advances_ring_offset"
+        return f"{feature}=true" not in self.read_logs()["node-0"]
+
     def get_disk_path(self, name):
         return Path(self.get_status()[name]["disk"])
 

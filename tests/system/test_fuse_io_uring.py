@@ -4,18 +4,27 @@ import ctypes
 import errno
 import os
 import random
+import subprocess
+import sys
 
 import pytest
-from harness import KIB, MIB, open_descriptor, run_concurrently
-from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_SETUP_SQPOLL, IOSQE_ASYNC,
-                          IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring, get_address, make_ring_entry,
-                          submit_io_uring)
+from harness import KIB, MIB, open_descriptor
+from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_WRITEV,
+                          IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring,
+                          get_address, make_ring_entry, make_vector, submit_io_uring)
 
 pytestmark = pytest.mark.sanitizer
 REMOTE_DATA = b"remote data\n"
 LOCAL_DATA = ctypes.create_string_buffer(b"local\n", 6)
 # The setup flags, the entry flags and the open flags with which each kind of thread performs an entry.
 RING_MODES = [(0, 0, 0), (0, 0, os.O_DIRECT), (0, IOSQE_ASYNC, 0), (IORING_SETUP_SQPOLL, 0, os.O_DIRECT)]
+LIMITED_WRITE = """
+import ctypes, os, resource, sys, system_calls
+data = sys.stdin.buffer.read()
+resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv[3]),) * 2)
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_TRUNC | int(sys.argv[2]))
+print(system_calls.submit_io_uring(True, descriptor, ctypes.create_string_buffer(data), len(data), 0))
+"""
 
 
 @pytest.fixture
@@ -36,7 +45,7 @@ def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
 def test_read_across_the_end_is_short(cluster):
     local, remote = cluster.get_paths("file")
     for file_size, read_size in [(5, 100), (50, 100), (5, 3 * MIB), (2 * MIB, 2 * MIB + 9),
-                                 (2 * MIB + 1, 5 * MIB)]:
+                                 (2 * MIB + 1, 5 * MIB), (3 * MIB, 8 * MIB)]:
         data = random.Random(1).randbytes(file_size)
         remote.write_bytes(data)
         for setup_flags, entry_flags, open_flags in RING_MODES:
@@ -50,22 +59,53 @@ def test_read_across_the_end_is_short(cluster):
                     assert os.pread(descriptor, size, 0) == data[:size]
 
 
-def test_read_across_the_end_is_not_torn_by_an_extending_write(cluster):
+def test_large_write_stores_the_buffer_of_its_submission(cluster):
+    """The kernel copies the iovec array at the submission, and the application may then reuse it."""
     local, remote = cluster.get_paths("file")
-    buffer = ctypes.create_string_buffer(100)
-    with open_descriptor(local) as reader, open_descriptor(remote) as writer:
+    buffers = [ctypes.create_string_buffer(bytes(MIB) + letter * 2 * MIB, 3 * MIB) for letter in (b"a", b"b")]
+    vector, pipe_buffer = make_vector(buffers[:1]), ctypes.create_string_buffer(1)
+    reader, writer = os.pipe()
+    with open_descriptor(local) as descriptor, Ring() as ring:
+        ring.submit_entries(make_read(reader, pipe_buffer, 0, IOSQE_IO_HARDLINK),
+                            make_ring_entry(IORING_OP_WRITEV, descriptor, 0, get_address(vector), 1))
+        vector[0] = get_address(buffers[1])
+        os.close(writer)
+        assert ring.wait_for_results() == [0, 3 * MIB]
+    os.close(reader)
+    assert remote.read_bytes() == buffers[0].raw
 
-        def replace_contents():
-            for _ in range(100):
-                os.ftruncate(writer, 0)
-                os.pwrite(writer, b"a" * 5, 0)
-                os.pwrite(writer, b"b" * 100, 0)
 
-        def check_contents():
-            size = submit_io_uring(False, reader, buffer, len(buffer), 0)
-            assert size >= 0 and len(set(buffer[:size])) <= 1
+def test_large_write_overwrites_data_beyond_the_cached_size(cluster):
+    local, remote = cluster.get_paths("file")
+    data = random.Random(1).randbytes(3 * MIB)
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
+        remote.write_bytes(b"x" * len(data))
+        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(data), len(data), 0) == len(data)
+    assert remote.read_bytes() == data
 
-        run_concurrently([replace_contents], [check_contents])
+
+def test_write_ends_at_the_file_size_limit(cluster):
+    local, remote = cluster.get_paths("file")
+    data = random.Random(1).randbytes(3 * MIB)
+    for open_flags in (0, os.O_DIRECT):
+        for limit in (1000, 2 * MIB + 1000):
+            command = [sys.executable, "-c", LIMITED_WRITE, local, str(open_flags), str(limit)]
+            assert int(subprocess.check_output(command, input=data, cwd=os.path.dirname(__file__))) == limit
+            assert remote.read_bytes() == data[:limit]
+
+
+def test_partly_failed_write_stores_a_prefix(cluster):
+    """A further request begins at the cached size and has unknown flags, so it may not overwrite data."""
+    buffer = ctypes.create_string_buffer(random.Random(1).randbytes(4 * MIB), 4 * MIB)
+    remote_offset = 2 * MIB + 8 * KIB
+    for open_flags in (0, os.O_DIRECT):
+        local, remote = cluster.get_paths(str(open_flags))
+        with (open_descriptor(local, os.O_WRONLY | os.O_CREAT | open_flags) as descriptor,
+              open_descriptor(remote) as remote_descriptor):
+            os.pwrite(remote_descriptor, REMOTE_DATA, remote_offset)
+            count = run_after_reuse_of_slot(make_write(descriptor, buffer))
+        assert MIB < count <= 2 * MIB
+        assert remote.read_bytes() == buffer[:count].ljust(remote_offset, b"\0") + REMOTE_DATA
 
 
 def test_read_after_a_short_pread_is_no_continuation(cluster):
@@ -90,7 +130,8 @@ def test_read_that_equals_a_continuation_gets_no_repeated_data(cluster, sizes):
             results = ring.run_entries(make_read(descriptor, buffers[0], 0, first_flags),
                                        make_read(descriptor, buffers[1]))
         assert (results[0], buffers[0].value) == (5, b"first")
-        assert (results[1], buffers[1].value) in [(5, b"first"), (-errno.EINTR, b"")]
+        is_refused = cluster.has_ring_offset_defect() and results[1] < 0
+        assert (results[1], buffers[1].value) == ((-errno.EINTR, b"") if is_refused else (5, b"first"))
 
 
 def test_read_of_an_untraceable_caller_is_exact(cluster):
@@ -106,19 +147,23 @@ def test_read_of_an_untraceable_caller_is_exact(cluster):
         assert [os.pread(descriptor, size, 0) for size in (100, 95)] == [b"first"] * 2
 
 
-def test_offset_of_minus_one_is_refused(cluster):
+def test_offset_of_minus_one_advances_the_position_or_is_refused(cluster):
     local, remote = cluster.get_paths("file")
-    remote.write_bytes(REMOTE_DATA)
-    buffer = ctypes.create_string_buffer(4)
     for setup_flags, entry_flags, open_flags in RING_MODES:
-        with open_descriptor(local, os.O_RDWR | open_flags) as descriptor, Ring(8, setup_flags) as ring:
+        with open_descriptor(local, os.O_RDWR | os.O_CREAT | open_flags) as descriptor:
             for position in (0, 3):
+                remote.write_bytes(REMOTE_DATA)
                 os.lseek(descriptor, position, os.SEEK_SET)
-                for entry in (make_read(descriptor, buffer, -1, entry_flags),
-                              make_write(descriptor, LOCAL_DATA, -1, 0, entry_flags)):
-                    assert ring.run_entries(entry) == [-errno.EINVAL]
-                    assert os.lseek(descriptor, 0, os.SEEK_CUR) == position
-    assert remote.read_bytes() == REMOTE_DATA
+                buffer = ctypes.create_string_buffer(4)
+                with Ring(8, setup_flags) as ring:
+                    results = (ring.run_entries(make_read(descriptor, buffer, -1, entry_flags))
+                               + ring.run_entries(make_write(descriptor, LOCAL_DATA, -1, 0, entry_flags)))
+                actual = results, buffer.value, os.lseek(descriptor, 0, os.SEEK_CUR), remote.read_bytes()
+                if cluster.has_ring_offset_defect(open_flags):
+                    assert actual == ([-errno.EINVAL] * 2, b"", position, REMOTE_DATA)
+                else:
+                    contents = REMOTE_DATA[:position + 4] + LOCAL_DATA.raw + REMOTE_DATA[position + 10:]
+                    assert actual == ([4, 6], REMOTE_DATA[position:position + 4], position + 10, contents)
 
 
 def test_entries_of_other_files_do_not_affect_a_write(cluster, tmp_path):
@@ -166,7 +211,8 @@ def test_offset_of_minus_one_in_a_replaced_entry_does_not_overwrite(cluster):
     other_data = ctypes.create_string_buffer(b"other\n", 6)
     with open_descriptor(local) as descriptor:
         assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, -1)) == 6
-        assert run_after_reuse_of_slot(make_write(descriptor, other_data, -1)) == -errno.EINVAL
+        expected_result = -errno.EINVAL if cluster.has_ring_offset_defect() else 6
+        assert run_after_reuse_of_slot(make_write(descriptor, other_data, -1)) == expected_result
         for _ in range(2):
             assert run_after_reuse_of_slot(make_write(descriptor, other_data, 6)) == 6
     assert remote.read_bytes() == LOCAL_DATA.raw + other_data.raw

@@ -1,4 +1,4 @@
-"""Calls that the kernel splits into several requests take effect as a whole."""
+"""Calls that the kernel splits into several requests take effect as a whole, if their size is known."""
 
 import ctypes
 import errno
@@ -71,20 +71,31 @@ def append_with_flag(descriptor, buffers):
 
 @pytest.mark.parametrize("record_size, buffer_count", [(MIB, 1), (3000, 300)])
 def test_concurrent_appends_are_contiguous(cluster, record_size, buffer_count):
-    for write in (os.writev, write_with_libaio, write_with_io_uring):
+    for write in (os.writev, write_with_libaio):
         check_concurrent_appends(cluster, write, APPEND_FLAGS, record_size, buffer_count, 10)
     check_concurrent_appends(cluster, append_with_flag, os.O_WRONLY | os.O_CREAT, record_size, buffer_count,
                              10)
-    assert cluster.get_stats(0)["split_call_count"] >= 40
+    assert cluster.get_stats(0)["split_call_count"] >= 30
+
+
+def test_io_uring_append_is_refused_only_if_it_may_be_split(cluster):
+    for record_size, buffer_count in [(100 * KIB, 1), (3000, 20)]:
+        check_concurrent_appends(cluster, write_with_io_uring, APPEND_FLAGS, record_size, buffer_count, 10)
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        for record_size, buffer_count in [(MIB, 1), (3000, 300)]:
+            buffers = split_into_buffers(bytes(record_size), buffer_count)
+            assert write_with_io_uring(descriptor, buffers) == -errno.EMSGSIZE
+    assert remote.read_bytes() == b""
 
 
 def test_appends_above_the_default_request_size_are_contiguous(make_cluster):
     check_concurrent_appends(make_cluster(nodes=2), os.writev, APPEND_FLAGS, 33 * MIB, 1, 2)
 
 
-@pytest.mark.parametrize("submit", [submit_libaio, submit_io_uring])
-def test_asynchronous_calls_are_not_torn(cluster, submit):
-    size = MIB + 1
+@pytest.mark.parametrize("submit, size", [(submit_libaio, MIB + 1),
+                                          (submit_io_uring, REQUEST_SIZE - 4 * KIB)])
+def test_asynchronous_calls_are_not_torn(cluster, submit, size):
     local, remote = cluster.get_paths("file")
     local.write_bytes(bytes(size))
     target = ctypes.create_string_buffer(size)
@@ -179,18 +190,26 @@ def test_write_from_a_private_mapping_of_the_mount(cluster):
     assert (cluster.mounts[1] / "target").read_bytes() == data
 
 
-def test_untraceable_caller_gets_no_torn_call(cluster):
+def test_untraceable_caller_transfers_all_bytes(cluster):
     cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("file")
-    data = random.Random(1).randbytes(MIB)
     with open_descriptor(local) as descriptor:
-        with expect_error(errno.EMSGSIZE):
-            os.write(descriptor, data)
-        assert remote.read_bytes() == b""
-        remote.write_bytes(data)
-        result = os.pread(descriptor, MIB, 0)
-        assert 0 < len(result) < REQUEST_SIZE and data.startswith(result)
-    assert local.read_bytes() == data
+        for seed in range(2):
+            data = random.Random(seed).randbytes(MIB)
+            assert os.pwrite(descriptor, data, 0) == MIB
+            assert remote.read_bytes() == data
+            assert os.pread(descriptor, MIB, 0) == data
+
+
+def test_read_through_overlayfs_is_one_call(cluster, tmp_path):
+    """With xino, the inode number of a lower layer has additional high bits."""
+    data = random.Random(1).randbytes(MIB)
+    (cluster.mounts[1] / "file").write_bytes(data)
+    script = f"""mkdir top merged
+        mount -t overlay overlay -o xino=on,lowerdir=top:{cluster.mounts[0]} merged
+        dd if=merged/file bs={MIB} count=1 status=none"""
+    assert subprocess.check_output(["unshare", "--mount", "sh", "-ec", script], cwd=tmp_path) == data
+    assert cluster.get_stats(0)["split_call_count"] == 1
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)

@@ -40,11 +40,12 @@ def test_requests_have_32_pages(cluster):
     assert remote.read_bytes() == b"x" * 32 + b"y" * 33 + data
 
 
-def test_large_write_of_an_untraceable_caller_fails_without_effect(cluster):
+def test_large_append_of_an_untraceable_caller_fails_without_effect(cluster):
     cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("file")
-    with open_descriptor(local) as descriptor, expect_error(errno.EMSGSIZE):
-        os.write(descriptor, bytes(MIB))
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+        with expect_error(errno.EMSGSIZE):
+            os.write(descriptor, bytes(MIB))
     assert remote.read_bytes() == b""
 
 

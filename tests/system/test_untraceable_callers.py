@@ -38,9 +38,11 @@ def test_vector_with_many_buffers_takes_effect_in_parts(cluster, paths):
     assert cluster.get_stats(0)["write_count"] > 1
 
 
-def test_io_uring_offset_of_minus_one_is_not_in_the_request(paths):
-    """The position advances only before Linux 6.13."""
-    with open_descriptor(paths[0]) as descriptor:
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT])
+def test_probe_predicts_the_position_after_an_io_uring_write(cluster, paths, open_flags):
+    """The offset -1 is not in the request, so the kernel's own behaviour shows."""
+    assert "cannot probe the kernel" not in cluster.read_logs()["node-0"]
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | open_flags) as descriptor:
         assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"data"), 4, -1) == 4
-        version = tuple(map(int, os.uname().release.split(".")[:2]))
-        assert os.lseek(descriptor, 0, os.SEEK_CUR) == (4 if version < (6, 13) else 0)
+        position = os.lseek(descriptor, 0, os.SEEK_CUR)
+    assert position == (0 if cluster.has_ring_offset_defect(open_flags) else 4)
