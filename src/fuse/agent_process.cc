@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <climits>
@@ -177,11 +178,19 @@ Status drop_entry(uint64_t directory_id, const AgentEntry& expected) {
   return make_error(ETIMEDOUT);
 }
 
+// removexattr takes the inode lock, and the daemon then refuses the namespace of the name.
+Status wait_for_inode_lock(int node) {
+  const std::string path = absl::StrCat("/proc/self/fd/", node);
+  return removexattr(path.c_str(), "system.gyrefs.lock") == 0 || errno == EOPNOTSUPP ? Status()
+                                                                                     : make_error(errno);
+}
+
 Status execute_command(const AgentCommand& command, AgentResult& result) {
   if (command.operation == AgentOperation::kDrop)
     return drop_entry(command.target.directory_id, command.entry);
   ASSIGN_OR_RETURN(const int node, open_directory(command.entry));
   const absl::Cleanup close_node = [node] { close(node); };
+  if (command.operation == AgentOperation::kWaitForInodeLock) return wait_for_inode_lock(node);
   const char* const name = command.entry.name.data();
   if (command.operation == AgentOperation::kRename) {
     ASSIGN_OR_RETURN(const int target, open_directory(command.target));

@@ -22,7 +22,7 @@ struct AgentEntry {
   std::array<char, PATH_MAX> directory_path{};
 };
 
-enum class AgentOperation : uint8_t { kStat, kReadCachedAttributes, kRename, kDrop };
+enum class AgentOperation : uint8_t { kStat, kReadCachedAttributes, kRename, kDrop, kWaitForInodeLock };
 
 struct AgentCommand {
   uint64_t sequence = 0;

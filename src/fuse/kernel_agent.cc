@@ -16,6 +16,11 @@ Task<Result<AgentResult>> KernelAgent::read_cached_attributes(NodeId id) {
   return execute_command({.operation = AgentOperation::kReadCachedAttributes, .entry = {.directory_id = id}});
 }
 
+Task<Status> KernelAgent::wait_for_inode_lock(NodeId id) {
+  const AgentCommand command{.operation = AgentOperation::kWaitForInodeLock, .entry = {.directory_id = id}};
+  co_return (co_await execute_command(command)).status();
+}
+
 Task<Status> KernelAgent::stat_entry(AgentEntry entry) {
   const AgentCommand command{.entry = entry};
   co_return (co_await execute_command(command)).status();

@@ -32,6 +32,8 @@ class KernelAgent {
   Task<Result<AgentResult>> stat_node(NodeId id);
   // Returns the attributes that the kernel has. Causes no request for `id`, and waits for no page.
   Task<Result<AgentResult>> read_cached_attributes(NodeId id);
+  // Takes and releases the inode lock of `id`, and causes a REMOVEXATTR that has no effect.
+  Task<Status> wait_for_inode_lock(NodeId id);
   // Causes a LOOKUP.
   Task<Status> stat_entry(AgentEntry entry);
   // Causes a LOOKUP of each location, and a RENAME.

@@ -226,7 +226,9 @@ def test_append_with_unknown_flags_does_not_overwrite(cluster, is_traceable):
     with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
         remote.write_bytes(REMOTE_DATA)
         append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
-        assert run_after_reuse_of_slot(append) == -errno.EINTR
+        # The cached size of an untraceable caller is current.
+        if is_traceable:
+            assert run_after_reuse_of_slot(append) == -errno.EINTR
         assert remote.read_bytes() == REMOTE_DATA
         assert run_after_reuse_of_slot(append) == 6
         assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, 1)) == 6

@@ -1,10 +1,12 @@
-"""Known limits: calls whose requests equal those of other calls, if the daemon may not trace the caller."""
+"""Calls whose requests equal those of other calls, if the daemon may not trace the caller."""
 
 import ctypes
+import functools
 import os
 
 import pytest
-from harness import open_descriptor
+from harness import open_descriptor, run_concurrently
+from records import count_records, make_record
 from system_calls import RWF_NOAPPEND, submit_io_uring
 
 
@@ -20,15 +22,37 @@ def paths(cluster):
     return cluster.get_paths("file")
 
 
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_overwrite_of_a_remote_extension_is_not_refused(cluster, paths, access_mode):
+    local, remote = paths
+    with open_descriptor(local, access_mode | os.O_CREAT) as descriptor, open_descriptor(remote) as extender:
+        for offset in range(0, 100, 10):
+            os.pwrite(extender, b"r" * 10, offset)
+            os.pwrite(descriptor, b"l" * 5, offset)
+    assert remote.read_bytes() == b"lllllrrrrr" * 10
+    # Python repeats a call that fails with EINTR.
+    assert "refused_call_count" not in cluster.get_stats(0)
+
+
+def test_racing_appends_with_a_flag_overwrite_nothing(paths):
+    def append_records(writer):
+        with open_descriptor(paths[writer], os.O_WRONLY | os.O_CREAT) as descriptor:
+            for number in range(100):
+                os.pwritev(descriptor, [make_record(writer, number, 100)], 0, os.RWF_APPEND)
+
+    run_concurrently([functools.partial(append_records, writer) for writer in range(2)])
+    assert count_records(paths[1].read_bytes(), 2) == [100, 100]
+
+
 def test_append_flags_are_not_in_the_request(paths):
     local, remote = paths
     with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
         os.truncate(remote, 4)
         assert os.pwritev(descriptor, [b"a"], 2, os.RWF_APPEND) == 1
-    assert remote.read_bytes() == b"a\0\0\0"
+    assert remote.read_bytes() == b"\0\0\0\0a"
     with open_descriptor(local, os.O_WRONLY | os.O_APPEND) as descriptor:
         assert os.pwritev(descriptor, [b"b"], 2, RWF_NOAPPEND) == 1
-    assert remote.read_bytes() == b"a\0\0\0b"
+    assert remote.read_bytes() == b"\0\0\0\0ab"
 
 
 def test_vector_with_many_buffers_takes_effect_in_parts(cluster, paths):
