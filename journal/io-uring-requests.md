@@ -50,3 +50,51 @@ the first.
 An append with the offset -1 puts its data in the right place and worked before, so it is not refused. Its position stays a limit.
 A replaced entry with the offset -1 looks like an explicit offset. Its first request is right, and the second at the same
 position is refused.
+
+## A ring entry is a guess
+
+The daemon used to join a large io_uring write like a system call: it copied the whole buffer that the entry named, after comparing 4 KiB.
+But an application may reuse the entry and its iovec array after the submission. With buffers that share a header, a successful write
+then stored the bytes of another buffer.
+
+| Option | Verdict |
+|---|---|
+| Compare the whole first request | Buffers can share any prefix. |
+| Commit the copy, and compare the further requests | The wrong bytes are visible by then. |
+| Collect the requests, and commit at the last | No request is marked as the last, and the earlier ones would be acknowledged without effect. |
+| Refuse every write that may be split | It fails programs that need no atomicity, as it did for callers that cannot be traced. |
+| Execute each request by itself, and refuse only an append that may be split | Chosen. Reads are served in the same way. |
+
+The flags still come from the entries whose file and data equal those of the request. Refusing every `RWF_APPEND` at a stale size would fail
+most racing appends. A wrong guess needs a replaced entry, another entry with the same bytes for the same file and the opposite flag, and a stale cached size.
+
+Without the size of a call, its start is unknown too, and the continuation of a short call comes at that start. `ContinuationTracker` therefore keeps
+the sequence of possibly full requests of each thread, and refuses a request anywhere in the sequence that ended short. The same record covers a
+write whose later request fails, and one that ends at `RLIMIT_FSIZE`, which now returns its short count instead of EINVAL.
+
+## The probe
+
+A newer build of 7.3 advances the offset, so a version says nothing, and the tracker gave EINTR to ordinary reads there.
+
+| Option | Verdict |
+|---|---|
+| A hidden file on the real mount | It needs special cases in the handlers, and applications are served before the result is known. |
+| A temporary mount on a directory | A killed daemon leaves it behind. |
+| `fsopen` and `fsmount`, never attached | Chosen. It ends with the descriptor table of the probing thread. Every kernel with the offset -1 has these calls. |
+
+Without the defect, a short read is continued at the next offset, as on a local disk, and may then show a later write. That is now allowed,
+because only each request is atomic.
+
+## Overwrites of callers that cannot be traced
+
+Such a write at the cached size may be an `RWF_APPEND`, so it may not overwrite data. A writer that followed another node's extensions was
+refused every time. Watching the size of its file does not suffice: an append can choose its offset, be preempted, and arrive after the raise.
+
+| Option | Verdict |
+|---|---|
+| Compare with the current cached size, or wait some time after the raise | The preempted append overwrites an acknowledged one. |
+| Test whether the writer holds the inode lock shared, as only an overwrite does | It needs Linux 6.2, and a timeout for the negative answer. |
+| `FUSE_NOTIFY_INVAL_ENTRY` with the file as the parent | It relies on the order of a lock and a check in the kernel, and blocks a thread of the daemon. |
+| An agent calls `removexattr` after the raise, which takes the inode lock | Chosen. The announcement waits for it only while no request may hold that lock. |
+
+The rejected options of these three sections were judged by reading, and not built.

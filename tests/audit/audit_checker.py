@@ -8,7 +8,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, SHORT_COUNT, Call, Fault
+from audit_history import (CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, SHORT_COUNT, SPLIT_RING_READ, Call,
+                           Fault)
 
 STALL_LIMIT = 60
 # A call fails with EIO after 55 s, less a margin.
@@ -22,7 +23,8 @@ FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 # By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
 EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
-NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", "mapping", "getcwd"}
+NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", SPLIT_RING_READ,
+                      "mapping", "getcwd"}
 PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
 # The kernel's cached size while its node has no lease.
 SIZE_MARKER = 2**63 - 2**50 + 12345
@@ -136,11 +138,12 @@ def check_atomicity(file: str, writes: list[Call], reads: list[Call]) -> Iterato
 
 
 def check_segment(label: str, writes: list[Call], reads: list[tuple[Call, int]]) -> Iterator[str]:
-    """While a write runs, a page-cache read may be torn, as on a local disk."""
+    """While a write runs, a page-cache read may be torn, as on a local disk. So may a SPLIT_RING_READ."""
     is_concurrent = make_overlap_test(writes)
     yield from check_register(label, writes, [
         (read, value) for read, value in reads
-        if value != CORRUPT_VALUE or read.method not in PAGE_CACHE_METHODS or not is_concurrent(read)])
+        if value != CORRUPT_VALUE or read.method not in {*PAGE_CACHE_METHODS, SPLIT_RING_READ}
+        or not is_concurrent(read)])
 
 
 def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:

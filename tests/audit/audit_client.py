@@ -15,7 +15,7 @@ from typing import Self
 
 from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
                            make_record)
-from audit_history import CORRUPT_VALUE, SEVERAL_CALLS, Recorder
+from audit_history import CORRUPT_VALUE, SEVERAL_CALLS, SPLIT_RING_READ, Recorder
 from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, check_count, read_with_copy
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
@@ -34,6 +34,7 @@ class Schedule:
     start: float
     duration: float
     node_count: int
+    single_request_size: int
 
     def get_progress(self) -> float:
         """Returns the generation number plus the elapsed fraction of that generation."""
@@ -294,9 +295,12 @@ class Client:
             descriptor, write_id = self._open_file(file), self._create_id()
             data = b"".join(make_record(file, index, write_id, boundaries[index + 1] - boundaries[index])
                             for index in range(first, end))
+            # The checker needs atomic writes, and io_uring is atomic only for each request.
+            is_atomic = self._write_method != "io_uring" or len(data) <= self._schedule.single_request_size
+            method = self._write_method if is_atomic else "pwrite"
             with self._record("write", file, value=write_id, first=first, values=[write_id] * (end - first),
-                              size=boundaries[end], method=self._write_method):
-                check_count(WRITE_FUNCTIONS[self._write_method](descriptor, data, boundaries[first]), data)
+                              size=boundaries[end], method=method):
+                check_count(WRITE_FUNCTIONS[method](descriptor, data, boundaries[first]), data)
             self._sync_randomly(file)
         elif choice < 0.85:
             self._read_segments(file, first, end)
@@ -307,6 +311,8 @@ class Client:
         descriptor, boundaries = self._open_file(file), get_boundaries(file)
         offset, length = boundaries[first], boundaries[end] - boundaries[first]
         read = self._get_read_function(method)
+        if method == "io_uring" and length > self._schedule.single_request_size:
+            method = SPLIT_RING_READ
         with self._record("read", file, first=first, method=method) as call:
             data = read(descriptor, length, offset)
             call.verified_size = len(data)

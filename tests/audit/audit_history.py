@@ -16,6 +16,8 @@ INITIAL_VALUE = 0
 CORRUPT_VALUE = -1
 # The method of a record that spans system calls which have their own records.
 SEVERAL_CALLS = "several"
+# The method of an io_uring read that needs several requests, each of which is atomic by itself.
+SPLIT_RING_READ = "split_io_uring"
 # The error of a split write that returned a short count. Such a write must have taken effect as a whole.
 SHORT_COUNT = "short count"
 

@@ -7,6 +7,7 @@ from typing import Any
 from audit_client import Client
 from audit_kernel_client import KernelClient
 from audit_metadata_client import MetadataClient
+from audit_transfers import MINIMUM_REQUEST_SIZE
 
 
 @dataclass
@@ -19,6 +20,8 @@ class Scenario:
     # The kinds of calls that may fail with ENOSPC, because the workloads exceed a capacity.
     enospc_kinds: tuple[str, ...] = ()
     disks_have_io_uring: bool = True
+    # No kernel from Linux 4.20 on splits a call with one buffer of this size.
+    single_request_size: int = 1016 << 10
     client_type: type[KernelClient] = KernelClient
 
 
@@ -43,7 +46,8 @@ SCENARIOS = {
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],
-                            settings={"fuse_request_size": "128KiB"}),
+                            settings={"fuse_request_size": "128KiB"},
+                            single_request_size=MINIMUM_REQUEST_SIZE),
     "huge-calls": Scenario([Client.overwrite_huge_range], disk_size="512MiB"),
     "timeouts": Scenario([*DEFAULT_WORKLOADS[1:7], KernelClient.resize_file, KernelClient.claim_task],
                          settings={"lease_duration": "3s", "operation_timeout": "12s"}),

@@ -144,7 +144,8 @@ def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Na
     """Returns the violations that the history does not show."""
     scenario = SCENARIOS[arguments.scenario]
     directory = cluster.mounts[0] / "audit"
-    schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts))
+    schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts),
+                        scenario.single_request_size)
     scenario.client_type(0, "node-0", directory, arguments.output_directory, schedule).create_files()
     schedule.start = time.monotonic()
     try:
