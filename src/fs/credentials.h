@@ -50,7 +50,8 @@ struct Credentials {
   // The caller's kernel has permitted the operation on these inodes with these permissions. Its checks are
   // not repeated for an inode that still has them.
   std::map<InodeId, Permissions> approvals;
-  // Those of the caller's MovePermit. A rename of another directory fails with kMissingMovePermit.
+  // Those of the caller's MovePermit. A rename or removal of another directory fails with
+  // kMissingMovePermit.
   MovableDirectories movable_directories;
 };
 

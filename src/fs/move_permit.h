@@ -7,16 +7,18 @@
 
 namespace gyrefs::fs {
 
-// The right to rename directories without a deadlock between the kernels of two nodes. It ends with its
-// destruction, with its incarnation, or from `expiry_time` on while no rename uses it.
+// The right to rename or remove directories without a deadlock between the kernels of two nodes. It ends with
+// its destruction, or with its incarnation.
 struct MovePermit {
   ~MovePermit() { released->set(); }
 
-  // One node at a time has the permit for all directories. A permit for particular ones means that no other
-  // node watches them, or can begin to.
+  // One node at a time has the permit for all directories. A permit to rename particular ones means that no
+  // other node watches them, or can begin to. One to remove them means that no other node is renaming them.
   MovableDirectories directories;
-  TimePoint expiry_time;
-  size_t rename_count = 0;
+  // Local callers that hold kernel locks share the permit until this time, and while it is reserved.
+  TimePoint sharing_end_time;
+  // The number of threads that have the permit, and may still wait for their kernel locks.
+  size_t reservation_count = 0;
   bool is_held = true;
   std::shared_ptr<Event> released = std::make_shared<Event>();
 };

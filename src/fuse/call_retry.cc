@@ -13,6 +13,7 @@ constexpr int kRetainedLookupCount = 3;
 
 void CallRetry::begin_request(uint32_t opcode, TimePoint now) {
   request_time_ = now;
+  has_pending_request_ = true;
   // A retry begins with a GETATTR, so the kernel has moved the directory, or has ignored the ESTALE of a
   // revalidation. The next GETATTR may then come under its rename locks.
   if (opcode != FUSE_GETATTR) {
@@ -21,9 +22,9 @@ void CallRetry::begin_request(uint32_t opcode, TimePoint now) {
   }
   if (opcode == FUSE_LOOKUP) return;
   is_refusing_lookups_ = false;
-  // Only a rename asks whether its retry is used, and it makes no other requests than these.
-  if (opcode != FUSE_GETATTR && opcode != FUSE_READLINK && opcode != FUSE_RENAME && opcode != FUSE_RENAME2)
-    end_call();
+  // Only rename and rmdir ask whether their retry is used, and they make no other requests than these.
+  static constexpr std::array kOpcodes{FUSE_GETATTR, FUSE_READLINK, FUSE_RENAME, FUSE_RENAME2, FUSE_RMDIR};
+  if (std::ranges::count(kOpcodes, opcode) == 0) end_call();
 }
 
 void CallRetry::end_call() {

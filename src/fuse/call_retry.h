@@ -14,6 +14,9 @@ class CallRetry {
  public:
   // Precedes the other methods for each request of the thread.
   void begin_request(uint32_t opcode, TimePoint now);
+  void end_request() { has_pending_request_ = false; }
+  bool has_pending_request() const { return has_pending_request_; }
+  TimePoint get_request_time() const { return request_time_; }
   // The call has ended, or is about to end without ESTALE. Releases the MovePermit.
   void end_call();
 
@@ -36,13 +39,15 @@ class CallRetry {
   // The current rename fails with ESTALE. Its retry has to wait for the MovePermit before it takes a lock.
   void request_move_permit() { needs_move_permit_ = true; }
   bool take_move_permit_request() { return std::exchange(needs_move_permit_, false); }
-  // Keeps `permit` for as long as the thread's requests can belong to a rename.
+  // Keeps `permit` for as long as the thread's requests can belong to a rename or an rmdir.
   void set_move_permit(std::shared_ptr<fs::MovePermit> permit) { move_permit_ = std::move(permit); }
   std::shared_ptr<fs::MovePermit> take_move_permit() { return std::move(move_permit_); }
+  const std::shared_ptr<fs::MovePermit>& get_move_permit() const { return move_permit_; }
   bool has_move_permit() const { return move_permit_ != nullptr; }
 
  private:
   TimePoint request_time_;
+  bool has_pending_request_ = false;
   // The last time at which the thread may have used a retry.
   TimePoint retry_time_ = TimePoint::min();
   int retained_lookup_count_ = 0;

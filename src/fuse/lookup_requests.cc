@@ -34,8 +34,11 @@ Task<Reply> LookupRequests::look_up_entry(const Request& request) {
     if (!context_.is_agent_request(request)) thread.entry_lookups = lookups;
   }
   if (node == nullptr) co_return result.status();
+  // A concurrent lookup may put an older link count in `node` meanwhile.
+  const uint32_t link_count = node->attributes.link_count;
   // The kernel drops the reply if its size is raised further meanwhile.
-  const fs::Attributes attributes = co_await context_.cache.prepare_size_reply(node);
+  fs::Attributes attributes = co_await context_.cache.prepare_size_reply(node);
+  attributes.link_count = link_count;
   node->size.record_reply(attributes.size);
   if (S_ISDIR(attributes.mode) && !context_.is_agent_request(request))
     context_.threads.get_state(request).add_unapplied_reply(request, *node, SizeEffect::kReplace);
@@ -58,6 +61,8 @@ Task<Result<NodeReference>> LookupRequests::look_up_node(const Request& request)
 Task<Status> LookupRequests::check_result(const Request& request, const fs::Attributes& attributes,
                                           bool& needs_private_id) {
   if (S_ISREG(attributes.mode)) CO_RETURN_IF_ERROR(co_await retain_file(request, attributes.inode));
+  CO_RETURN_IF_ERROR(
+      co_await context_.wait_for_link_removal(request, context_.nodes.find_current_node(attributes.inode)));
   CO_ASSIGN_OR_RETURN(needs_private_id, co_await check_rename_target(request, attributes.inode));
   if (!needs_private_id)
     needs_private_id = co_await is_creation_at_moved_directory(request, attributes.inode);

@@ -22,7 +22,10 @@ class NamespaceRequests {
   Task<Reply> read_symlink(const Request& request);
 
  private:
-  void retire_replaced_directory(const Request& request, const Location& location);
+  // Returns the node that the last lookup of the thread has found at `location`, or null.
+  NodeReference find_removed_node(const Request& request, const Location& location);
+  // Returns the result of `change`, which removes or replaces the entry at `location`.
+  Task<Status> run_removal(const Request& request, Location location, Task<Status> change);
   Task<Reply> make_created_entry_reply(const Request& request, fs::Attributes attributes, std::string name);
 
   SessionContext context_;

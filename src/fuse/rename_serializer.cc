@@ -1,5 +1,6 @@
 #include "fuse/rename_serializer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -9,31 +10,56 @@ namespace {
 // For a thread that may have needed no retry, and then holds a lock which the update needs.
 constexpr Duration kLockedUpdateTimeout = 200ms;
 constexpr Duration kPermitCheckInterval = 20ms;
-constexpr std::array kRenamingCalls{
+// A reserved permit is released after this many checks at which its call was not stalled. A count, unlike a
+// duration, also excludes a pause of the daemon.
+constexpr int kMaxPermitCheckCount = 200;
+constexpr std::array kPermitCalls{
 #ifdef SYS_rename
-    SYS_rename,
+    SYS_rename, SYS_rmdir,
 #endif
-    SYS_renameat, SYS_renameat2};
+    SYS_renameat, SYS_renameat2, SYS_unlinkat};
 
 }  // namespace
 
-Task<Status> RenameSerializer::run_rename(const Request& request, std::vector<Location> entries,
+Task<Status> RenameSerializer::run_change(const Request& request, std::vector<Location> entries,
                                           Attempt attempt) {
-  fs::MovableDirectories directories{std::in_place};
+  std::set<InodeId> cached_directories;
+  NodeReference source;
+  const ThreadState& thread = context_.threads.get_state(request);
   for (const Location& location : entries) {
-    const NodeReference node = context_.nodes.find_entry(location);
-    if (node != nullptr && S_ISDIR(node->attributes.mode)) directories->insert(node->attributes.inode);
+    // The table keeps the old location of a directory that a lookup has just found in another parent.
+    const CompletedLookup& lookup = location == entries.back() ? thread.last_lookup : thread.previous_lookup;
+    const NodeReference node = lookup.location == location ? context_.nodes.find_node(lookup.result)
+                                                           : context_.nodes.find_entry(location);
+    if (node != nullptr && S_ISDIR(node->attributes.mode)) cached_directories.insert(node->attributes.inode);
+    if (location != entries.back() && location == lookup.location && request.header.pid != 0) source = node;
   }
   std::shared_ptr<fs::MovePermit> permit = get_retry(request).take_move_permit();
-  while (true) {
-    const bool needs_permit = !directories || !directories->empty();
-    if (needs_permit && (permit == nullptr || !permit->is_held)) {
+  const bool was_reserved = permit != nullptr;
+  if (was_reserved && !permit->is_held) {
+    get_retry(request).end_call();
+    co_return make_error(EIO, "the node was expelled during the call");
+  }
+  for (fs::MovableDirectories directories = cached_directories;;) {
+    if (permit == nullptr && (!directories || !directories->empty())) {
       CO_ASSIGN_OR_RETURN(permit, co_await acquire_permit(request, directories));
     }
-    if (permit != nullptr && permit->is_held) directories = permit->directories;
-    if (permit != nullptr) ++permit->rename_count;
-    const Status status = co_await attempt(directories);
-    if (permit != nullptr) --permit->rename_count;
+    if (permit != nullptr) directories = permit->directories;
+    Result<std::shared_ptr<fs::MovePermit>> removal_delay = std::shared_ptr<fs::MovePermit>();
+    if (!directories && request.header.opcode != FUSE_RMDIR)
+      removal_delay = co_await context_.call(request, &fs::FileSystem::delay_removal, cached_directories);
+    Status status = removal_delay.status();
+    // The name may refer to another inode by now, but the kernel would add the entry of the removed one
+    // again.
+    if (source != nullptr && source->is_removed) {
+      if (!was_reserved && get_retry(request).use_retry()) {
+        get_retry(request).request_move_permit();
+        co_return make_error(ESTALE);
+      }
+      // No other node has renamed a directory since the lookup, so an rmdir has left the name unused.
+      if (was_reserved) status = make_error(ENOENT);
+    }
+    if (status.ok()) status = co_await attempt(directories);
     if (!has_error(status, ClusterError::kMissingMovePermit)) {
       get_retry(request).end_call();
       co_return status;
@@ -47,7 +73,11 @@ Task<Status> RenameSerializer::run_rename(const Request& request, std::vector<Lo
 
 Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::acquire_permit(
     const Request& request, fs::MovableDirectories directories) {
-  auto permit = co_await context_.call(request, &fs::FileSystem::try_to_get_move_permit, directories);
+  auto first_attempt =
+      request.header.opcode == FUSE_RMDIR && directories
+          ? context_.call(request, &fs::FileSystem::try_to_get_removal_permit, *directories->begin())
+          : context_.call(request, &fs::FileSystem::try_to_get_move_permit, directories);
+  auto permit = co_await first_attempt;
   if (!has_error(permit, ClusterError::kConflict)) co_return permit;
   // Threads without an id share one CallRetry, so the daemon cannot recognize their retry.
   const bool has_thread_id = request.header.pid != 0;
@@ -64,39 +94,65 @@ Task<Result<std::shared_ptr<fs::MovePermit>>> RenameSerializer::acquire_permit(
 Task<> RenameSerializer::wait_before_retry(const Request& request) {
   const std::shared_ptr<Event> update = get_retry(request).take_directory_update(request.header.nodeid);
   if (get_retry(request).take_move_permit_request()) {
-    co_await reserve_permit(request, fs::KernelLocks::kFree);
+    // This request precedes the locks of these calls, so a stalled notice does not wait for their thread.
+    while (has_error(co_await reserve_permit(request, fs::KernelLocks::kFree), ClusterError::kConflict)) {
+      if (!co_await context_.is_in_system_call(request, kPermitCalls)) break;
+      context_.count_event("probe_retry_outlasts_stalled_notice");
+    }
   } else if (update != nullptr) {
     co_await wait_for_directory_update(request, update);
   }
 }
 
-Task<> RenameSerializer::reserve_permit(const Request& request, fs::KernelLocks locks) {
-  if (get_retry(request).has_move_permit()) co_return;
-  const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, locks);
-  get_retry(request).set_move_permit(permit.value_or(nullptr));
-  if (permit.ok()) tasks_.spawn(release_unused_permit(request.header, *permit));
-  // The retry is still used after a long wait that has failed, as in an expulsion.
-  if (!permit.ok() && locks == fs::KernelLocks::kFree)
-    get_retry(request).record_stale_reply(context_.runtime.get_time());
+Task<Status> RenameSerializer::reserve_permit(const Request& request, fs::KernelLocks locks) {
+  while (!get_retry(request).has_move_permit()) {
+    const Incarnation incarnation = context_.node.get_incarnation();
+    const auto permit = co_await context_.call(request, &fs::FileSystem::get_move_permit, locks);
+    const TimePoint now = context_.runtime.get_time();
+    if (permit.ok()) {
+      get_retry(request).set_move_permit(*permit);
+      ++(*permit)->reservation_count;
+      tasks_.spawn(release_unused_permit({.header = request.header, .deadline = request.deadline}, *permit));
+    } else if (incarnation == context_.node.get_incarnation() || now >= request.deadline) {
+      // The retry is still used after a long wait that has failed.
+      if (locks == fs::KernelLocks::kFree) get_retry(request).record_stale_reply(now);
+      co_return permit.status();
+    }
+  }
+  co_return Status();
 }
 
-// The kernel ends a rename without a request if its own checks fail, and the permit would then delay the
-// other nodes until it expires.
-Task<> RenameSerializer::release_unused_permit(fuse_in_header header, std::weak_ptr<fs::MovePermit> permit) {
-  const Request request{.header = header,
-                        .deadline = permit.expired() ? TimePoint::min() : permit.lock()->expiry_time};
-  while (true) {
+// The kernel ends a call without a RENAME or RMDIR if its own checks fail. But a call that a recovery stalls
+// must keep its permit, because it has no retry left with which to wait for another.
+Task<> RenameSerializer::release_unused_permit(Request request, std::weak_ptr<fs::MovePermit> permit) {
+  const absl::Cleanup end_reservation = [&] {
+    if (!permit.expired()) --permit.lock()->reservation_count;
+  };
+  const auto is_reserved = [&] {
+    return !permit.expired() && get_retry(request).get_move_permit() == permit.lock();
+  };
+  for (int check_count = 0;
+       check_count < kMaxPermitCheckCount && context_.runtime.get_time() < request.deadline;) {
+    const TimePoint request_time = get_retry(request).get_request_time();
     co_await context_.runtime.sleep_for(kPermitCheckInterval);
-    if (permit.expired() || !get_retry(request).has_move_permit()) co_return;
+    if (!is_reserved()) co_return;
+    const bool has_new_request = get_retry(request).get_request_time() != request_time;
     const Result<SystemCall> call =
         co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
     const bool has_ended = has_error(call, ENOENT) || has_error(call, ESRCH);
-    if (!call.ok() && !has_ended) co_return;
-    if (has_ended || std::ranges::count(kRenamingCalls, call->number) == 0) break;
+    if (has_ended || (call.ok() && std::ranges::count(kPermitCalls, call->number) == 0)) break;
+    if (has_new_request || !co_await is_blocked(request)) ++check_count;
   }
-  if (permit.expired()) co_return;
+  if (!is_reserved()) co_return;
   context_.count_event("probe_unused_move_permit");
   get_retry(request).end_call();
+}
+
+Task<bool> RenameSerializer::is_blocked(const Request& request) {
+  if (get_retry(request).has_pending_request()) co_return true;
+  const Result<bool> waits_for_lock =
+      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::wait_until_scheduled));
+  co_return waits_for_lock.value_or(false);
 }
 
 // After a successful lookup under a lock, the kernel checks the permissions of a parent next. That request
@@ -109,9 +165,10 @@ Task<> RenameSerializer::wait_for_directory_update(const Request& request, std::
   const bool is_updated = co_await update->wait_until(
       may_hold_lock ? context_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
   if (!is_updated) context_.count_event("directory_update_timeout_count");
-  // A rename has no retry left with which to wait for the permit.
-  if (co_await context_.is_in_system_call(request, kRenamingCalls))
-    co_await reserve_permit(request, may_hold_lock ? fs::KernelLocks::kHeld : fs::KernelLocks::kFree);
+  // The call has no retry left with which to wait for the permit.
+  if (co_await context_.is_in_system_call(request, kPermitCalls))
+    (co_await reserve_permit(request, may_hold_lock ? fs::KernelLocks::kHeld : fs::KernelLocks::kFree))
+        .IgnoreError();
 }
 
 }  // namespace gyrefs::fuse

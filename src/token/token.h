@@ -14,7 +14,7 @@ enum class TokenKind : uint8_t {
   kExecutor,    // Read only: the node may be executing the file.
   kLocation,    // The kernel has an entry for the directory. See fs::DirectoryWatches.
   kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
-  kRename,      // One token, on kRootInode, for moving a directory to another parent.
+  kRename,      // Of kRootInode: moving a directory to another parent. Otherwise excludes an rmdir.
   kAttributes,  // Attributes that writes do not change, extended attributes and directory entries.
   kMetanode,    // Write only: the metanode role.
 };

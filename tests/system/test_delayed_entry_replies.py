@@ -7,7 +7,6 @@ import signal
 
 import pytest
 from delayed_processes import occupy_processor, run_delayed_process
-from harness import wait_until
 
 ROUND_COUNT = 8
 
@@ -73,5 +72,4 @@ def test_delayed_rename_does_not_undo_a_remote_rmdir(cluster):
                     assert process.is_alive()
                 (remote / "target").rmdir()
                 wait_for_stop(process)
-                # If the rmdir precedes the reply, the daemon drops the entry just after the rename.
-                wait_until(lambda: get_working_directory(process).endswith(" (deleted)"), timeout=20)
+                assert get_working_directory(process).endswith(" (deleted)")

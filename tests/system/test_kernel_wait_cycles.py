@@ -66,7 +66,7 @@ def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster)
         os.stat(remote / name)
     (local / "initial").rename(local / "first")
     with (open_descriptor(local / "first", os.O_PATH) as directory,
-          open_descriptor(local / "second", os.O_PATH) as other_directory, ThreadPoolExecutor(2) as executor):
+          open_descriptor(local / "second", os.O_PATH) as other_directory, ThreadPoolExecutor(3) as executor):
         inode_number = os.fstat(directory).st_ino
         with stop_agent(cluster.pids["node-1"]):
             # This call holds the kernel's lock of the parent until the agent continues.
@@ -75,26 +75,29 @@ def test_remote_removal_of_a_directory_whose_local_rename_is_unanswered(cluster)
             # The reply to this revalidation names the directory, whose entry in the kernel is still "first".
             executor.submit(os.path.exists, local / "second")
             wait_until(lambda: get_cached_path(other_directory).endswith("(deleted)"))
-            (remote / "second").rmdir()
-            assert get_cached_path(directory) == f"{local / 'first'} (deleted)"
-            assert not exchange.done()
+            removal = executor.submit(os.rmdir, remote / "second")
+            wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
+            assert not exchange.done() and not removal.done()
+        removal.result()
+        assert get_cached_path(directory) == f"{local / 'second'} (deleted)"
         exchange.result()
-        wait_until(lambda: get_cached_path(directory) == f"{local / 'second'} (deleted)")
+        assert get_cached_path(directory) == f"{local / 'second'} (deleted)"
     assert cluster.get_stats(0)["expulsion_count"] == cluster.get_stats(1)["expulsion_count"] == 0
 
 
 @contextlib.contextmanager
-def block_rename_retry(cluster, executor, rename):
+def block_rename_retry(cluster, executor, rename, blocked_node="node-2"):
     """Yields the future of `rename` on node 1, whose retry waits for the move permit within this context."""
-    local, remote, watcher = cluster.mounts
+    local, remote, watcher = cluster.mounts[:3]
     (local / "initial").mkdir()
     (local / "a/source").mkdir(parents=True)
     os.stat(local / "a/source")
-    os.stat(watcher / "initial")
+    for mount in (remote, watcher):
+        os.stat(mount / "initial")
     (local / "initial").rename(local / "first")
-    with stop_agent(cluster.pids["node-2"]):
+    with stop_agent(cluster.pids[blocked_node]):
         holder = executor.submit(os.rename, local / "first", local / "second")
-        wait_until(lambda: get_counter(local, "directory_notice_count") == 2)
+        wait_until(lambda: get_counter(local, "directory_notice_count") == 4)
         retry = executor.submit(rename, remote / "a/source", remote / "a/target")
         wait_until(lambda: get_counter(remote, "probe_rename_waits_for_permit") > 0)
         yield retry
@@ -126,6 +129,32 @@ def test_retry_still_waits_for_the_permit_after_an_expulsion(make_cluster):
     # The expulsion may fail the call, but the kernel does not retry a second ESTALE.
     assert retry.exception() is None or retry.exception().errno == errno.EIO
     assert os.listdir(cluster.mounts[0] / "a") == ["source" if retry.exception() else "target"]
+
+
+def test_retry_waits_for_the_permit_beyond_a_stalled_notice(make_cluster):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration=SHORT_LEASE)
+    with ThreadPoolExecutor(2) as executor:
+        with block_rename_retry(cluster, executor, os.rename, blocked_node="node-1") as retry:
+            wait_until(lambda: retry.done()
+                       or get_counter(cluster.mounts[1], "probe_retry_outlasts_stalled_notice"))
+        retry.result()
+    assert os.listdir(cluster.mounts[0] / "a") == ["target"]
+
+
+def test_retry_keeps_its_permit_while_a_paused_node_stalls_its_lookups(make_cluster):
+    cluster = make_cluster(nodes=4, managers=1, block_servers=3, lease_duration="8s")
+    local, remote, _, metanode = cluster.mounts
+    with ThreadPoolExecutor(2) as executor, contextlib.ExitStack() as stack:
+        with block_rename_retry(cluster, executor,
+                                lambda source, _: source.rename(remote / "moved")) as retry:
+            # The retry looks this directory up under the kernel's rename locks, and has to ask node 3.
+            os.utime(metanode / "a/source", (1, 1))
+            cluster.pause("node-3")
+            stack.callback(cluster.resume, "node-3")
+        # With the permit, this rename would wait for those locks.
+        (local / "second").rename(local / "third")
+        retry.result()
+    assert sorted(os.listdir(remote)) == ["a", "moved", "third"]
 
 
 def test_remote_truncation_while_a_local_one_waits_for_a_page(cluster):

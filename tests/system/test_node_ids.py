@@ -4,6 +4,7 @@ import collections
 import contextlib
 import errno
 import fcntl
+import functools
 import os
 import shutil
 import subprocess
@@ -191,3 +192,23 @@ def test_forgotten_nodes_leave_the_table(cluster):
     assert cluster.get_stats(0)["kernel_node_count"] == 102
     shutil.rmtree(root / "tree")
     wait_until(lambda: cluster.get_stats(0)["kernel_node_count"] == 1)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["unlink", "rename"])
+def test_link_succeeds_while_other_names_of_its_source_are_removed(cluster, is_replaced):
+    """The kernel refuses to link a file whose cached link count it has decremented to 0."""
+    source = cluster.mounts[0] / "source"
+    source.touch()
+
+    def add_and_remove_links(directory):
+        directory.mkdir()
+        for _ in range(150):
+            os.link(source, directory / "link")
+            if is_replaced:
+                (directory / "replacement").touch()
+                (directory / "replacement").rename(directory / "link")
+            os.unlink(directory / "link")
+
+    run_concurrently([functools.partial(add_and_remove_links, cluster.mounts[0] / name) for name in "abc"],
+                     background=[source.stat])
+    assert source.stat().st_nlink == 1

@@ -10,10 +10,10 @@ namespace {
 
 // A notice that takes longer may be waiting for the kernel locks of a local call.
 constexpr Duration kDeadlockCheckInterval = 20ms;
-// The time in which the holder of a permit must have begun its rename.
-constexpr Duration kPermitDuration = 4s;
+constexpr Duration kPermitSharingDuration = 4s;
 
 constexpr token::TokenKey get_location_key(InodeId inode) { return {inode, token::TokenKind::kLocation}; }
+constexpr token::TokenKey get_rename_key(InodeId inode) { return {inode, token::TokenKind::kRename}; }
 
 Status make_blocked_notice_error() {
   return make_error(ClusterError::kConflict, "the holder of the move permit waits for this node's kernel");
@@ -99,11 +99,12 @@ Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_move_permit
 }
 
 // A local holder of the permit may wait for the caller's kernel locks too, so it shares the permit. That ends
-// at expiry_time, so that overlapping local renames cannot keep the permit from other nodes.
+// at sharing_end_time, so that overlapping local renames cannot keep the permit from other nodes.
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::wait_for_local_permit() {
   for (const uint64_t count = blocked_notice_count_; count == blocked_notice_count_;) {
     if (auto permit = move_permit_.lock();
-        permit != nullptr && permit->is_held && context_.runtime.get_time() < permit->expiry_time)
+        permit != nullptr && permit->is_held &&
+        (permit->reservation_count > 0 || context_.runtime.get_time() < permit->sharing_end_time))
       co_return permit;
     co_await changed_.wait();
   }
@@ -130,11 +131,35 @@ Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::try_to_get_move_perm
   co_return make_permit(std::move(pins), std::nullopt);
 }
 
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::try_to_get_removal_permit(InodeId directory) {
+  // A node renames only directories that it watches.
+  std::optional<token::TokenPin> pin =
+      context_.tokens.try_pin(get_location_key(directory), token::TokenMode::kWrite);
+  if (!pin) {
+    pin = co_await context_.tokens.acquire_if_unpinned(get_rename_key(directory), token::TokenMode::kRead);
+    if (!pin) co_return co_await try_to_get_move_permit(std::nullopt);
+    // The release waits for the pin.
+    tasks_.spawn(context_.tokens.release(get_rename_key(directory)));
+  }
+  std::vector<token::TokenPin> pins;
+  pins.push_back(*std::move(pin));
+  co_return make_permit(std::move(pins), std::set{directory});
+}
+
+Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::delay_removal(std::set<InodeId> directories) {
+  std::vector<token::TokenPin> pins;
+  for (const InodeId directory : directories) {
+    pins.push_back(co_await context_.tokens.acquire(get_rename_key(directory), token::TokenMode::kWrite));
+    tasks_.spawn(context_.tokens.release(get_rename_key(directory)));
+  }
+  co_return make_permit(std::move(pins), std::move(directories));
+}
+
 std::shared_ptr<MovePermit> DirectoryWatches::make_permit(std::vector<token::TokenPin> pins,
                                                           MovableDirectories directories) {
   auto permit = std::make_shared<MovePermit>();
   permit->directories = std::move(directories);
-  permit->expiry_time = context_.runtime.get_time() + kPermitDuration;
+  permit->sharing_end_time = context_.runtime.get_time() + kPermitSharingDuration;
   if (!permit->directories) {
     move_permit_ = permit;
     changed_.notify_all();
@@ -153,9 +178,7 @@ Task<> DirectoryWatches::hold_permit(std::vector<token::TokenPin> /*pins*/,
   // A rename may wait for the inspection of its caller.
   cluster::KernelWait wait;
   context_.membership.begin_kernel_wait(wait);
-  TimePoint check_time = permit.lock()->expiry_time;
-  while (!co_await released->wait_until(check_time) && !permit.expired() && permit.lock()->rename_count > 0)
-    check_time += kPermitDuration;
+  co_await released->wait();
 }
 
 Task<> DirectoryWatches::notify_watchers(const proto::DirectoryChangeReply& change,

@@ -11,6 +11,8 @@ namespace gyrefs::fs {
 // The holders of a directory's location token are its watchers. The write mode is granted only while there is
 // no other holder, so the read mode is never revoked, and a node with the write mode has nobody to tell. The
 // root cannot move, and its token is the MovePermit for all directories.
+//
+// The rename token of a watched directory is pinned for writing by its rename, and for reading by its rmdir.
 class DirectoryWatches {
  public:
   DirectoryWatches(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes);
@@ -19,6 +21,8 @@ class DirectoryWatches {
   Task<DirectoryWatch> add_watch(InodeId directory);
   Task<Result<std::shared_ptr<MovePermit>>> get_move_permit(KernelLocks locks);
   Task<Result<std::shared_ptr<MovePermit>>> try_to_get_move_permit(MovableDirectories directories);
+  Task<Result<std::shared_ptr<MovePermit>>> try_to_get_removal_permit(InodeId directory);
+  Task<Result<std::shared_ptr<MovePermit>>> delay_removal(std::set<InodeId> directories);
   // Returns once each other watcher of the directories that `change` has moved or removed has updated its
   // kernel, or is expelled. `names` include their new names, and are empty for rmdir.
   Task<> notify_watchers(const proto::DirectoryChangeReply& change, std::vector<std::string> names);

@@ -47,6 +47,13 @@ Task<Status> check_no_entries(const LockedInode& child) {
   co_return is_empty ? Status() : make_error(ENOTEMPTY);
 }
 
+Status check_move_permit(const Credentials& caller, const std::set<InodeId>& directories) {
+  if (caller.movable_directories && !std::ranges::includes(*caller.movable_directories, directories) &&
+      GYREFS_GUARD(move_permit))
+    return make_error(ClusterError::kMissingMovePermit);
+  return {};
+}
+
 void drop_link(LockedInode& child, InodeChange& change, WallTime time) {
   child.record.set_link_count(S_ISDIR(child.record.mode()) ? 0 : child.record.link_count() - 1);
   record_change(child.record, time);
@@ -204,6 +211,7 @@ Task<Status> DirectoryEditor::add_change(Attempt& attempt) {
   LockedInode& child = attempt.locked.at(entry->inode());
   CO_RETURN_IF_ERROR(check_removable(attempt.caller, directory, child, request.remove().is_directory()));
   CO_RETURN_IF_ERROR(co_await check_no_entries(child));
+  if (S_ISDIR(entry->type())) CO_RETURN_IF_ERROR(check_move_permit(attempt.caller, {entry->inode()}));
   remove_entry(directory, attempt.change, request.name(), *entry, attempt.time);
   drop_link(child, attempt.change, attempt.time);
   if (S_ISDIR(entry->type())) attempt.reply.add_moved_directories(entry->inode());
@@ -276,10 +284,7 @@ Task<Status> DirectoryEditor::add_rename(Attempt& attempt, const proto::Director
   std::set<InodeId> moved_directories;
   if (S_ISDIR(entry.type())) moved_directories.insert(entry.inode());
   if (target && S_ISDIR(target->type())) moved_directories.insert(target->inode());
-  const MovableDirectories& movable_directories = attempt.caller.movable_directories;
-  if (movable_directories && !std::ranges::includes(*movable_directories, moved_directories) &&
-      GYREFS_GUARD(move_permit))
-    co_return make_error(ClusterError::kMissingMovePermit);
+  CO_RETURN_IF_ERROR(check_move_permit(attempt.caller, moved_directories));
   attempt.reply.mutable_moved_directories()->Add(moved_directories.begin(), moved_directories.end());
   InodeChange& change = attempt.change;
   remove_entry(source_directory, change, attempt.request.name(), entry, attempt.time);

@@ -137,7 +137,6 @@ TEST_F(DirectoryWatchTest, WaitUnderKernelLocksFailsOnceThePermitHolderNeedsThem
 TEST_F(DirectoryWatchTest, WaitWithoutKnownKernelLocksFailsOnceANoticeHasStalled) {
   const Result<DirectoryWatch> watch = wait_for_result(start_watch());
   const std::shared_ptr<MovePermit> permit = acquire_permit();
-  ++permit->rename_count;
   const auto wait = watcher_.start([](FileSystem& fs) { return fs.get_move_permit(KernelLocks::kFree); });
   const auto rename = start_rename();
   simulator_.run_for(1s);
@@ -153,12 +152,45 @@ TEST_F(DirectoryWatchTest, WaitUnderKernelLocksSharesThePermitOfALocalHolder) {
   };
   const std::shared_ptr<MovePermit> permit = get_permit(KernelLocks::kFree);
   EXPECT_EQ(get_permit(KernelLocks::kHeld), permit);
-  ++permit->rename_count;
+  ++permit->reservation_count;
   simulator_.run_for(10s);
+  EXPECT_EQ(get_permit(KernelLocks::kHeld), permit);
+  --permit->reservation_count;
+  const auto wait = watcher_.start([](FileSystem& fs) { return fs.get_move_permit(KernelLocks::kHeld); });
+  simulator_.run_for(10s);
+  EXPECT_FALSE(wait->has_value());
   EXPECT_TRUE(permit->is_held);
-  --permit->rename_count;
-  simulator_.run_for(10s);
-  EXPECT_FALSE(permit->is_held);
+}
+
+TEST_F(DirectoryWatchTest, RemovalAndRenameOfAWatchedDirectoryExcludeEachOther) {
+  const InodeId other_directory = create_directory("other");
+  const Result<DirectoryWatch> watch = wait_for_result(start_watch());
+  const auto get_removal_permit = [&](InodeId inode) {
+    return watcher_.run([inode](FileSystem& fs) { return fs.try_to_get_removal_permit(inode); });
+  };
+  std::shared_ptr<MovePermit> removal_permit = get_removal_permit(directory_).value();
+  const std::shared_ptr<MovePermit> rename_permit = acquire_permit();
+  const auto wait =
+      renamer_.start([inode = directory_](FileSystem& fs) { return fs.delay_removal({inode}); });
+  simulator_.run_for(1s);
+  EXPECT_FALSE(wait->has_value());
+  removal_permit.reset();
+  std::shared_ptr<MovePermit> removal_delay = wait_for_result(wait).value();
+  EXPECT_ERROR(ClusterError::kConflict, get_removal_permit(directory_));
+  EXPECT_OK(get_removal_permit(other_directory));
+  removal_delay.reset();
+  simulator_.run_for(1s);
+  EXPECT_OK(get_removal_permit(directory_));
+}
+
+TEST_F(DirectoryWatchTest, RemovalOfDirectoryOutsideItsPermitHasNoEffect) {
+  const auto remove_directory = [&](InodeId permitted_inode) {
+    return renamer_.run([=](FileSystem& fs) {
+      return fs.remove_directory(kRootInode, "old", {.movable_directories = {{permitted_inode}}});
+    });
+  };
+  EXPECT_ERROR(ClusterError::kMissingMovePermit, remove_directory(directory_ + 1));
+  EXPECT_OK(remove_directory(directory_));
 }
 
 TEST_F(DirectoryWatchTest, WatcherChecksItsDirectoriesIfRenamerDiesBeforeItsNotice) {

@@ -81,7 +81,6 @@ TEST_F(KernelWaitTest, DirectoryNotice) {
 TEST_F(KernelWaitTest, MovePermitOfALongRename) {
   std::shared_ptr<MovePermit> permit =
       watcher_.run([](FileSystem& fs) { return fs.get_move_permit(KernelLocks::kFree); }).value();
-  ++permit->rename_count;
   const auto remote_permit = get_permit(changer_, KernelLocks::kFree);
   simulator_.run_for(10s);
   const auto local_permit = get_permit(watcher_, KernelLocks::kHeld);

@@ -53,6 +53,35 @@ TEST(NodeTableTest, GivesNewIdAfterPermissionChangeOnlyToTypesWithoutLocalState)
   }
 }
 
+TEST(NodeTableTest, KeepsLinkCountAboveOneUntilTheKernelHasAppliedARemoval) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const NodeReference node = nodes.add_lookup({.inode = 7, .mode = S_IFREG, .link_count = 2}, kFileLocation);
+  const auto record_one_link = [&] {
+    node->record_attributes({.inode = 7, .mode = S_IFREG, .link_count = 1});
+    return node->get_attributes().link_count;
+  };
+  node->link_removal = std::make_shared<LinkRemoval>();
+  EXPECT_EQ(record_one_link(), 2);
+  ThreadState thread;
+  UnappliedReply& reply = thread.add_unapplied_reply({}, *node, SizeEffect::kReplace);
+  node->link_removal->answered.set();
+  EXPECT_EQ(record_one_link(), 2);
+  reply.unlink();
+  EXPECT_EQ(record_one_link(), 1);
+}
+
+TEST(NodeTableTest, GivesNewIdToAnotherNameAfterRemovalOfLastKnownLink) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const NodeReference node = nodes.add_lookup(kFileAttributes, kFileLocation);
+  node->link_removal = std::make_shared<LinkRemoval>();
+  node->link_removal->location = kFileLocation;
+  node->link_removal->is_last_known_link = true;
+  EXPECT_EQ(nodes.add_lookup(kFileAttributes, kFileLocation), node);
+  EXPECT_NE(nodes.add_lookup(kFileAttributes, {FUSE_ROOT_ID, "other"}), node);
+}
+
 TEST(NodeTableTest, FollowsLocalRenames) {
   Metrics metrics;
   NodeTable nodes(metrics);
