@@ -96,6 +96,7 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .access_time = record.access_time(),
           .modification_time = record.modification_time(),
           .change_time = record.change_time(),
+          .content_time = record.replaced_time() != 0 ? record.replaced_time() : record.modification_time(),
           .generation = record.generation(),
           .permission_version = record.permission_version(),
           .parent = record.parent()};
@@ -121,6 +122,7 @@ void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_s
   if (record.has_explicit_time()) time = std::max(time, record.explicit_change_time() + 1);
   if (record.has_explicit_time() || record.modification_time() < time) record.set_modification_time(time);
   record.set_has_explicit_time(false);
+  if (time != record.replaced_time()) record.clear_replaced_time();
   record_change(record, time);
 }
 

@@ -25,6 +25,8 @@ struct Attributes {
   WallTime access_time = 0;
   WallTime modification_time = 0;
   WallTime change_time = 0;
+  // The modification time without the effects of utimes, so it changes only with the contents.
+  WallTime content_time = 0;
   // Counts the changes that can lower the size or the modification time.
   uint64_t generation = 0;
   // Counts the changes of the mode, the owner and the group.

@@ -31,6 +31,8 @@ std::vector<uint64_t> FileReopener::select_files(InodeId inode) {
     OpenFileTable::OpenFile& file = *files.find_file(number);
     if (file.handle.incarnation == incarnation) continue;
     file.can_be_reopened = file.can_be_reopened && !files.may_have_locks(number);
+    if (file.is_executed && !file.can_be_reopened)
+      file.read_node->has_unclaimed_program = file.read_node->is_superseded = true;
     if (file.can_be_reopened) reopened_nodes.insert(file.read_node);
   }
   // The files of a node id share its cached size, so each of them must watch the size once that is in use.
@@ -87,8 +89,11 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
     (co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::close, handle)).IgnoreError();
     co_return attributes.status();
   }
-  // A program does not continue with a file that is being written.
-  if (!claim.ok()) file->can_be_reopened = false;
+  // A program does not continue with a file that has been or is being written.
+  if (file->is_executed && (!claim.ok() || attributes->content_time != file->content_time)) {
+    context_.count_event("overwritten_program_count");
+    file->can_be_reopened = false;
+  }
   if (file->can_be_reopened) {
     file->claim = *std::move(claim);
     context_.count_event("reopened_file_count");

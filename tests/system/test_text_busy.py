@@ -4,9 +4,11 @@ import contextlib
 import errno
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
+from fault_support import SHORT_LEASE
 from harness import open_descriptor, run_gyrefs, wait_until
 from system_calls import expect_error
 
@@ -73,6 +75,35 @@ def test_running_program_is_protected_again_after_an_expulsion(cluster):
     local, remote = cluster.get_paths("program")
     shutil.copy(shutil.which("cat"), remote)
     with run_cat(local):
+        # Neither call changes the contents.
+        os.utime(remote, (1, 1))
+        os.utime(remote)
         run_gyrefs("node", "expel", cluster.config_path, "node-0")
         wait_until(lambda: cluster.get_stats(0).get("reopened_file_count"))
         expect_refused_changes(remote)
+
+
+@pytest.mark.parametrize("restores_time", [False, True])
+def test_program_that_was_overwritten_during_an_expulsion_gets_sigbus(make_cluster, restores_time):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration=SHORT_LEASE)
+    local, remote = cluster.get_paths("program")
+    shutil.copy(shutil.which("cat"), remote)
+    status = remote.stat()
+    contents = remote.read_bytes().replace(b"Usage", b"USAGE")
+    with subprocess.Popen(["cat"], executable=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          bufsize=0) as process:
+        process.stdin.write(b"started\n")
+        assert process.stdout.readline() == b"started\n"
+        cluster.pause("node-0")
+        try:
+            with open_descriptor(remote, os.O_WRONLY) as descriptor:
+                os.write(descriptor, contents)
+            if restores_time:
+                os.utime(remote, ns=(status.st_atime_ns, status.st_mtime_ns))
+        finally:
+            cluster.resume("node-0")
+        wait_until(lambda: cluster.get_stats(0).get("overwritten_program_count"))
+        # This process must not fill the pages that the first one maps.
+        assert b"USAGE" in subprocess.check_output(["cat", "--help"], executable=local, env={})
+        assert process.communicate(b"line\n") == (b"", None)
+    assert process.returncode == -signal.SIGBUS

@@ -18,6 +18,7 @@ void apply_size_and_times(proto::Inode& record, const AttributeChanges& changes,
     record.set_size(*changes.size);
     record_modification(record, now);
   }
+  const WallTime content_time = make_attributes(0, record).content_time;
   if (changes.access_time) record.set_access_time(resolve_time(*changes.access_time));
   if (changes.modification_time == AttributeChanges::kCurrentTime) {
     record_modification(record, now);
@@ -26,6 +27,8 @@ void apply_size_and_times(proto::Inode& record, const AttributeChanges& changes,
     record.set_has_explicit_time(true);
     record.set_explicit_change_time(now);
   }
+  if (changes.modification_time && content_time != record.modification_time())
+    record.set_replaced_time(content_time);
   if (changes.size || changes.modification_time) record.set_generation(record.generation() + 1);
   record_change(record, now);
 }
