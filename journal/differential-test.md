@@ -120,10 +120,10 @@ that failed after 4 s because the end of a stale append had become the daemon's 
 
 The system test ran for 60 s, which was 228 to about 900 rounds, depending on the load. A fast machine thus reached rounds that had hardly been repeated. It now runs the first 300.
 
-## An open fault: ENOENT from `link`
+## ENOENT from `link`
 
 A draft of another test linked and unlinked a file in two threads, and `link` gave ENOENT. With two more threads in `fstat` and a remote appender, 30 of 5,209 calls failed. Without
 the appender and with one thread in `stat`, none did in 5 s. By reading: `fuse_entry_unlinked` decrements a count that a concurrent GETATTR has already lowered, and `vfs_link` refuses the count 0.
 The lookup of `link` would repair it, but the kernel drops that reply when the size is raised meanwhile.
 
-Delaying each GETATTR until a local `unlink` of the file has been applied would end that, but a stalled `unlink` would then stall `stat`. It was not built.
+Delaying each GETATTR until a local `unlink` of the file has been applied would end that, but a stalled `unlink` would then stall `stat`. It was [built later](name-races.md#enoent-of-link), at that price.

@@ -148,7 +148,7 @@ had waited for a processor. The agent added the entry at the new name, and the t
 | Record these replies like those that change a size, and wait until `/proc` shows that their threads have run | Chosen. The mechanism existed, and such a thread takes no lock on which it would sleep. |
 
 One case remains. If the remote `rmdir` ends before the local rename is answered, the kernel adds the entry as that call returns, and the agent drops it just afterwards. The
-`rmdir` cannot wait for the rename, whose notice needs the lock that the `rmdir` holds.
+`rmdir` cannot wait for the rename, whose notice needs the lock that the `rmdir` holds. It can [before its commit](name-races.md#getcwd-after-a-remote-rmdir).
 
 The round's other ESTALE took two changes during one rename. The source was removed, which failed the kernel's permission check, and the retry found another directory there that was being moved.
 That retry now waits for the permit. This cause is inferred from the times of two failed rounds.

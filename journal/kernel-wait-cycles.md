@@ -85,4 +85,4 @@ fails without that.
 The same seed then still gave two ESTALE results, without effect. One call had waited 16 s on a node without a fault, and the run counted one
 refused rename, so it probably met a blocked notice. The other was on a node that was paused and expelled. Their causes are not established. Any stall
 above 1 s between the first ESTALE and the retried RENAME still makes the retry look unused. Counting it as used until the thread's next RENAME, whatever
-the time, was not tried.
+the time, was not tried. [Races on names](name-races.md#estale-of-a-directory-rename) has the causes and their remedies.
