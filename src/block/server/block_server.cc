@@ -10,6 +10,7 @@
 #include "block/server/shard_service.h"
 #include "block/server/superblock.h"
 #include "block/server/versioned_service.h"
+#include "block/server/zero_sector_scanner.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -94,6 +95,7 @@ Task<Status> BlockServer::Components::store_boot_records() {
 
 void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
   evictor.emplace(environment, disk, store);
+  tasks.spawn(run_zero_sector_scan(environment, disk, layout, store));
   host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access, shards);
   shard_service.emplace(environment, server, store, access, shards);

@@ -26,13 +26,23 @@ bool PageArea::occupy_sectors(const PageDescriptor& page) {
 }
 
 void PageArea::enable_allocation() {
-  is_enabled_ = true;
+  if (!private_allocator_) return;
+  for (const Range& run : private_allocator_->allocate(private_allocator_->get_free_count()))
+    allocator_.free(run);
+  private_allocator_.reset();
   log_.get_progress_condition().notify_all();
+}
+
+void PageArea::add_zero_sectors(const RangeSet& sectors) {
+  if (!private_allocator_) return;
+  for (const Range& run : sectors.get_ranges()) {
+    for (const Range& part : allocator_.occupy_free_parts(run)) private_allocator_->free(part);
+  }
 }
 
 bool PageArea::allocate_sectors(PageDescriptor& page) {
   if (page.get_sector_count() > get_spare_count()) return false;
-  const std::vector<Range> runs = allocator_.allocate(page.get_sector_count());
+  const std::vector<Range> runs = get_allocator().allocate(page.get_sector_count());
   page.sectors.assign(runs.begin(), runs.end());
   used_count_ += page.get_sector_count();
   return true;
@@ -57,7 +67,7 @@ Task<> PageArea::run_releases() {
     if (GYREFS_GUARD(page_release_durability)) co_await log_.wait_until_durable(position);
     for (int count = 0;
          count < kMaxCountPerTurn && !releases_.empty() && releases_.front().position <= position; ++count) {
-      allocator_.free(releases_.front().sectors);
+      get_allocator().free(releases_.front().sectors);
       used_count_ -= releases_.front().sectors.get_length();
       releases_.pop_front();
     }

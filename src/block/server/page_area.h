@@ -17,8 +17,11 @@ class PageArea {
 
   // Occupies the sectors of a recovered page. Returns false, and takes none, unless all are free.
   bool occupy_sectors(const PageDescriptor& page);
-  // Called once no free sector can hold file data. Until then nothing is allocated.
+  // Called once no free sector can hold file data. Until then pages get only those of add_zero_sectors.
   void enable_allocation();
+  bool is_allocation_enabled() const { return !private_allocator_; }
+  // Takes the free ones of `sectors`, which hold no file data. Has no effect after enable_allocation.
+  void add_zero_sectors(const RangeSet& sectors);
   // Gives `page` its sectors. Returns false if they exceed the quota.
   bool allocate_sectors(PageDescriptor& page);
   // Frees `runs` once the current end of the log is durable.
@@ -36,7 +39,9 @@ class PageArea {
   // Returns the number of sectors that pages can take within the quota.
   uint64_t get_spare_count() const { return std::min(quota_ - used_count_, get_free_count()); }
   // Returns the number of sectors that pages could take with any quota.
-  uint64_t get_free_count() const { return is_enabled_ ? allocator_.get_free_count() : 0; }
+  uint64_t get_free_count() const {
+    return (private_allocator_ ? *private_allocator_ : allocator_).get_free_count();
+  }
   // Returns the quota to ask the leader for, which is the current one while that suffices.
   uint64_t get_needed_quota() const;
   // Raises the quota toward `sector_count`, as far as it is needed and sectors are free.
@@ -56,6 +61,7 @@ class PageArea {
     Range sectors;
   };
 
+  SectorAllocator& get_allocator() { return private_allocator_ ? *private_allocator_ : allocator_; }
   Range get_byte_range(Range sectors) const;
   Task<Result<RangeCache::Blocks>> read_bytes(Range bytes);
   Task<> run_releases();
@@ -66,12 +72,13 @@ class PageArea {
   DiskLog& log_;
   SectorLog& sector_log_;
   SectorAllocator& allocator_;
+  // Until enable_allocation: the sectors that pages may take. They are occupied in `allocator_`.
+  std::optional<SectorAllocator> private_allocator_{0};
   // By the digest of a page, and disk offset.
   RangeCache cache_;
   // A synchronization looks up each key of a page in turn, which must not decode it each time.
   PageDescriptor last_page_;
   PageHandle last_contents_;
-  bool is_enabled_ = false;
   bool uses_withheld_space_ = false;
   uint64_t used_count_ = 0;
   uint64_t quota_ = 0;

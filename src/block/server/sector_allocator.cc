@@ -38,6 +38,12 @@ bool SectorAllocator::occupy_all(std::span<const Range> runs) {
   return true;
 }
 
+std::vector<Range> SectorAllocator::occupy_free_parts(Range run) {
+  std::vector<Range> parts = free_sectors_.get_ranges(run);
+  GYREFS_CHECK(occupy_all(parts));
+  return parts;
+}
+
 void SectorAllocator::free(Range run) {
   if (run.is_empty()) return;
   GYREFS_CHECK(!free_sectors_.overlaps(run));

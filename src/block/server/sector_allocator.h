@@ -20,6 +20,8 @@ class SectorAllocator {
   bool occupy(Range run);
   // The same for all of `runs`.
   bool occupy_all(std::span<const Range> runs);
+  // Takes the sectors of `run` that are free, and returns them.
+  std::vector<Range> occupy_free_parts(Range run);
   void free(Range run);
 
  private:

@@ -137,7 +137,8 @@ Status ShardTable::adopt_rows(const ShardRows& shard, int64_t base_sector) {
   std::vector<ShardRun> runs;
   for (const Range& rows : get_missing_rows(shard).get_ranges()) {
     const ShardRun run{rows, base_sector + rows.begin};
-    if (allocator_.occupy(run.get_sectors())) runs.push_back(run);
+    for (const Range& sectors : allocator_.occupy_free_parts(run.get_sectors()))
+      runs.push_back({{sectors.begin - base_sector, sectors.end - base_sector}, sectors.begin});
   }
   return insert_runs(shard.id, runs);
 }

@@ -56,7 +56,7 @@ class ShardTable {
   RangeSet get_missing_rows(const ShardRows& shard) const;
   // Excludes the quota of the metadata pages.
   uint64_t get_free_sector_count() const {
-    return allocator_.get_free_count() - store_.get_page_area().get_spare_count();
+    return allocator_.get_free_count() - (is_complete() ? store_.get_page_area().get_spare_count() : 0);
   }
 
   // Allocates the missing rows. Fails with ENOSPC and changes nothing if they or the entry do not fit.

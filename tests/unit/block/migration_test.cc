@@ -1,4 +1,5 @@
 #include "block/disk_layout.h"
+#include "block/server/shard_table.h"
 #include "block/server/superblock.h"
 #include "block_cluster.h"
 
@@ -42,6 +43,76 @@ TEST(MigrationTest, SurvivesPowerLossAtAnyPoint) {
   }
   EXPECT_EQ(simulator.run(read_stored_lease_duration(simulator.get_environment(), server.disk, 0)).value(),
             simulator.get_config().lease_duration);
+}
+
+std::string make_migrated_value(uint64_t owner, uint64_t index) {
+  return fmt::format("{} {:7000}", owner, index);
+}
+
+// Removes the shard table, which format 1 lacks, and adds blocks of `owner` up to the limit of that format.
+// Returns their number.
+Task<uint64_t> fill_version_1_log(Environment environment, SimulatedDisk& disk, uint64_t owner) {
+  const DiskLayout layout(disk.get_size());
+  MetadataStore store(environment, disk, layout, {});
+  StoreKey header_key;
+  EXPECT_OK(co_await store.recover([&](const MetadataRecord& record) {
+    if (ShardTable::owns_key(record.key)) header_key = record.key;
+  }));
+  store.erase_local(header_key);
+  uint64_t block_count = 0;
+  for (; store.get_index().get_live_bytes() < layout.get_metadata_capacity() / 8 * 7; ++block_count) {
+    const StoreKey key = StoreKey::make(0, static_cast<uint8_t>(KeySpace::kObject), owner, block_count);
+    EXPECT_OK(store.merge(key, {1, 1}, make_migrated_value(owner, block_count)));
+  }
+  co_await store.flush();
+  co_return block_count;
+}
+
+// The parameter is the seed.
+class FullLogMigrationTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLogMigrationTest, testing::Range<uint64_t>(0, 8));
+
+TEST_P(FullLogMigrationTest, ReplicasMergeMoreThanALogHoldsAndKeepTheFileData) {
+  BlockCluster cluster({.seed = GetParam() + 1, .disk_size = 32 * kMiB});
+  Simulator& simulator = cluster.simulator;
+  const DiskLayout layout(32 * kMiB);
+  // Each fifth sector has file data, whose only nonzero byte is the last one.
+  std::string data_area(layout.data_sector_count * kSectorSize, '\0');
+  for (uint64_t sector = 0; sector < layout.data_sector_count; sector += 5)
+    data_area[(sector + 1) * kSectorSize - 1] = 'd';
+  std::vector<uint64_t> block_counts;
+  for (BlockCluster::Server& server : cluster.servers) server.process.crash();
+  for (BlockCluster::Server& server : cluster.servers) {
+    block_counts.push_back(
+        simulator.run(fill_version_1_log(simulator.get_environment(), server.disk, block_counts.size())));
+    server.disk.write_now(layout.data_offset, data_area);
+    write_version_1_superblock(server.disk);
+  }
+  for (uint64_t power_loss_count = 0; power_loss_count <= GetParam(); ++power_loss_count) {
+    cluster.restart_all();
+    simulator.run_for(simulator.get_random_duration(0ms, 40ms));
+  }
+  simulator.run(cluster.wait_until_caught_up(), 60s);
+
+  BlockClient& client = cluster.clients.sectors;
+  AdoptedShard shard{{kTestShard, {}}, 0};
+  shard.rows.rows.insert({0, layout.data_sector_count});
+  simulator.run(client.drain_writes(0));
+  ASSERT_OK(simulator.run(client.adopt_shards(0, {shard})));
+  const ShardList list = simulator.run(client.list_shards(0, {})).value();
+  ASSERT_FALSE(list.is_complete);
+  ASSERT_OK(simulator.run(client.complete_shard_table(0, list.table_instance, 1)));
+  for (uint64_t row = 0; row < layout.data_sector_count; row += 64) {
+    const Buffer sectors = simulator.run(client.read_rows(0, kTestShard, {row, row + 64})).value();
+    ASSERT_TRUE(sectors.get_view() == data_area.substr(row * kSectorSize, sectors.size())) << "row " << row;
+  }
+  for (uint64_t owner = 0; owner < block_counts.size(); ++owner) {
+    for (uint64_t index = 0; index < block_counts[owner]; ++index) {
+      ASSERT_EQ(simulator.run(cluster.clients.blocks.read(make_object_key(owner, index))).value,
+                make_migrated_value(owner, index));
+    }
+  }
 }
 
 }  // namespace
