@@ -44,18 +44,20 @@ auto ShardService::allocate_shards(const proto::AllocateShardsRequest& request, 
   co_return co_await commit_changes(context.caller);
 }
 
-auto ShardService::trim_shards(const proto::TrimShardsRequest& request, rpc::CallContext& context)
-    -> Task<ChangeResult> {
+Task<Result<proto::TrimShardsReply>> ShardService::trim_shards(const proto::TrimShardsRequest& request,
+                                                               rpc::CallContext& context) {
   Mutex::Permit lock = co_await change_mutex_.acquire();
   advance_sequence(context.caller, request.sequence());
   if (!table_.is_complete()) co_return make_incomplete_table_error();
+  proto::TrimShardsReply reply;
   for (const proto::ShardRows& shard : request.shards()) {
     CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
-    table_.trim_rows(decode_shard_rows(shard));
+    if (!table_.trim_rows(decode_shard_rows(shard))) *reply.add_refused_shards() = shard.id();
   }
   lock.reset();
   co_await table_.wait_for_trimmed_sectors();
-  co_return co_await commit_changes(context.caller);
+  CO_RETURN_IF_ERROR(co_await commit_changes(context.caller));
+  co_return reply;
 }
 
 auto ShardService::adopt_shards(const proto::AdoptShardsRequest& request, rpc::CallContext& context)

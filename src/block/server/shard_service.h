@@ -16,7 +16,8 @@ class ShardService {
   using ChangeResult = Result<proto::ShardChangeReply>;
 
   Task<ChangeResult> allocate_shards(const proto::AllocateShardsRequest& request, rpc::CallContext& context);
-  Task<ChangeResult> trim_shards(const proto::TrimShardsRequest& request, rpc::CallContext& context);
+  Task<Result<proto::TrimShardsReply>> trim_shards(const proto::TrimShardsRequest& request,
+                                                   rpc::CallContext& context);
   Task<ChangeResult> adopt_shards(const proto::AdoptShardsRequest& request, rpc::CallContext& context);
   Task<ChangeResult> complete_shard_table(const proto::CompleteShardTableRequest& request,
                                           rpc::CallContext& context);

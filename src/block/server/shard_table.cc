@@ -157,15 +157,17 @@ Status ShardTable::insert_runs(ShardId id, const std::vector<ShardRun>& runs) {
   return {};
 }
 
-void ShardTable::trim_rows(const ShardRows& shard) {
+bool ShardTable::trim_rows(const ShardRows& shard) {
   const auto entry = shards_.find(shard.id);
-  if (entry == shards_.end()) return;
+  if (entry == shards_.end()) return true;
   ShardMap map = entry->second.map;
   const std::vector<Range> runs = map.erase(shard.rows);
-  if (runs.empty() || !replace_map(shard.id, std::move(map))) return;
+  if (runs.empty()) return true;
+  if (!replace_map(shard.id, std::move(map))) return false;
   // The log is ordered, so a later allocation of these sectors is not durable before this trim.
   for (const Range& sectors : runs) trimmed_sectors_.insert(sectors);
   free_unheld_sectors();
+  return true;
 }
 
 bool ShardTable::replace_map(ShardId id, ShardMap map) {

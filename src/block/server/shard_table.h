@@ -63,8 +63,9 @@ class ShardTable {
   Status allocate_rows(const ShardRows& shard);
   // The same with the sector `base_sector` + r for row r. Omits rows whose sectors are not free.
   Status adopt_rows(const ShardRows& shard, int64_t base_sector);
-  // Deletes a shard that has no rows left. Changes nothing if the entry would grow and does not fit.
-  void trim_rows(const ShardRows& shard);
+  // Deletes a shard that has no rows left. Returns false and changes nothing if the entry would grow and does
+  // not fit.
+  [[nodiscard]] bool trim_rows(const ShardRows& shard);
   // Waits until the sectors of all trimmed rows are free.
   Task<> wait_for_trimmed_sectors();
 

@@ -26,13 +26,20 @@ Task<Status> ShardTrimmer::flush_trims(DiskId disk) {
   DiskProgress& progress = disks_[disk];
   const Mutex::Permit permit = co_await progress.mutex.acquire();
   const uint64_t addition_count = queue.get_addition_count(disk);
-  while (progress.flushed_addition_count < addition_count) {
-    CO_ASSIGN_OR_RETURN(const auto trims, co_await queue.list_trims(disk, block::kMaxShardsPerCall));
-    if (!trims.empty() && !is_removed(disk)) CO_RETURN_IF_ERROR(co_await send_trims(disk, trims));
+  if (progress.flushed_addition_count == addition_count) co_return Status();
+  bool is_any_refused = false;
+  for (std::optional<PendingTrim> cursor;;) {
+    CO_ASSIGN_OR_RETURN(const auto trims, co_await queue.list_trims(disk, cursor, block::kMaxShardsPerCall));
+    CO_ASSIGN_OR_RETURN(const std::set<block::ShardId> refused_shards, co_await send_trims(disk, trims));
+    is_any_refused |= !refused_shards.empty();
     co_await table_.wait_for_buffer_space();
-    for (const PendingTrim& trim : trims) queue.remove_trim(trim);
-    if (trims.size() < block::kMaxShardsPerCall) progress.flushed_addition_count = addition_count;
+    for (const PendingTrim& trim : trims) {
+      if (!refused_shards.contains(trim.shard)) queue.remove_trim(trim);
+    }
+    if (trims.size() < block::kMaxShardsPerCall) break;
+    cursor = trims.back();
   }
+  if (!is_any_refused) progress.flushed_addition_count = addition_count;
   co_return Status();
 }
 
@@ -61,7 +68,9 @@ Task<> ShardTrimmer::flush_in_background(DiskId disk) {
   if (!(co_await flush_trims(disk)).ok()) environment_.count_event("probe_space_trim_failed");
 }
 
-Task<Status> ShardTrimmer::send_trims(DiskId disk, const std::vector<PendingTrim>& trims) {
+Task<Result<std::set<block::ShardId>>> ShardTrimmer::send_trims(DiskId disk,
+                                                                const std::vector<PendingTrim>& trims) {
+  if (trims.empty() || is_removed(disk)) co_return std::set<block::ShardId>();
   // Until the change that dropped the rows is durable, the next leader could still refer to them.
   const uint64_t change_count = table_.get_change_count();
   if (GYREFS_GUARD(trim_commit)) CO_RETURN_IF_ERROR(co_await table_.commit());

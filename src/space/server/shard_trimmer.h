@@ -12,12 +12,13 @@ class ShardTrimmer {
   ShardTrimmer(const Environment& environment, const cluster::ClusterView& view, RegionTable& table,
                block::BlockClient& blocks, uint64_t& call_count);
 
-  // Succeeds once `disk` has applied the trims that were pending, and not suspended, at the call.
+  // Succeeds once `disk` has answered the trims that were pending, and not suspended, at the call. Those that
+  // it refuses stay pending.
   Task<Status> flush_trims(DiskId disk);
 
  private:
   struct DiskProgress {
-    // TrimQueue::get_addition_count at the start of the last successful flush.
+    // TrimQueue::get_addition_count at the start of the last flush that applied all trims.
     uint64_t flushed_addition_count = 0;
     Mutex mutex;
   };
@@ -26,7 +27,8 @@ class ShardTrimmer {
   bool may_have_trims(DiskId disk) const;
   Task<> run_background_flushes();
   Task<> flush_in_background(DiskId disk);
-  Task<Status> send_trims(DiskId disk, const std::vector<PendingTrim>& trims);
+  // Returns the shards whose trims `disk` has refused.
+  Task<Result<std::set<block::ShardId>>> send_trims(DiskId disk, const std::vector<PendingTrim>& trims);
   bool is_removed(DiskId disk) const { return view_.disk_table.entries[disk].phase == DiskPhase::kRemoved; }
 
   Environment environment_;

@@ -21,10 +21,11 @@ void TrimQueue::resume_trim(const PendingTrim& trim) {
   if (suspended_trims_.erase(trim) > 0) record_addition(trim.disk);
 }
 
-Task<Result<std::vector<PendingTrim>>> TrimQueue::list_trims(DiskId disk, size_t max_count) {
+Task<Result<std::vector<PendingTrim>>> TrimQueue::list_trims(DiskId disk, std::optional<PendingTrim> after,
+                                                             size_t max_count) {
   std::vector<PendingTrim> trims;
   const std::string prefix = make_table_key(TablePrefix::kPendingTrim, {disk});
-  for (std::string begin = prefix; trims.size() < max_count;) {
+  for (std::string begin = after ? make_trim_key(*after) + '\0' : prefix; trims.size() < max_count;) {
     const size_t step_count = max_count - trims.size();
     CO_ASSIGN_OR_RETURN(const auto entries,
                         co_await object_.scan(begin, make_table_end_key(prefix), step_count));

@@ -18,8 +18,10 @@ class TrimQueue {
   void add_suspended_trim(const PendingTrim& trim);
   void resume_trim(const PendingTrim& trim);
 
-  // Returns up to `max_count` trims of `disk` in ascending order. Fewer means that there were no others.
-  Task<Result<std::vector<PendingTrim>>> list_trims(DiskId disk, size_t max_count);
+  // Returns up to `max_count` trims of `disk` above `after`, in ascending order. Fewer means that there were
+  // no others.
+  Task<Result<std::vector<PendingTrim>>> list_trims(DiskId disk, std::optional<PendingTrim> after,
+                                                    size_t max_count);
   // Increases whenever list_trims may return a further trim of `disk`. Not 0, because of earlier leaders.
   uint64_t get_addition_count(DiskId disk) const { return addition_counts_[disk]; }
   Condition& get_addition_condition() { return trim_added_; }

@@ -30,7 +30,7 @@ class ShardTableTest : public testing::TestWithParam<uint64_t> {
     return simulator_.run(client_.allocate_shards(0, ++sequence_, {make_shard_rows(id, rows)}));
   }
   Status trim_rows(ShardId id, const std::vector<Range>& rows = {kWholeRange}) {
-    return simulator_.run(client_.trim_shards(0, ++sequence_, {make_shard_rows(id, rows)}));
+    return simulator_.run(client_.trim_shards(0, ++sequence_, {make_shard_rows(id, rows)})).status();
   }
   Status write_rows(ShardId id, uint64_t first_row, std::string_view fills) {
     return simulator_.run(client_.write_rows(0, id, first_row, make_filled_rows(fills)));
