@@ -67,7 +67,14 @@ Task<Status> run_server_operation(AdminClient client, DiskOptions options, Serve
 Task<Status> run_removal(AdminClient client, std::string name) {
   manager::DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, name});
   CO_RETURN_IF_ERROR(co_await operations.remove_disk(name));
-  fmt::print("{} is removed; its block server exits, and its [[block_server]] can be deleted\n", name);
+  // Every configuration file lists the initial block servers.
+  const Result<DiskId> index = find_block_server(client.config, name);
+  const bool is_initial = index.ok() && client.config.block_servers[*index].is_initial();
+  fmt::print(
+      "{} is removed, and its block server exits. {}\n", name,
+      is_initial
+          ? "Keep its [[block_server]] entry in every configuration file, and add `removed = true` to it"
+          : "Its [[block_server]] entry can be deleted from the configuration files");
   co_return Status();
 }
 

@@ -24,7 +24,8 @@ def get_replica_counts(cluster):
 
 def remove_initial_server(cluster, name):
     disk_path = cluster.get_disk_path(name)
-    remove_server(cluster, name)
+    output = remove_server(cluster, name)
+    assert "add `removed = true`" in output and "can be deleted" not in output
     # This reaps the process.
     cluster.run_command("status", check=False)
     edit_config(cluster, f'name = "{name}"', f'name = "{name}"\nremoved = true')
