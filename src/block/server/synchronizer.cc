@@ -360,7 +360,18 @@ Task<Status> Synchronizer::merge_listed_entries(size_t slot, uint64_t peer_boot_
   co_return Status();
 }
 
+// A peer can deliver entries faster than they are evicted, and an empty replica discards all that it has
+// copied after a failed merge.
 Task<Status> Synchronizer::merge_entry(const proto::StoreEntry& entry) {
+  const TimePoint deadline = environment_.runtime.get_time() + kHungDiskLatency;
+  while (true) {
+    Status status = co_await try_merge_entry(entry);
+    if (!has_error(status, ENOSPC) || environment_.runtime.get_time() >= deadline) co_return status;
+    co_await store_.get_log().get_progress_condition().wait_until(deadline);
+  }
+}
+
+Task<Status> Synchronizer::try_merge_entry(const proto::StoreEntry& entry) {
   const StoreKey key = StoreKey::decode(replica_.get_set(), entry);
   CO_RETURN_IF_ERROR(co_await store_.prepare_merge(key, decode_version(entry)));
   if (!is_boot_current()) co_return make_error(ClusterError::kSuperseded, "the boot has ended");

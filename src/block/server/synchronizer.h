@@ -53,7 +53,9 @@ class Synchronizer {
   // Merges the newer ones of the entries that the peer has listed.
   Task<Status> merge_listed_entries(size_t slot, uint64_t peer_boot_number,
                                     const proto::ListReplicaReply& list);
+  // Waits for a bounded time if the disk log is full.
   Task<Status> merge_entry(const proto::StoreEntry& entry);
+  Task<Status> try_merge_entry(const proto::StoreEntry& entry);
   template <typename Reply, typename Request>
   Task<Result<Reply>> call_peer(size_t slot, const Request& request, Lane lane);
 
