@@ -94,16 +94,16 @@ Task<Status> BlockServer::Components::store_boot_records() {
 }
 
 void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
+  const auto is_caught_up = [this] { return host.is_caught_up(); };
   evictor.emplace(environment, disk, store);
   tasks.spawn(run_zero_sector_scan(environment, disk, layout, store));
   host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access, shards);
-  shard_service.emplace(environment, server, store, access, shards);
+  shard_service.emplace(environment, server, store, access, shards, is_caught_up);
   peer_service.emplace(environment, server, store, replicas);
   salvage_service.emplace(environment, server, store, access, replicas);
   versioned_service.emplace(environment, server, store, access, replicas);
-  admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id,
-                        [this] { return host.is_caught_up(); });
+  admin_service.emplace(environment, server, disk, store, scrubber, replicas, boot_id, is_caught_up);
 }
 
 // A disk that is out of service gets no requests, which could show that it has recovered.

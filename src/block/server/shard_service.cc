@@ -3,11 +3,12 @@
 namespace gyrefs::block {
 
 ShardService::ShardService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
-                           AccessControl& access, ShardTable& table)
+                           AccessControl& access, ShardTable& table, std::function<bool()> is_caught_up)
     : environment_(environment),
       store_(store),
       access_(access),
       table_(table),
+      is_caught_up_(std::move(is_caught_up)),
       service_(environment, server) {
   service_.add_method(this, &ShardService::allocate_shards);
   service_.add_method(this, &ShardService::trim_shards);
@@ -105,12 +106,13 @@ Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const prot
   const uint64_t request_number = ++quota_request_count_;
   area.get_quota_condition().notify_all();
   while (request_number == quota_request_count_ && area.get_quota() == request.sector_count() &&
-         area.get_needed_quota() == area.get_quota())
+         area.get_needed_quota() == area.get_quota() && !request.is_catching_up() && is_caught_up_())
     co_await area.get_quota_condition().wait();
   proto::PageQuotaReply reply;
   reply.set_sector_count(area.get_quota());
   reply.set_needed_sector_count(area.get_needed_quota());
   reply.set_urgent_sector_count(store_.get_urgent_quota());
+  reply.set_is_catching_up(!is_caught_up_());
   co_return reply;
 }
 

@@ -10,7 +10,7 @@ namespace gyrefs::block {
 class ShardService {
  public:
   ShardService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
-               AccessControl& access, ShardTable& table);
+               AccessControl& access, ShardTable& table, std::function<bool()> is_caught_up);
 
  private:
   using ChangeResult = Result<proto::ShardChangeReply>;
@@ -36,6 +36,7 @@ class ShardService {
   MetadataStore& store_;
   AccessControl& access_;
   ShardTable& table_;
+  std::function<bool()> is_caught_up_;
   // Differs in each process, so that a reconciliation cannot span a restart.
   uint64_t instance_ = environment_.runtime.get_random_number();
   // Keeps the changes of different requests in the order of their arrival.

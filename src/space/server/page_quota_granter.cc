@@ -36,6 +36,12 @@ Task<> PageQuotaGranter::serve_disk(DiskId disk) {
     if (reply.ok()) {
       request.set_sector_count(raise_quota(disk, *reply));
       request.set_has_preallocation_deficit(has_preallocation_deficit());
+      request.set_is_catching_up(reply->is_catching_up());
+      reported_quotas_[disk] =
+          std::max(reply->sector_count(), reply->is_catching_up() ? reported_quotas_[disk] : 0);
+      // File data must not take the sectors of the metadata that the disk has yet to copy.
+      if (reply->is_catching_up())
+        table_.set_page_quota(disk, std::max(request.sector_count(), estimate_quota(disk)));
     }
     if (has_progress) backoff.reset();
     co_await backoff.wait_for_retry();
@@ -55,6 +61,24 @@ uint64_t PageQuotaGranter::raise_quota(DiskId disk, const proto::PageQuotaReply&
   }
   table_.set_page_quota(disk, sector_count + added_count);
   return sector_count + added_count;
+}
+
+uint64_t PageQuotaGranter::estimate_quota(DiskId disk) const {
+  const std::vector<PlacementGroup>& groups = membership_.get_view().disk_table.groups;
+  std::vector<uint64_t> replica_counts(membership_.get_view().disks.size());
+  for (const PlacementGroup& group : groups) {
+    for (const ReplicaSlot& slot : group.slots) ++replica_counts.at(slot.disk);
+  }
+  uint64_t sector_count = 0;
+  for (const PlacementGroup& group : groups) {
+    if (!group.find_slot(disk)) continue;
+    uint64_t replica_sector_count = 0;
+    for (const ReplicaSlot& slot : group.slots)
+      replica_sector_count =
+          std::max(replica_sector_count, reported_quotas_[slot.disk] / replica_counts[slot.disk]);
+    sector_count += replica_sector_count;
+  }
+  return sector_count;
 }
 
 bool PageQuotaGranter::has_preallocation_deficit() const {

@@ -1,5 +1,5 @@
 #include "block/disk_layout.h"
-#include "block/server/shard_table.h"
+#include "block/server/metadata_store.h"
 #include "block/server/superblock.h"
 #include "block_cluster.h"
 
@@ -49,20 +49,17 @@ std::string make_migrated_value(uint64_t owner, uint64_t index) {
   return fmt::format("{} {:7000}", owner, index);
 }
 
-// Removes the shard table, which format 1 lacks, and adds blocks of `owner` up to the limit of that format.
-// Returns their number.
-Task<uint64_t> fill_version_1_log(Environment environment, SimulatedDisk& disk, uint64_t owner) {
+// Gives `disk` a log without a shard table, and with blocks of the owner `disk_id` up to the limit of
+// format 1. Returns their number.
+Task<uint64_t> fill_version_1_log(Environment environment, SimulatedDisk& disk, DiskId disk_id) {
+  EXPECT_OK(co_await format_disk(environment, disk, disk_id, /*cluster_id=*/1, /*overwrite=*/true));
   const DiskLayout layout(disk.get_size());
   MetadataStore store(environment, disk, layout, {});
-  StoreKey header_key;
-  EXPECT_OK(co_await store.recover([&](const MetadataRecord& record) {
-    if (ShardTable::owns_key(record.key)) header_key = record.key;
-  }));
-  store.erase_local(header_key);
+  EXPECT_OK(co_await store.recover());
   uint64_t block_count = 0;
   for (; store.get_index().get_live_bytes() < layout.get_metadata_capacity() / 8 * 7; ++block_count) {
-    const StoreKey key = StoreKey::make(0, static_cast<uint8_t>(KeySpace::kObject), owner, block_count);
-    EXPECT_OK(store.merge(key, {1, 1}, make_migrated_value(owner, block_count)));
+    const StoreKey key = StoreKey::make(0, static_cast<uint8_t>(KeySpace::kObject), disk_id, block_count);
+    EXPECT_OK(store.merge(key, {1, 1}, make_migrated_value(disk_id, block_count)));
   }
   co_await store.flush();
   co_return block_count;
