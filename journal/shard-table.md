@@ -38,6 +38,11 @@ to reservations that go up to 98%, and the test for a full area failed. A higher
 the space that transactions need to delete files, which is the only way to shrink it. It now has a level of its own among
 the permanent bytes.
 
+A trim that did not fit was acknowledged, on the assumption that the deletion of the shard would free its rows. But the leader trims only
+rows that have just died, so they stayed allocated until the next restart, while `df` counted them as free. An error for the whole call would have
+blocked the later trims, whose sectors are what empties the log. So the reply names the refused shards, and the leader passes over them and
+repeats them each second.
+
 ## Measurements
 
 A block server with 15.1 TB in 224,000 shards, allocated through the real requests on a sparse disk in memory, was ready 0.4,

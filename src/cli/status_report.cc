@@ -158,7 +158,9 @@ class StatusCollector {
       if (server.phase == DiskPhase::kRemoved) continue;
       const std::string state = get_disk_state(disk);
       if (state != "up") add_problem(fmt::format("block server {} is {}", server.name, state));
-      if (state == "down" || state == "hung") failed_groups.insert(server.failure_group);
+      // A replica that is catching up counts toward no majority (I2).
+      if (state == "down" || state == "hung" || (disks_[disk].ok() && !disks_[disk]->is_caught_up()))
+        failed_groups.insert(server.failure_group);
       if (disks_[disk].ok() && disks_[disk]->metadata_usage().is_nearly_full()) {
         add_problem(fmt::format("the metadata area of block server {} is nearly full", server.name));
       }

@@ -86,9 +86,12 @@ def get_capacity(cluster):
     return usage.f_blocks * usage.f_frsize
 
 
+def get_status_report(config_path):
+    return json.loads(run_gyrefs("status", config_path, "--json", check=False).stdout)
+
+
 def get_disk_states(config_path):
-    report = json.loads(run_gyrefs("status", config_path, "--json", check=False).stdout)
-    return {disk["name"]: disk["state"] for disk in report["disks"]}
+    return {disk["name"]: disk["state"] for disk in get_status_report(config_path)["disks"]}
 
 
 def write_file(cluster, name, size=40 * MIB):
@@ -189,12 +192,26 @@ def test_removal_narrows_the_stripes_if_the_data_fits(make_cluster):
     assert has_contents(cluster.mounts[1], "data", data)
 
 
+def test_replacement_counts_as_failed_until_it_has_caught_up(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=6, fault_tolerance=1, lease_duration="4s")
+    # These disks share a placement group, and have no replica of the cluster record.
+    stopped, replaced = "block-server-4", "block-server-5"
+    cluster.kill(stopped, replaced)
+    cluster.get_disk_path(replaced).unlink()
+    cluster.start(replaced)
+    expected_states = {stopped: "down", replaced: "catching_up"}
+    wait_until(lambda: expected_states.items() <= get_disk_states(cluster.config_path).items())
+    assert get_status_report(cluster.config_path)["failed_group_count"] == 2
+    cluster.start(stopped)
+    wait_until(lambda: get_status_report(cluster.config_path)["failed_group_count"] == 0)
+
+
 def test_removal_moves_the_shards_to_a_successor(make_cluster):
     cluster = make_cluster(nodes=2, block_servers=3)
     add_server(cluster)
     data = write_file(cluster, "data")
     add_server(cluster, "block-server-successor")
-    remove_server(cluster)
+    assert "entry can be deleted" in remove_server(cluster)
     # The successor keeps its disk id, although its position in the file changes.
     removed_entry = cluster.config_path.read_text().split("[[block_server]]")[-2]
     edit_config(cluster, "[[block_server]]" + removed_entry, "")
