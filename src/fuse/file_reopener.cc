@@ -26,19 +26,17 @@ std::vector<uint64_t> FileReopener::select_files(InodeId inode) {
   OpenFileTable& files = context_.files;
   const Incarnation incarnation = context_.node.get_incarnation();
   std::vector<uint64_t> numbers = files.list_files(inode);
-  std::set<NodeReference> reopened_nodes;
   for (const uint64_t number : numbers) {
     OpenFileTable::OpenFile& file = *files.find_file(number);
     if (file.handle.incarnation == incarnation) continue;
     file.can_be_reopened = file.can_be_reopened && !files.may_have_locks(number);
     if (file.is_executed && !file.can_be_reopened)
       file.read_node->has_unclaimed_program = file.read_node->is_superseded = true;
-    if (file.can_be_reopened) reopened_nodes.insert(file.read_node);
   }
-  // The files of a node id share its cached size, so each of them must watch the size once that is in use.
+  // Any reply with attributes replaces kSizeMarker, so a file whose reads fail must watch the size too.
   std::erase_if(numbers, [&](uint64_t number) {
     const OpenFileTable::OpenFile& file = *files.find_file(number);
-    const bool needs_watch = file.read_node != nullptr && reopened_nodes.contains(file.read_node);
+    const bool needs_watch = file.read_node != nullptr;
     return file.get_newest_handle().incarnation == incarnation || !(file.can_be_reopened || needs_watch);
   });
   return numbers;
@@ -60,6 +58,7 @@ Task<> FileReopener::run_job(InodeId inode) {
     context_.logger.info("inode {}: cannot reopen it after the expulsion: {}", inode, status.ToString());
     for (const uint64_t number : select_files(inode))
       context_.files.find_file(number)->can_be_reopened = false;
+    break;
   }
   jobs_.erase(inode);
   job_finished_.notify_all();

@@ -5,6 +5,7 @@
 
 #include "fs/file_system.h"
 #include "fs/size_version.h"
+#include "fuse/cached_size.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs {
@@ -14,7 +15,9 @@ class KernelSizes : public fs::KernelCacheListener {
  public:
   KernelSizes(Simulator& simulator, Runtime& runtime) : simulator_(simulator), runtime_(runtime) {}
 
-  fs::SizeVersion get_version(InodeId inode) { return versions_[inode]; }
+  fs::SizeVersion get_version(InodeId inode) {
+    return {sizes_[inode].get_generation(), sizes_[inode].get_size()};
+  }
   // Excludes what the node has recorded for its own calls.
   fs::SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
   bool is_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
@@ -38,8 +41,14 @@ class KernelSizes : public fs::KernelCacheListener {
     received->set();
     return received;
   }
-  void record_size(InodeId inode, uint64_t generation, uint64_t size) override {
-    versions_[inode] = std::max(versions_[inode], {generation, size});
+  void record_size(InodeId inode, uint64_t generation, uint64_t size) {
+    sizes_[inode].record_size(generation, size);
+  }
+  void record_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    sizes_[inode].record_minimum_size(generation, size);
+  }
+  Task<> update_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    co_return record_minimum_size(inode, generation, size);
   }
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
     announced_versions_[inode] = std::max(announced_versions_[inode], {generation, size});
@@ -51,7 +60,7 @@ class KernelSizes : public fs::KernelCacheListener {
  private:
   Simulator& simulator_;
   Runtime& runtime_;
-  std::map<InodeId, fs::SizeVersion> versions_;
+  std::map<InodeId, fuse::CachedSize> sizes_;
   std::map<InodeId, fs::SizeVersion> announced_versions_;
   std::set<InodeId> suspended_inodes_;
 };

@@ -116,6 +116,37 @@ def test_descriptors_that_can_write_or_have_lost_a_lock_fail(cluster, lock_funct
             assert get_cached_size(writer) >= size
 
 
+def test_chown_that_expels_a_node_leaves_no_false_end_of_file(cluster):
+    local_path, remote_path = cluster.get_paths("file")
+    with open_descriptor(remote_path) as writer, open_on_failing_node(local_path) as descriptor:
+        # The first chown starts the agent, which then answers the second before the node has rejoined.
+        os.fchown(writer, 1, 1)
+        cluster.pause("node-0")
+        try:
+            os.fchown(writer, 2, 2)
+            os.write(writer, b"data")
+        finally:
+            cluster.resume("node-0")
+
+        def has_exact_size():
+            size = get_cached_size(descriptor)
+            assert size >= 4
+            return size == 4
+
+        wait_until(has_exact_size)
+
+
+@pytest.mark.parametrize("call", [os.fstat, os.utime])
+def test_attributes_of_a_failed_descriptor_leave_no_false_end_of_file(cluster, call):
+    local_path, remote_path = cluster.get_paths("file")
+    with open_descriptor(remote_path) as writer, open_on_failing_node(local_path) as descriptor:
+        expel_node(cluster)
+        call(descriptor)
+        os.write(writer, b"data")
+        with open(os.memfd_create("output"), "rb") as output, expect_error(errno.EIO):
+            os.sendfile(output.fileno(), descriptor, 0, 4)
+
+
 def test_descriptor_of_a_file_that_was_deleted_during_the_outage_fails(cluster):
     local_path, remote_path = cluster.get_paths("file")
     free_block_count = os.statvfs(cluster.mounts[1]).f_bfree

@@ -94,6 +94,25 @@ def test_page_reads_of_a_growing_file_are_exact_and_ordered_across_nodes(cluster
     assert shown_size > 0
 
 
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_every_node_id_of_the_only_watcher_has_the_size_that_a_call_has_shown(cluster, writer_index):
+    paths = cluster.get_paths("file")
+    paths[0].write_bytes(b"x")
+    with open_descriptor(paths[1], os.O_RDONLY) as first:
+        # The next lookup gets another node id.
+        paths[0].chmod(0o600)
+        with (open_descriptor(paths[1], os.O_RDONLY) as second,
+              open_descriptor(paths[writer_index], os.O_WRONLY) as writer):
+
+            def check_size(size):
+                assert min(get_cached_size(first), get_cached_size(second)) >= size
+
+            run_concurrently([lambda: [os.pwrite(writer, b"x", offset) for offset in range(1, 400)]],
+                             background=[lambda: check_size(len(os.pread(second, KIB, 0))),
+                                         lambda: check_size(os.lseek(second, 0, os.SEEK_HOLE)),
+                                         lambda: check_size(os.fstat(second).st_size)])
+
+
 def test_announcements_leave_at_most_one_page(cluster):
     writer_path, watcher_path, _ = cluster.get_paths("file")
     with open_descriptor(writer_path) as writer, open_descriptor(watcher_path, os.O_RDONLY) as watcher:

@@ -136,6 +136,95 @@ TEST_F(SizePublicationTest, ReadOfAnExtensionWaitsForTheSlowestWatcher) {
   EXPECT_EQ(get_total_size(wait_for_result(data).value()), 1);
 }
 
+TEST_F(SizePublicationTest, OverwriteBeforeTheAnnouncementOfUtimesKeepsTheKernelSize) {
+  // Answers recalls at once, and delays each announcement.
+  struct SlowKernel final : KernelSizes {
+    using KernelSizes::KernelSizes;
+    Task<> update_size(InodeId, uint64_t, uint64_t) override { return unblocked.wait(); }
+    Event unblocked;
+  } slow_kernel(simulator_, metanode_.get_process());
+  watcher_.get_handle(inode_);
+  metanode_.get_handle(inode_);
+  metanode_.get_node().set_kernel_cache_listener(&slow_kernel);
+  start_write(first_writer_, 200);
+  wait_until([&] { return get_kernel_size() == 200; });
+  const auto utimes = metanode_.start([&](FileSystem& fs) {
+    return fs.set_attributes(inode_, {.modification_time = AttributeChanges::kCurrentTime});
+  });
+  simulator_.run_for(100ms);
+  const auto overwrite = start_write(watcher_, 10);
+  simulator_.run_for(100ms);
+  EXPECT_EQ(get_kernel_size(), 200);
+  slow_kernel.unblocked.set();
+  EXPECT_OK(wait_for_result(utimes));
+  EXPECT_OK(wait_for_result(overwrite));
+  metanode_.get_node().set_kernel_cache_listener(nullptr);
+}
+
+TEST_F(SizePublicationTest, ReadOfTheOverwrittenPartOfAnExtensionWaitsForTheSlowestWatcher) {
+  watcher_.get_handle(inode_);
+  const FileHandle reader = metanode_.get_handle(inode_);
+  const FileHandle writer = first_writer_.get_handle(inode_);
+  get_attributes(metanode_);
+  watcher_.get_process().pause();
+  first_writer_.start([=](FileSystem& fs) { return fs.write(writer, 0, Buffer::allocate_zeroed(200)); });
+  simulator_.run_for(100ms);
+  const auto data = metanode_.start([=](FileSystem& fs) { return fs.read(reader, 0, 1); });
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(data->has_value());
+  watcher_.get_process().resume();
+  EXPECT_OK(wait_for_result(data));
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
+// The only watcher can read an extension from 100 to 200 bytes, whose writer has not reported its size.
+class UnreportedExtensionTest : public SizePublicationTest {
+ protected:
+  // Blocks a write after its log record, in the second invalidation of its range.
+  struct BlockingKernel final : KernelSizes {
+    using KernelSizes::KernelSizes;
+    Task<> invalidate_pages(InodeId, Range range) override {
+      if (range == Range{150, 200} && ++invalidation_count == 2) co_await unblocked.wait();
+    }
+    int invalidation_count = 0;
+    Event unblocked;
+  };
+
+  void SetUp() override {
+    first_writer_.get_node().set_kernel_cache_listener(&writer_kernel_);
+    write_ = first_writer_.start([file = first_writer_.get_handle(inode_)](FileSystem& fs) {
+      return fs.write(file, 150, Buffer::allocate_zeroed(50));
+    });
+    wait_until([&] { return writer_kernel_.invalidation_count == 2; });
+    ASSERT_LE(get_kernel_size(), kInitialSize);
+  }
+  void TearDown() override {
+    writer_kernel_.unblocked.set();
+    EXPECT_OK(wait_for_result(write_));
+    SizePublicationTest::TearDown();
+  }
+
+  BlockingKernel writer_kernel_{simulator_, first_writer_.get_process()};
+  const FileHandle file_ = watcher_.get_handle(inode_);
+  std::shared_ptr<std::optional<Status>> write_;
+};
+
+TEST_F(UnreportedExtensionTest, ReadOfOneByteGivesTheKernelTheWholeSize) {
+  EXPECT_EQ(get_total_size(watcher_.run([&](FileSystem& fs) { return fs.read(file_, 150, 1); }).value()), 1);
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
+TEST_F(UnreportedExtensionTest, ReadOfThePrecedingHoleGivesTheKernelTheWholeSize) {
+  EXPECT_EQ(get_total_size(watcher_.run([&](FileSystem& fs) { return fs.read(file_, 120, 1); }).value()), 1);
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
+TEST_F(UnreportedExtensionTest, SeekGivesTheKernelTheWholeSize) {
+  EXPECT_EQ(watcher_.run([&](FileSystem& fs) { return fs.seek(file_, 120, SeekTarget::kData); }).value(),
+            150);
+  EXPECT_EQ(get_kernel_size(), 200);
+}
+
 TEST_F(SizePublicationTest, RecoveryAnnouncesAnExtensionThatItsWriterDidNotReport) {
   watcher_.get_handle(inode_);
   start_writers();

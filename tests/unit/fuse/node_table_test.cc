@@ -113,6 +113,18 @@ TEST(CachedSizeTest, TreatsWriteThatOverlapsTruncationAsPossiblyEarlier) {
   EXPECT_EQ(size.get_upper_bound(), 10);
 }
 
+TEST(CachedSizeTest, AppliesMinimumSizeToTheLaterAnnouncementOfItsGeneration) {
+  CachedSize size;
+  size.record_extension(0, 100);
+  size.record_minimum_size(1, 10);
+  EXPECT_FALSE(size.may_be_too_high());
+  size.record_size(1, 0);
+  EXPECT_EQ(size.get_size(), 10);
+  size.record_size(2, 0);
+  size.record_minimum_size(1, 20);
+  EXPECT_EQ(size.get_size(), 0);
+}
+
 TEST(ThreadTableTest, RetryOfRenameWaitsForPermitIfItsSourceDirectoryWasRemoved) {
   for (const bool is_rename : {false, true}) {
     ThreadTable threads;
