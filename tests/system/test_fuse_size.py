@@ -30,6 +30,12 @@ def tracing_cluster(request, cluster):
     assert ("caller_inspection_failure_count" in cluster.get_stats(0)) == (request.param == "untraceable")
 
 
+def check_refused_truncation(cluster):
+    """The kernel function that has the offset defect also sends the truncation."""
+    if cluster.has_ring_offset_defect():
+        assert cluster.get_stats(0)["refused_truncation_count"] == 1
+
+
 @each_asynchronous_interface
 def test_asynchronous_write_from_bad_address_does_not_truncate(tracing_cluster, submit):
     local, remote = tracing_cluster.get_paths("file")
@@ -37,7 +43,7 @@ def test_asynchronous_write_from_bad_address_does_not_truncate(tracing_cluster, 
         remote.write_bytes(REMOTE_DATA)
         assert submit(True, descriptor, None, 4 * KIB, MIB) == -errno.EFAULT
     assert remote.read_bytes() == REMOTE_DATA
-    assert tracing_cluster.get_stats(0)["refused_truncation_count"] == 1
+    check_refused_truncation(tracing_cluster)
 
 
 def fill_file_system(path):
@@ -54,7 +60,7 @@ def test_asynchronous_write_without_space_does_not_truncate(cluster, submit):
         fill_file_system(cluster.mounts[0] / "filler")
         assert submit(True, descriptor, ctypes.create_string_buffer(16 * MIB), 16 * MIB, MIB) == -errno.ENOSPC
     assert remote.read_bytes() == REMOTE_DATA
-    assert cluster.get_stats(0)["refused_truncation_count"] == 1
+    check_refused_truncation(cluster)
 
 
 def test_requested_truncation_to_the_cached_size_is_obeyed(tracing_cluster):
