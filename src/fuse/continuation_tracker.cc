@@ -28,7 +28,8 @@ void ContinuationTracker::record_result(uint32_t thread_id, const Transfer& tran
   const bool may_be_longer = call.ends_at_size_limit || (!call.size && may_be_full(transfer, call));
   const uint64_t missing_size = transfer.size - result_size;
   if (missing_size == 0 && !call.ends_at_size_limit) {
-    if (may_be_longer) prepend_element(sequences_, {thread_id, {begin, transfer.offset + transfer.size}});
+    if (may_be_longer)
+      prepend_element(sequences_, {thread_id, begin, {transfer.offset, transfer.offset + transfer.size}});
   } else if (begin < transfer.offset + result_size) {
     prepend_element(short_calls_, {.thread_id = thread_id,
                                    .offsets = {begin, transfer.offset + (result_size > 0 ? 1 : 0)},
@@ -68,8 +69,10 @@ bool ContinuationTracker::take_continuation(uint32_t thread_id, const Transfer& 
 uint64_t ContinuationTracker::take_sequence(uint32_t thread_id, uint64_t offset) {
   uint64_t begin = offset;
   for (const Sequence& sequence : sequences_) {
-    if (sequence.thread_id == thread_id && sequence.range.end == offset)
-      begin = std::min(begin, sequence.range.begin);
+    // The last request can still fail after record_result.
+    const Range last = sequence.last_request;
+    if (sequence.thread_id == thread_id && (last.end == offset || last.begin == offset))
+      begin = std::min(begin, sequence.begin);
   }
   // All threads outside the PID namespace of the daemon have the id 0, and their requests interleave.
   if (thread_id != 0)

@@ -27,7 +27,8 @@ class ContinuationTracker {
   // Consecutive requests that may have been full. The call of the next one may have begun at any of them.
   struct Sequence {
     uint32_t thread_id = 0;
-    Range range;
+    uint64_t begin = 0;
+    Range last_request;
   };
 
   struct ShortCall {

@@ -1,0 +1,60 @@
+#include "fuse/continuation_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+class ContinuationTrackerTest : public testing::Test {
+ protected:
+  // Answers a request with `result_size` bytes. Returns false if it is refused as a continuation.
+  bool serve_request(uint32_t thread_id, uint64_t offset, uint64_t size, uint64_t result_size) {
+    const Transfer transfer{.direction = direction, .offset = offset, .size = size, .limit = limit};
+    if (tracker.take_continuation(thread_id, transfer, {})) return false;
+    tracker.record_result(thread_id, transfer, {}, result_size);
+    return true;
+  }
+  bool serve_full_request(uint32_t thread_id, uint64_t index) {
+    return serve_request(thread_id, index * full_size, full_size, full_size);
+  }
+
+  const RequestLimit limit{256};
+  const uint64_t full_size = limit.get_size();
+  Direction direction = Direction::kRead;
+  ContinuationTracker tracker;
+};
+
+TEST_F(ContinuationTrackerTest, RefusesOnlyTheRemainderOfASmallRead) {
+  EXPECT_TRUE(serve_request(1, 0, 100, 5));
+  EXPECT_TRUE(serve_request(2, 0, 95, 95));
+  EXPECT_TRUE(serve_request(1, 0, 94, 94));
+  EXPECT_TRUE(serve_request(1, 5, 95, 0));
+  EXPECT_FALSE(serve_request(1, 0, 95, 95));
+  EXPECT_TRUE(serve_request(1, 0, 95, 95));
+}
+
+TEST_F(ContinuationTrackerTest, RefusesTheStartOfAReadThatEndsAtARequestBoundary) {
+  EXPECT_TRUE(serve_full_request(1, 1));
+  EXPECT_TRUE(serve_full_request(1, 2));
+  EXPECT_TRUE(serve_request(1, 3 * full_size, full_size, 0));
+  EXPECT_FALSE(serve_full_request(1, 1));
+}
+
+TEST_F(ContinuationTrackerTest, TracksInterleavedReadsOfUnknownThreads) {
+  for (const uint64_t index : {0, 1, 1}) EXPECT_TRUE(serve_full_request(0, index));
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(serve_request(0, 2 * full_size, full_size, 0));
+  EXPECT_FALSE(serve_full_request(0, 1));
+  EXPECT_FALSE(serve_full_request(0, 0));
+}
+
+TEST_F(ContinuationTrackerTest, RefusesTheRemainderOfAPartlyFailedWriteOnAnyThread) {
+  direction = Direction::kWrite;
+  for (const uint64_t failed_index : {1, 2}) {
+    for (const uint64_t index : {0, 1, 0, 1}) EXPECT_TRUE(serve_full_request(1, index));
+    tracker.record_failure(1, failed_index * full_size);
+    EXPECT_FALSE(serve_full_request(2, 0));
+  }
+}
+
+}  // namespace
+}  // namespace gyrefs::fuse
