@@ -26,6 +26,21 @@ reply. The replies to READ and LSEEK carry none, and no reply reaches another no
 
 A read after a finished local write sends no notification, because the kernel has applied that write's reply.
 
+After the change, `pread` on the writer's node had 0 misses of 563. `fstat`, `SEEK_HOLE` and `sendfile` had none in any arrangement.
+
+## SEEK_END during an announcement
+
+`lseek(SEEK_END)` returns the cached size, which the next announcement may have raised since the GETATTR. With two watchers, the
+other one then missed the last byte in 10 of 489 reads.
+
+A remedy is to defer the raises of the seeking node until its cached size is published and the thread has run. The writers wait
+for those raises. In three alternating runs of 1.5 s with a process that seeks in a loop, on a loaded machine:
+
+| | Missed | Writes |
+|---|---|---|
+| Without it | 2 of 209, 0 of 137, 1 of 190 | 618, 380, 445 |
+| With it | 0 of 202, 0 of 149, 0 of 151 | 482, 349, 317 |
+
 ## The end of an overwrite taken for the size
 
 A write recorded its end as the size of the newest generation that the node knew. A recall teaches the generation before its
