@@ -20,7 +20,8 @@ Task<Result<AgentResult>> AgentPool::stat_node(NodeId id) {
   while (idle_agents_.empty()) {
     const bool is_blocked = busy_agents_.empty() || !co_await agent_released_.wait_until(
                                                         environment_.runtime.get_time() + kBlockedAgentDelay);
-    if (is_blocked && busy_agents_.size() < kMaxAgentCount) idle_agents_.emplace_back(environment_, mount_);
+    if (is_blocked && busy_agents_.size() < kMaxAgentCount)
+      idle_agents_.emplace_back(environment_, launcher_);
   }
   const auto agent = idle_agents_.begin();
   busy_agents_.splice(busy_agents_.end(), idle_agents_, agent);

@@ -10,8 +10,8 @@ namespace gyrefs::fuse {
 // file's locked pages, so it must delay neither the stat of another file nor a query.
 class AgentPool {
  public:
-  AgentPool(const Environment& environment, const MountIdentity& mount)
-      : environment_(environment), mount_(mount), query_agent_(environment, mount) {}
+  AgentPool(const Environment& environment, AgentLauncher& launcher)
+      : environment_(environment), launcher_(launcher), query_agent_(environment, launcher) {}
 
   bool is_sender_of(const Request& request) const;
   // Both as in KernelAgent.
@@ -22,7 +22,7 @@ class AgentPool {
 
  private:
   Environment environment_;
-  const MountIdentity mount_;
+  AgentLauncher& launcher_;
   KernelAgent query_agent_;
   std::list<KernelAgent> idle_agents_;
   std::list<KernelAgent> busy_agents_;

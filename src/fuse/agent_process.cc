@@ -19,7 +19,6 @@
 
 #include "base/result.h"
 #include "fuse/caller_thread.h"
-#include "fuse/child_process.h"
 #include "fuse/mount_point.h"
 
 namespace gyrefs::fuse {
@@ -212,8 +211,6 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
 }  // namespace
 
 void run_agent_process(const std::string& mount_path, const std::string& device) {
-  // The agent must not keep the daemon's connections open after its death.
-  close_other_descriptors({});
   for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
     AgentResult result;
     Status status = enter_mount(mount_path, device);

@@ -9,9 +9,6 @@
 // The side of KernelAgent that runs in its own process.
 namespace gyrefs::fuse {
 
-// The hidden subcommand that calls run_agent_process.
-constexpr const char* kAgentCommandName = "kernel-agent";
-
 struct AgentEntry {
   uint64_t directory_id = 0;
   // NUL-terminated. If it is empty, the entry is the node `directory_id` itself, which may be of any type.

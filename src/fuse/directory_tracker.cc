@@ -16,13 +16,13 @@ constexpr Duration kRenewalTimeout = 2s;
 }  // namespace
 
 DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
-                                   BarrierFunction wait_for_replies, MountIdentity mount)
+                                   BarrierFunction wait_for_replies, AgentLauncher& launcher)
     : environment_(environment),
       node_(node),
       nodes_(nodes),
       wait_for_replies_(std::move(wait_for_replies)),
-      agent_(environment, mount),
-      removal_agent_(environment, std::move(mount)),
+      agent_(environment, launcher),
+      removal_agent_(environment, launcher),
       tasks_(environment.tasks) {}
 
 Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& request, LookupCheck check) {

@@ -17,7 +17,7 @@ class DirectoryTracker {
   using BarrierFunction = std::function<Task<>(KernelNode&)>;
 
   DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
-                   BarrierFunction wait_for_replies, MountIdentity mount);
+                   BarrierFunction wait_for_replies, AgentLauncher& launcher);
 
   // FileSystem::lookup, followed by `check` of its result. If that fails with kConflict, both are repeated.
   // A directory is watched from before the result was valid, and has had no notice since. The caller adds the

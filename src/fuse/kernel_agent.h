@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/agent_launcher.h"
 #include "fuse/agent_process.h"
 #include "fuse/node_table.h"
 #include "fuse/request.h"
@@ -8,13 +9,7 @@
 
 namespace gyrefs::fuse {
 
-struct MountIdentity {
-  std::string path;
-  // "MAJOR:MINOR".
-  std::string device;
-};
-
-// A child process that makes system calls on the daemon's own mount, one at a time. It starts on first use.
+// A process that makes system calls on the daemon's own mount, one at a time. It starts on first use.
 //
 // No notification lowers a cached size, replaces a cached mode or moves a directory entry. Only the reply to
 // a request does, and the agent causes such requests. It is a process because a thread that waits for its own
@@ -24,10 +19,12 @@ struct MountIdentity {
 // daemon lacks CAP_DAC_READ_SEARCH, and with ENODEV if the mount has left the daemon's mount namespace.
 class KernelAgent {
  public:
-  KernelAgent(const Environment& environment, MountIdentity mount)
-      : environment_(environment), mount_(std::move(mount)) {}
+  KernelAgent(const Environment& environment, AgentLauncher& launcher)
+      : environment_(environment), launcher_(launcher) {}
 
-  bool is_sender_of(const Request& request) const { return socket_ && request.header.pid == process_id_; }
+  bool is_sender_of(const Request& request) const {
+    return process_ && request.header.pid == process_->process_id;
+  }
   // Causes a GETATTR, and returns the attributes that the kernel has afterwards. Takes no inode lock.
   Task<Result<AgentResult>> stat_node(NodeId id);
   // Returns the attributes that the kernel has. Causes no request for `id`, and waits for no page.
@@ -44,14 +41,11 @@ class KernelAgent {
 
  private:
   Task<Result<AgentResult>> execute_command(AgentCommand command);
-  Status start_process();
 
   Environment environment_;
-  const MountIdentity mount_;
+  AgentLauncher& launcher_;
   Mutex mutex_;
-  // The process ends when this is closed.
-  std::optional<Descriptor> socket_;
-  uint32_t process_id_ = 0;
+  std::optional<AgentLauncher::Agent> process_;
   uint64_t last_sequence_ = 0;
 };
 

@@ -13,14 +13,15 @@ namespace {
 // What serves the connection. The kernel aborts the connection when this is destroyed.
 struct Server {
   Server(const Environment& environment, fs::Node& node, const std::shared_ptr<Device>& device,
-         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountIdentity& mount,
+         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountPoint& mount_point,
          const std::string& config_path)
       : notifier(std::move(kernel_notifier)),
         pages(
             environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
             [this](InodeId inode) { return session.get_splice_barrier().wait_for_runnable_threads(inode); }),
+        agent_launcher(environment.runtime, mount_point.get_path(), mount_point.get_device()),
         session(
-            environment, node, device, pages, limit, mount,
+            environment, node, device, pages, limit, agent_launcher,
             [this] {
               return reader.start_draining(std::bind_front(&Session::may_have_withheld_releases, &session));
             }),
@@ -31,6 +32,7 @@ struct Server {
 
   std::unique_ptr<KernelNotifier> notifier;
   PageCacheTracker pages;
+  AgentLauncher agent_launcher;
   Session session;
   RequestReader reader;
   Supervisor supervisor;
@@ -97,9 +99,9 @@ Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs:
   auto& [kernel_mount, device, limit] = connection;
   const int descriptor = device->get_descriptor();
   ASSIGN_OR_RETURN(auto notifier, KernelNotifier::create(environment.runtime, descriptor));
-  const MountIdentity identity{kernel_mount->get_path(), kernel_mount->get_device()};
-  auto server =
-      std::make_unique<Server>(environment, node, device, std::move(notifier), limit, identity, config_path);
+  auto server = std::make_unique<Server>(environment, node, device, std::move(notifier), limit, *kernel_mount,
+                                         config_path);
+  RETURN_IF_ERROR(server->agent_launcher.start_process());
   RETURN_IF_ERROR(server->supervisor.start());
   return std::make_unique<KernelMount>(environment.runtime, node, std::move(kernel_mount), std::move(server),
                                        std::move(lock_filter));

@@ -59,13 +59,27 @@ def wait_until(predicate, timeout=60):
         time.sleep(0.01)
 
 
-def find_supervisor_of(pid):
-    """Returns the pid of the supervisor of the daemon `pid`, or None."""
+def list_children(pid, command_prefix):
+    children = []
     for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if Path(f"/proc/{child}/cmdline").read_text().startswith("gyrefs-supervisor"):
-                return int(child)
-    return None
+            if Path(f"/proc/{child}/cmdline").read_text().startswith(command_prefix):
+                children.append(int(child))
+    return children
+
+
+def find_supervisor_of(pid):
+    """Returns the pid of the supervisor of the daemon `pid`, or None."""
+    return next(iter(list_children(pid, "gyrefs-supervisor")), None)
+
+
+def find_agent_launcher_of(pid):
+    [launcher] = list_children(pid, "gyrefs\0kernel-agent")
+    return launcher
+
+
+def list_agents_of(pid):
+    return list_children(find_agent_launcher_of(pid), "gyrefs")
 
 
 def is_process_stopped(pid):

@@ -9,7 +9,8 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import make_command, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import (find_agent_launcher_of, list_agents_of, make_command, mount_in_pid_namespace,
+                     open_descriptor, run_concurrently, wait_until)
 from system_calls import RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_error, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
@@ -320,8 +321,9 @@ def test_killed_agent_is_replaced(cluster):
         for index in range(3):
             (remote / str(index)).rename(remote / str(index + 1))
             assert get_cached_path(descriptor) == str(local / str(index + 1))
-            agent = int(subprocess.check_output(
-                ["pgrep", "--parent", str(cluster.pids["node-0"]), "--full", "kernel-agent"]))
+            [agent] = list_agents_of(cluster.pids["node-0"])
+            if index == 1:
+                os.kill(find_agent_launcher_of(cluster.pids["node-0"]), signal.SIGKILL)
             os.kill(agent, signal.SIGKILL)
 
 

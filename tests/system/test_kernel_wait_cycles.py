@@ -6,12 +6,11 @@ import json
 import os
 import signal
 import struct
-import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import open_descriptor, wait_until
+from harness import list_agents_of, open_descriptor, wait_until
 from page_readers import PageReader
 from process_control import get_system_call, run_to_device_call, run_to_next_stop, stop_event_loop
 from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, expect_error, rename_with_flags
@@ -39,7 +38,7 @@ def get_counter(mount, name):
 @contextlib.contextmanager
 def stop_agent(pid):
     """The daemon `pid` has exactly one agent."""
-    agent = int(subprocess.check_output(["pgrep", "--parent", str(pid), "--full", "kernel-agent"]))
+    [agent] = list_agents_of(pid)
     os.kill(agent, signal.SIGSTOP)
     try:
         yield

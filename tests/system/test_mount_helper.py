@@ -1,12 +1,16 @@
 """The fstab line of docs/deployment.md, without systemd."""
 
+import contextlib
 import errno
 import os
+import re
+import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
-from harness import BINARY, list_mount_points, wait_until
+from harness import BINARY, find_agent_launcher_of, list_mount_points, wait_until
 
 
 class MountHelper:
@@ -110,3 +114,21 @@ def test_mount_without_netdev_fails_after_its_timeout(helper):
     assert (result.returncode, "has not joined" in result.stderr) == (32, True), result.stderr
     wait_until(lambda: not helper.find_daemons())
     assert not helper.is_mounted()
+
+
+def test_agent_starts_after_an_upgrade_has_replaced_a_library(helper, tmp_path, monkeypatch):
+    [library] = re.findall(r"/\S*libfuse3\S*", subprocess.check_output(["ldd", BINARY], text=True))
+    bundled_library = Path(shutil.copy(library, tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_LIBRARY_PATH", str(tmp_path))
+        assert helper.run("").returncode == 0
+    [daemon] = helper.find_daemons()
+    launcher = find_agent_launcher_of(daemon)
+    wait_until(lambda: str(bundled_library) in Path(f"/proc/{launcher}/maps").read_text())
+    bundled_library.unlink()
+    bundled_library.write_text("not loadable")
+    remote = helper.cluster.mounts[0]
+    (remote / "old").mkdir()
+    with contextlib.chdir(helper.mount_point / "old"):
+        (remote / "old").rename(remote / "new")
+        assert Path.cwd() == helper.mount_point / "new"

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import open_descriptor, wait_until
+from harness import list_agents_of, open_descriptor, wait_until
 from process_control import get_system_call
 from system_calls import get_cached_size
 
@@ -55,9 +55,7 @@ def is_in_page_fault(thread_id):
 
 
 def list_agents(cluster):
-    pid = cluster.pids["node-0"]
-    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-            if "kernel-agent" in Path(f"/proc/{child}/cmdline").read_text()]
+    return list_agents_of(cluster.pids["node-0"])
 
 
 @pytest.fixture

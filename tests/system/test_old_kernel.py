@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, open_descriptor, run_benchmark, wait_until
+from harness import KIB, MIB, list_agents_of, open_descriptor, run_benchmark, wait_until
 from old_kernel import OldKernelCluster
 from system_calls import expect_error
 
@@ -64,9 +64,7 @@ def test_agent_lowers_the_cached_size(cluster):
     with open_descriptor(local):
         os.truncate(remote, 10)
         assert local.read_bytes() == bytes(10)
-    pid = cluster.pids["node-0"]
-    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    assert any("kernel-agent" in Path(f"/proc/{child}/cmdline").read_text() for child in children)
+    assert list_agents_of(cluster.pids["node-0"])
     assert "attribute_refresh_failure_count" not in cluster.get_stats(0)
 
 
