@@ -26,7 +26,15 @@ struct MountOptions {
   std::string name = boost::asio::ip::host_name();
   std::string listen_address;
   std::optional<uint64_t> startup_timeout_microseconds;
+  bool detaches_when_ready = false;
 };
+
+// Until mount.gyrefs has exited, autofs blocks every process outside the automounter's process group that
+// resolves the mount point. So the daemon leaves that group only now.
+void finish_startup(const MountOptions& options) {
+  if (options.detaches_when_ready) ::setsid();
+  notify_readiness();
+}
 
 Result<Address> select_listen_address(const MountOptions& options, const Config& config) {
   if (options.listen_address.empty()) {
@@ -54,16 +62,16 @@ Task<> wait_for_cluster(Environment environment, fs::Node& node) {
 // and not the local directory.
 class MountStartup {
  public:
-  MountStartup(ProcessContext& context, std::string mount_point)
-      : context_(context), mount_point_(std::move(mount_point)), tasks_(context.get_runtime()) {}
+  MountStartup(ProcessContext& context, const MountOptions& options)
+      : context_(context), options_(options), tasks_(context.get_runtime()) {}
 
   Status cover_mount_point(Duration startup_timeout) {
     // From here on, SIGTERM must unmount.
     context_.get_termination_event();
     tasks_.spawn(notify_readiness_after(startup_timeout));
     // A dead mount covers the directory already, and stays if this process fails too.
-    if (std::error_code error; !std::filesystem::is_directory(mount_point_, error)) return {};
-    ASSIGN_OR_RETURN(connection_, fuse::Connection::create(context_.get_environment(), mount_point_));
+    if (std::error_code error; !std::filesystem::is_directory(options_.mount_point, error)) return {};
+    ASSIGN_OR_RETURN(connection_, fuse::Connection::create(context_.get_environment(), options_.mount_point));
     tasks_.spawn(terminate_after_unmount());
     return {};
   }
@@ -71,15 +79,15 @@ class MountStartup {
   Result<fuse::Connection> take_connection() {
     tasks_.cancel();
     if (connection_) return *std::move(connection_);
-    return fuse::Connection::create(context_.get_environment(), mount_point_);
+    return fuse::Connection::create(context_.get_environment(), options_.mount_point);
   }
 
  private:
   Task<> notify_readiness_after(Duration timeout) {
     co_await context_.get_runtime().sleep_for(timeout);
     context_.get_environment().logger.warn("Not joined after {}; calls on {} fail until the node has joined",
-                                           format_duration(timeout), mount_point_);
-    notify_readiness();
+                                           format_duration(timeout), options_.mount_point);
+    finish_startup(options_);
   }
 
   Task<> terminate_after_unmount() {
@@ -88,7 +96,7 @@ class MountStartup {
   }
 
   ProcessContext& context_;
-  const std::string mount_point_;
+  const MountOptions& options_;
   std::optional<fuse::Connection> connection_;
   TaskGroup tasks_;
 };
@@ -103,7 +111,7 @@ Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startu
   ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection),
                                                          std::filesystem::absolute(options.config_path)));
   environment.logger.info("Mounted at {}", options.mount_point);
-  notify_readiness();
+  finish_startup(options);
   context.run_until_terminated(mount->wait_until_unmounted());
   context.get_runtime().run(mount->unmount());
   return {};
@@ -117,7 +125,7 @@ Status run_node(const MountOptions& options) {
   ProcessContext context(config, options.name);
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
-  MountStartup startup(context, options.mount_point);
+  MountStartup startup(context, options);
   if (const auto timeout = options.startup_timeout_microseconds)
     RETURN_IF_ERROR(startup.cover_mount_point(std::chrono::microseconds(*timeout)));
   RETURN_IF_ERROR(context.run_until_terminated(cluster::SettingsCheck(environment).wait_for_acceptance()));
@@ -166,6 +174,8 @@ void add_mount_command(CLI::App& parent) {
                   "notify systemd after this time at the latest")
       ->transform(make_microseconds_transform())
       ->type_name("DURATION");
+  // For mount.gyrefs only.
+  command.add_flag("--detach-when-ready", options->detaches_when_ready)->group("");
   set_action(command, [options] { return run_node(*options); });
 }
 

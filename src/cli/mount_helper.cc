@@ -24,6 +24,8 @@ namespace {
 constexpr int kUsageExitCode = 1;
 constexpr int kMountFailureExitCode = 32;
 constexpr Duration kExitPollInterval = 50ms;
+// OOMScoreAdjust of gyrefs-mount@.service.
+constexpr int kOomScoreAdjustment = -900;
 
 struct HelperArguments {
   // The cluster's name, which mount(8) may have turned into a path, or the path of the configuration file.
@@ -143,15 +145,17 @@ Status mount_cluster(const HelperArguments& arguments, HelperOptions options) {
   }
   std::ifstream log(options.log_path, std::ios::ate);
   std::vector<std::string> command{get_executable_path(), "mount", options.config_path,
-                                   std::filesystem::absolute(arguments.mount_point)};
+                                   std::filesystem::absolute(arguments.mount_point), "--detach-when-ready"};
   if (options.waits_in_background) {
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(options.timeout);
     command.push_back(fmt::format("--startup-timeout={}ms", timeout.count()));
   }
   command.insert(command.end(), options.daemon_arguments.begin(), options.daemon_arguments.end());
+  // The daemon and its children inherit the value. The write fails without CAP_SYS_RESOURCE.
+  std::ofstream("/proc/self/oom_score_adj") << kOomScoreAdjustment;
   const ReadinessListener listener;
-  ASSIGN_OR_RETURN(const pid_t pid,
-                   spawn_daemon(command, listener.get_environment_entry(), options.log_path));
+  ASSIGN_OR_RETURN(const pid_t pid, spawn_daemon(command, listener.get_environment_entry(), options.log_path,
+                                                 DaemonSession::kInherited));
   Status status = wait_for_mount(listener, pid, options);
   if (!status.ok() && std::filesystem::is_regular_file(options.log_path)) {
     for (std::string line; std::getline(log, line);) fmt::print(stderr, "{}\n", line);

@@ -7,10 +7,11 @@ import re
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, find_agent_launcher_of, list_mount_points, wait_until
+from harness import BINARY, find_agent_launcher_of, find_supervisor_of, list_mount_points, wait_until
 
 
 class MountHelper:
@@ -132,3 +133,26 @@ def test_agent_starts_after_an_upgrade_has_replaced_a_library(helper, tmp_path, 
     with contextlib.chdir(helper.mount_point / "old"):
         (remote / "old").rename(remote / "new")
         assert Path.cwd() == helper.mount_point / "new"
+
+
+def test_daemon_stays_in_the_process_group_of_an_automounter_until_it_is_ready(helper):
+    """autofs blocks any other process that resolves the mount point before the helper has exited."""
+    helper.cluster.down()
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(helper.run, "_netdev")
+        wait_until(helper.is_mounted)
+        pattern = f" mount .* {helper.mount_point} "
+        daemon = int(subprocess.check_output(["pgrep", "--oldest", "--full", pattern]))
+        assert os.getpgid(daemon) == os.getpgrp()
+        helper.cluster.run_command("up")
+        assert result.result().returncode == 0
+    assert os.getsid(daemon) == daemon
+
+
+def test_daemon_and_supervisor_have_the_oom_protection_of_the_service(helper):
+    if subprocess.run(["sh", "-c", "echo -900 >/proc/self/oom_score_adj"]).returncode != 0:
+        pytest.skip("the test process lacks CAP_SYS_RESOURCE")
+    assert helper.run("").returncode == 0
+    [daemon] = helper.find_daemons()
+    for pid in (daemon, find_supervisor_of(daemon)):
+        assert int(Path(f"/proc/{pid}/oom_score_adj").read_text()) == -900

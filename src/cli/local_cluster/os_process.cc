@@ -107,7 +107,7 @@ void ProcessIdentity::send_signal(int signal_number) const {
 }
 
 Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string environment_entry,
-                           const std::filesystem::path& log_path) {
+                           const std::filesystem::path& log_path, DaemonSession session) {
   // getenv returns the first entry with a name.
   std::vector<char*> environment{environment_entry.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
@@ -125,8 +125,9 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string envir
   posix_spawnattr_t attributes;
   sigset_t signals;
   ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes,
-                             POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  constexpr short kSignalFlags = POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF;
+  ::posix_spawnattr_setflags(
+      &attributes, session == DaemonSession::kNew ? kSignalFlags | POSIX_SPAWN_SETSID : kSignalFlags);
   ::sigemptyset(&signals);
   ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);

@@ -35,10 +35,13 @@ struct ProcessIdentity {
   void send_signal(int signal_number) const;
 };
 
-// Starts `arguments` in a new session, in the root directory, with default signal handling, with its output
+enum class DaemonSession : uint8_t { kNew, kInherited };
+
+// Starts `arguments` in the root directory, with default signal handling, with its output
 // appended to `log_path`, and with no other descriptor of this process.
 Result<pid_t> spawn_daemon(std::vector<std::string> arguments, std::string environment_entry,
-                           const std::filesystem::path& log_path);
+                           const std::filesystem::path& log_path,
+                           DaemonSession session = DaemonSession::kNew);
 
 // Runs `arguments`, searching $PATH, and returns the exit code, or 128 plus the number of the fatal signal.
 Result<int> run_program(std::vector<std::string> arguments);
