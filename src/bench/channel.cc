@@ -11,6 +11,8 @@
 #include <boost/endian/arithmetic.hpp>
 #include <thread>
 
+#include "runtime/network.h"
+
 namespace gyrefs::bench {
 namespace {
 
@@ -104,6 +106,7 @@ Result<ChannelListener> ChannelListener::listen(const Address& address) {
     const auto endpoints =
         tcp::resolver(*acceptor->context).resolve(address.host, std::to_string(address.port));
     acceptor->socket = tcp::acceptor(*acceptor->context, endpoints.begin()->endpoint());
+    acceptor->socket.listen(kListenBacklog);
   } catch (const boost::system::system_error& error) {
     return make_socket_error("cannot listen on " + address.to_string(), error.code());
   }

@@ -63,6 +63,10 @@ class Connection {
   virtual std::string get_peer_host() const = 0;
 };
 
+// Holds both connections of each of 2,000 nodes. SOMAXCONN is 128 in glibc 2.28, for which the packages are
+// built.
+constexpr int kListenBacklog = 4096;
+
 class Listener {
  public:
   virtual ~Listener() = default;

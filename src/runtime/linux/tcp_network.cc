@@ -57,7 +57,7 @@ Result<Descriptor> open_listening_socket(asio::io_context& context, Endpoint& en
   ASSIGN_OR_RETURN(Descriptor socket, open_socket(context, endpoint));
   auto size = static_cast<socklen_t>(endpoint.size());
   if (bind(socket.native_handle(), endpoint.data(), size) != 0 ||
-      ::listen(socket.native_handle(), SOMAXCONN) != 0 ||
+      ::listen(socket.native_handle(), kListenBacklog) != 0 ||
       getsockname(socket.native_handle(), endpoint.data(), &size) != 0) {
     return make_error(errno);
   }
@@ -133,7 +133,7 @@ class TcpNetwork::TcpListener final : public Listener {
   }
 
   void add_connection(std::unique_ptr<Connection> connection) {
-    if (connections_.size() < SOMAXCONN) connections_.push_back(std::move(connection));
+    if (connections_.size() < kListenBacklog) connections_.push_back(std::move(connection));
     connection_added_.notify_all();
   }
 
