@@ -46,3 +46,15 @@ io_uring runs those of one file on one worker.
 AIO with threads behind it is within the range of io_uring in every measure, so it is the only implementation. Syncs and buffered
 transfers use the threads on every machine, so both parts always run. A disk takes 128 of `fs.aio-max-nr`; if the kernel refuses that, all its
 transfers use the threads. Up to 128 transfers and 64 syncs can be in progress. Raw NVMe devices were not measured.
+
+## Virtual block devices
+
+The md RAID1 and RAID10 of RHEL 9.7 pass `RWF_NOWAIT` to their members, and take the EAGAIN of a full member queue for a write error. A
+busy block server thereby failed healthy members. The options were judged by reasoning.
+
+| Option | Verdict |
+|---|---|
+| AIO without the flag | A full queue or a hung disk blocks the event loop, which renews the lease and detects hung disks. |
+| Select by kernel version | Distributions backport both the defect and its fix. A probe would fail a member. |
+| Threads only for md RAID1 and RAID10 | Needs a walk through partitions and LVM, and misses dm-raid, which uses the same code. |
+| **Threads for every device below `/sys/devices/virtual/block`, and for files on one** | One `readlink`. It costs those disks what the tables above show for threads: 8% of the checkpoint, and 13 to 14% of 4 KiB operations. |

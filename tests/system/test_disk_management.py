@@ -307,6 +307,16 @@ def test_raw_device_replaces_a_file(loop_device, make_cluster):
     assert has_contents(cluster.mounts[1], "more", write_file(cluster, "more"))
 
 
+def test_virtual_block_device_gets_no_nowait_transfers(loop_device, make_cluster):
+    """Only Linux AIO uses RWF_NOWAIT, with which md RAID1 can fail a healthy member."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size=DISK_SIZE, use_direct_io=True)
+    cluster.kill("block-server-0")
+    edit_config(cluster, "disk/block-server-0.img", loop_device)
+    run_and_start_server(cluster, "replace", "block-server-0")
+    with open(f"/proc/{cluster.pids['block-server-0']}/maps") as mappings:
+        assert "[aio]" not in mappings.read()
+
+
 def test_raw_device_is_formatted_and_added(loop_device, make_cluster):
     cluster = make_cluster(nodes=2, block_servers=3)
     append_server(cluster, disk=loop_device)
