@@ -70,7 +70,7 @@ class Deployment(NamespaceCluster):
         unit = configparser.ConfigParser(interpolation=None, strict=False)
         unit.read(self.package_root / f"usr/lib/systemd/system/gyrefs-{role}@.service")
         assert unit["Service"]["Type"] == "notify"
-        command_line = re.sub("%[If]", instance, unit["Service"]["ExecStart"])
+        command_line = re.sub("%[if]", instance, unit["Service"]["ExecStart"])
         name = host if role == "mount" else f"{role}-{instance}"
         command = self.make_gyrefs_command(host, command_line)
         socket_path = self.directory / "notify"

@@ -13,7 +13,7 @@ import pytest
 from container import Container, wait_until
 
 CONFIG_PATH = "/etc/gyrefs/gyrefs.toml"
-FSTAB_LINE = "forecast /forecast gyrefs _netdev,nofail 0 0"
+FSTAB_LINE = "forecast /forecast gyrefs _netdev 0 0"
 BLOCK_SERVERS = ["store1a", "store2a", "store3a"]
 STORAGE_UNITS = " ".join([*(f"gyrefs-block-server@{name}" for name in BLOCK_SERVERS),
                           "gyrefs-manager@manager1", "gyrefs-manager@manager2"])
