@@ -16,7 +16,7 @@ to 5,996 of 6,000 positions on a test file system with two mounts.
 | Tell every appending mount of every append | A message for each mount and commit, and races stay wrong. |
 | `FOPEN_STREAM`, so that `lseek` fails | Breaks `tell()` on one node too. |
 | Seek a duplicate (`pidfd_getfd`) after the reply | Races with the caller. Queuing on `f_pos_lock` does not help: the caller can take the mutex first, and takes none if it is the only user. |
-| The same, while `PTRACE_INTERRUPT` stops the caller as it leaves the call | 0 of 6,000 wrong in three runs, and no message. The median append there went from 13 us to 86 to 132 us. Chosen. |
+| The same, while `PTRACE_INTERRUPT` stops the caller as it leaves the call | 0 of 6,000 wrong in three runs, and no message. The median append there went from 13 us to 86 to 132 us. Chosen at first, and [removed](#removal). |
 
 The drawbacks are those of `ptrace`. A debugger that attaches during a correction gets EPERM, a process that is already traced
 is not corrected, security monitors may log the attachments, and a daemon that is paused during one keeps that thread stopped.
@@ -43,3 +43,16 @@ Alternating runs without and with corrections, disks in memory, load average 50 
 Where hundreds of mounts append and the CPUs are the limit, that takes a third of the rate. `0846c1b` therefore skipped the correction
 for a file with 64 appends in one commit. That was removed again: it made the position wrong exactly under load, and each
 node of the real job appends about 12 times a second, on its own CPUs.
+
+## Removal
+
+The correction did more harm than the wrong position. Between its check of the descriptor and its `pidfd_getfd`, a program could redirect that
+descriptor, and the daemon then sought an unrelated file: 20 of 849 redirections left NUL bytes in files on ext4. It also overrode another thread's `lseek`, gave sibling
+threads EINTR, and deadlocked `execve` for 55 s. `8f8e13f` has the code.
+
+The daemon now only raises the cached size after each append, also for `O_WRONLY`. That costs one notification if another node has appended, and none otherwise.
+My first version changed nothing, because the node reports sizes to the adapter only for files that it reads. The adapter now records the end of the append itself.
+It does not lower the size after a remote truncation: the kernel raises it again when it applies the reply.
+
+The audit compared every position with the end of its record. It now checks that the position is at most that end, and at least the end of the descriptor's
+previous record plus the length. Both bounds are equal for a lone appender.

@@ -22,7 +22,7 @@ refuses them on FUSE directories. That is a measurement: we did not have its `fs
 | An INIT flag, open flag or mount option | None changes the tables of operations. `sys_flock` gives EBADF without `FMODE_READ` and `FMODE_WRITE`, but `fuse_dir_open` clears neither. |
 | Another inode type | `vfs_setlease` refuses all but regular files, and only regular files have `flock`. Each is the opposite of what `stat` and path resolution need. |
 | A false owner | `vfs_setlease` gives EACCES to other users, but not with `CAP_LEASE`, and `stat` and the permission checks use the same field. |
-| `fs.leases-enable=0` | A clean EINVAL from `generic_add_lease`, for every file system of the machine. [Used](#leases-without-the-hooks) where the hooks are refused. |
+| `fs.leases-enable=0` | A clean EINVAL from `generic_add_lease`, for every file system of the machine. [Used for a time](#leases-without-the-hooks) where the hooks are refused. |
 | A proxy `flock` on a directory while another node has it open | The daemon cannot know whether that node locks it or lists it. A program that keeps a directory open would cause EWOULDBLOCK or an endless wait. |
 | Poll `/proc/locks`, and mirror each lock on the other nodes | The call has returned before the poll, so two nodes still succeed. |
 | Let only one node have a directory open | Exact, but `find` on one node would wait for an idle descriptor on another, or fail. |
@@ -114,6 +114,9 @@ other: one can restore the setting while another still has a mount.
 
 At first a killed daemon left the setting at 0 until another mount ended. Its supervisor now makes the same check as it exits. The test gives two
 nodes a private `/run` and a regular file in place of the sysctl, because the mounts of parallel tests keep the real setting at 0.
+
+The setting was removed again; `8f8e13f` has the code. It took leases from Samba and the NFS server on every other file system of the machine, to
+refuse a call that the main job never makes. Without the hooks, a lease is now local to its node, like a lock on a directory.
 
 ## The cached owner
 

@@ -54,3 +54,23 @@ timeout and systemd's. The supervisor and the agent needed no change to the unit
 
 The local directory is visible before the unit starts, after a stop or a refusal by the cluster, and between the two system
 calls that replace a dead mount.
+
+## Order, automounts and upgrades
+
+`nofail` also removes `Before=remote-fs.target`, so a job could start before the mount and outlive it. The line now has only `_netdev`. A failed network mount does
+not stop the boot, and the helper succeeds without storage, so `nofail` had no benefit. The helper cannot warn, since systemd does not pass the option on.
+
+autofs blocks every process that resolves a pending mount point, except those of the automounter's process group. The daemon started in a new session, and
+waited there for the helper that waited for it. Skipping `realpath` would not suffice, because libfuse resolves the path too. The daemon now
+stays in the helper's group, and calls `setsid` just before it reports readiness.
+
+Each agent was an execution of `/proc/self/exe`, which failed once an upgrade had removed one of the old libraries.
+
+| Option | Verdict |
+|---|---|
+| Start all agents with the mount | A dozen processes, most of which are never used. |
+| Fork the daemon | It has threads, and hundreds of MiB that would be copied on write. |
+| Keep descriptors of the libraries, and preload them | Depends on how the loader matches sonames, and mixes old libraries with a new loader. |
+| **One single-threaded launcher that forks the agents** | One more process for each mount. |
+
+A launcher or supervisor that is killed after such an upgrade still cannot be started again.

@@ -61,7 +61,7 @@ Stalls still counted separately if over 1 s of prompt requests lay between them,
 | Count the requests that can begin a call | Chosen for paths. Within one path, each request concerns the result of the previous one. After a stall, eight exceptions are allowed, for `..`, second paths and retries. A loop uses them up at once. |
 | The flag `__FMODE_EXEC` of an OPEN | Chosen for `execve` |
 | A permission check of a file directly after a failed lookup | Chosen for `link` |
-| The registers and the count of finished calls in `/proc` | Chosen at first for `sendfile`, whose WRITEs equal those of a loop. The breakpoint below has replaced it. |
+| The registers and the count of finished calls in `/proc` | Chosen at first for `sendfile`, whose WRITEs equal those of a loop. The breakpoint below replaced it for a time. |
 
 With eight exceptions throughout, a loop of 0.9 s lookups failed after a stall of 54 s. After the timeout only two are therefore allowed.
 
@@ -88,10 +88,25 @@ one `stat` got a new timeout for each. My first test lacked that second, and pas
 - A path whose lookups each take 0.4 s has no stall. The watch therefore also starts when the requests that can form one call have taken 0.5 s together.
   That request waits for the inspection, because a prompt reply would cancel it every time.
 
+## Without the breakpoint
+
+The breakpoint outlived its call, and took one of the four debug registers from the program. It was removed; `8f8e13f` has the code. `sendfile` again uses the
+registers and the count of finished calls. For paths, these options were judged by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Compare the registers only | A loop has equal registers, so a healthy one would fail after 55 s. |
+| Keep the stalled call's deadline, with a grace period for each request | A poller that is idle most of the time would get only 2 s for a stall 55 s later. |
+| Count the time in requests within a sliding minute | A busy loop would have a deadline of 2 s for ever. |
+| **Count the time in requests for one minute from the start of each stalled call** | A prompt request never fails, and a second stall gets what the first has left. |
+
+One `io_submit` took 62 s: after its write failed at 7.5 s, the kernel sent a SETATTR to undo the extension, which got a timeout of its own. A SETATTR
+now continues the call of a failed WRITE, and the same call takes 55.0 s.
+
 ## What remains
 
 - A lock holder whose stall begins between such a reply and the kernel's attempt to take the lock is not seen. Giving it the deadline of every stalled call
   that has just been answered would pass old deadlines from call to call for as long as the cluster is slow, and fail healthy calls.
-- For a thread that cannot be traced, stalls count separately if they are over 1 s apart, and more than eight `..` components or 1 s outside this file system
-  lie between them. So do those of its `sendfile`.
-- Such a thread whose `stat` calls on directories take over 1 s at least every eighth time, without a pause, can get one EIO per minute. So can any thread whose page faults do.
+- A path with `..` components has no limit while each request takes under 1 s. Its stalls count separately if it is still making prompt requests a minute after the first.
+- The stalls of a `sendfile` count separately if its thread cannot be inspected.
+- A thread whose `stat` calls on directories take over 1 s at least every eighth time, without a pause, can get one EIO per minute. So can a thread whose page faults do.
