@@ -41,6 +41,9 @@ for those raises. In three alternating runs of 1.5 s with a process that seeks i
 | Without it | 2 of 209, 0 of 137, 1 of 190 | 618, 380, 445 |
 | With it | 0 of 202, 0 of 149, 0 of 151 | 482, 349, 317 |
 
+That version still failed a tighter test, with a seeking thread on each watcher: it released the deferred raises before it had recorded
+its reply. With that order reversed, the test passed three times of three.
+
 ## The end of an overwrite taken for the size
 
 A write recorded its end as the size of the newest generation that the node knew. A recall teaches the generation before its
