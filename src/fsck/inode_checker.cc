@@ -37,6 +37,17 @@ void add_file_ranges(const proto::FileMapping& mapping, const RegionBytes& bytes
   }
 }
 
+// Adds the last byte of `mapping` to `file_ranges` if its padding, which is freed with that byte, overlaps
+// `bytes`. In a packed layout the two may be in different rows.
+void add_padding_owner(const proto::FileMapping& mapping, const RegionBytes& bytes, RangeSet& file_ranges) {
+  const auto region = bytes.find(mapping.region());
+  const Range padding{get_region_bytes(mapping).end,
+                      space::get_padded_range(fs::Mapping::parse(mapping).get_extent()).end};
+  if (region == bytes.end() || padding.is_empty() || !region->second.overlaps(padding)) return;
+  const uint64_t end = mapping.offset() + mapping.length();
+  file_ranges.insert({end - 1, end});
+}
+
 RegionBytes subtract_bytes(RegionBytes minuend, const RegionBytes& subtrahend) {
   for (const auto& [region, bytes] : subtrahend) {
     const auto rest = minuend.find(region);
@@ -117,6 +128,7 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
   for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
     add_file_ranges(mapping, unreadable_bytes, damage.unreadable_ranges);
     add_file_ranges(mapping, unprotected_bytes, damage.unprotected_ranges);
+    add_padding_owner(mapping, unprotected_bytes, damage.unprotected_ranges);
   }
   for (const Range& range : damage.unreadable_ranges.get_ranges()) {
     findings_.inodes.at(id).lost_ranges.insert(range);

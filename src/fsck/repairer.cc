@@ -233,10 +233,28 @@ class Repairer {
     for (; !range.is_empty(); range.begin += kMaxCopySize) {
       CO_ASSIGN_OR_RETURN(const BufferList data,
                           co_await node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
-      CO_RETURN_IF_ERROR(
-          co_await node_.write(file, range.begin, concatenate_buffers(data), fs::WriteMode::kOverwrite, {}));
+      const Buffer contents = concatenate_buffers(data);
+      Status status = co_await node_.write(file, range.begin, contents, fs::WriteMode::kOverwrite, {});
+      if (has_error(status, ENOSPC)) status = co_await store_inline_data(id, range.begin, contents);
+      if (!status.ok()) co_return status;
     }
     co_return co_await node_.close(file);
+  }
+
+  // Stores `data` in the block map, which needs no free row.
+  Task<Status> store_inline_data(InodeId id, uint64_t offset, Buffer data) {
+    const auto reservation =
+        co_await context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, id, data.size());
+    if (!reservation.ok()) {
+      co_return make_error(ENOSPC, fmt::format("neither the data nor the metadata areas have space for {} "
+                                               "bytes of {}; delete a file, and repeat the repair",
+                                               data.size(), findings_.get_path(id)));
+    }
+    CO_ASSIGN_OR_RETURN(fs::LockedInode inode, co_await owner_.take_over_live(id));
+    fs::InodeChange change;
+    const std::vector<fs::Mapping> mappings{fs::Mapping::make_inline(offset, std::move(data))};
+    CO_RETURN_IF_ERROR(co_await fs::overwrite_block_map(inode, change, mappings));
+    co_return co_await owner_.apply(std::move(change));
   }
 
   fs::NodeInstance& node_;

@@ -1,0 +1,114 @@
+// Repairs of a file that has a row with too few valid sectors.
+#include "block/disk_layout.h"
+#include "file_system_fixture.h"
+#include "space/row_codec.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// Rows have 2 + 1 sectors.
+class LostRowRepairTest : public FileSystemFixture {
+ protected:
+  static constexpr uint64_t kPayloadSize = space::kSectorPayloadSize;
+  static constexpr uint64_t kRowSize = 2 * kPayloadSize;
+
+  void write_contents(uint64_t size) {
+    while (contents_.size() < size) contents_ += static_cast<char>(simulator_.get_random_number());
+    writer_.write(file_, 0, contents_);
+    flush_file();
+  }
+
+  void flush_file() {
+    const FileHandle file = writer_.get_handle(file_);
+    ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.flush(file); }));
+  }
+
+  void punch_hole(Range range) {
+    const FileHandle file = writer_.get_handle(file_);
+    ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.allocate(file, range, true, true); }));
+    contents_.replace(range.begin, range.get_length(), range.get_length(), '\0');
+  }
+
+  // Returns the layout of the file's first extent, after the compaction if its region is sparse.
+  space::RegionLayout unmount_and_get_layout() {
+    writer_.shut_down();
+    simulator_.run_for(100s);
+    // An inspection lists mappings only if the node knows the type of the inode.
+    EXPECT_OK(nodes_[1].run([](FileSystem& fs) { return fs.lookup(kRootInode, "file"); }));
+    const FileInspection inspection =
+        nodes_[1].run([&](FileSystem& fs) { return fs.inspect_file(file_, 0); }).value();
+    for (TestNode& node : nodes_) node.shut_down();
+    return inspection.layouts.at(inspection.mappings.at(0).region);
+  }
+
+  // Corrupts the sectors of `row` other than that of `valid_shard`.
+  void corrupt_row(const space::RegionLayout& layout, uint64_t row, size_t valid_shard) {
+    for (SimulatedDisk* disk : cluster_.disks) {
+      for (const auto& [number, sector] : disk->take_snapshot()) {
+        const auto origin = space::find_sector_origin(sector, layout.id, row);
+        if (origin && origin->checksum_seed == layout.checksum_seed && origin->shard_index != valid_shard &&
+            number * kSectorSize >= block::DiskLayout(disk->get_size()).data_offset) {
+          disk->corrupt_sector(number);
+        }
+      }
+    }
+  }
+
+  void expect_repair_loses(uint64_t expected_byte_count) {
+    EXPECT_FALSE(run_checker(simulator_, false).problems.empty());
+    const fsck::FsckReport report = run_checker(simulator_, true);
+    EXPECT_THAT(report.problems, testing::IsEmpty());
+    RangeSet lost_ranges;
+    for (const fsck::DamagedFile& file : report.damaged_files) {
+      for (const Range& range : file.ranges) lost_ranges.insert(range);
+    }
+    EXPECT_EQ(lost_ranges.get_total_length(), expected_byte_count);
+    TestNode& reader = nodes_.emplace_back(simulator_.add_process("reader"));
+    for (const Range& range : lost_ranges.get_ranges()) EXPECT_ERROR(EIO, reader.try_to_read(file_, range));
+    for (const Range& range : lost_ranges.get_gaps({0, contents_.size()}))
+      EXPECT_TRUE(reader.try_to_read(file_, range).value() ==
+                  contents_.substr(range.begin, range.get_length()));
+  }
+
+  TestNode& writer_ = nodes_[0];
+  const InodeId file_ = writer_.create_file("file");
+  std::string contents_;
+};
+
+TEST_F(LostRowRepairTest, KeepsTheValidSectorOfACompactedRow) {
+  write_contents(40 * kRowSize);
+  for (uint64_t offset = 0; offset + 5000 < contents_.size(); offset += 10'000)
+    punch_hole({offset, offset + 5000});
+  const space::RegionLayout layout = unmount_and_get_layout();
+  ASSERT_NE(layout.packing, nullptr);
+  corrupt_row(layout, 3, 0);
+  corrupt_row(layout, 10, 1);
+  expect_repair_loses(2 * kPayloadSize);
+}
+
+TEST_F(LostRowRepairTest, FreesACompactedRowThatHasOnlyPadding) {
+  write_contents(40 * kRowSize - 1000);
+  // 20 rows and 500 bytes stay live, of which the last 1000 bytes are padding.
+  for (uint64_t row = 0; row < 40; ++row)
+    punch_hole({row * kRowSize + (row == 0 ? 500 : 0), row * kRowSize + kPayloadSize});
+  const space::RegionLayout layout = unmount_and_get_layout();
+  ASSERT_EQ(layout.row_count, 21);
+  corrupt_row(layout, 20, 1);
+  expect_repair_loses(0);
+}
+
+TEST_F(LostRowRepairTest, NeedsNoFreeRow) {
+  write_contents(40 * kRowSize);
+  const FileHandle filler = writer_.get_handle(writer_.create_file("filler"));
+  uint64_t offset = 0;
+  for (const uint64_t row_count : {128, 3, 1}) {
+    const Buffer data = Buffer::allocate_zeroed(row_count * kRowSize);
+    while (writer_.run([&](FileSystem& fs) { return fs.write(filler, offset, data); }).ok())
+      offset += data.size();
+  }
+  corrupt_row(unmount_and_get_layout(), 10, 0);
+  expect_repair_loses(kPayloadSize);
+}
+
+}  // namespace
+}  // namespace gyrefs::fs
