@@ -23,9 +23,10 @@ std::string describe_unmovable_shards(const std::string& name, uint64_t size) {
 }
 
 Status make_unrecoverable_error(const std::string& name, uint64_t size) {
-  return make_error(EIO, fmt::format("{} bytes of {} belong to regions with lost data; delete the damaged "
-                                     "files, and repeat this command",
-                                     size, name));
+  return make_error(
+      EIO, fmt::format("{} bytes of {} belong to regions with unreadable rows; start the "
+                       "block servers that are down or delete the damaged files, and repeat this command",
+                       size, name));
 }
 
 }  // namespace
@@ -119,9 +120,6 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
     }
     CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk));
     if (contents.unverified_bytes() == 0) co_return Status();
-    if (contents.unverified_bytes() <= contents.unrecoverable_bytes()) {
-      co_return make_unrecoverable_error(name, contents.unrecoverable_bytes());
-    }
     total_bytes = std::max(total_bytes, contents.unverified_bytes());
     report_progress_({Step::kRebuilding, contents.unverified_bytes(), total_bytes});
   }

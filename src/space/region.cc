@@ -16,6 +16,14 @@ RangeSet Region::get_live_rows(Range rows) const {
   return live_rows;
 }
 
+RangeSet Region::select_live_rows(const RangeSet& rows) const {
+  RangeSet live_rows;
+  for (const Range& window : rows.get_ranges()) {
+    for (const Range& range : get_live_rows(window).get_ranges()) live_rows.insert(range);
+  }
+  return live_rows;
+}
+
 RangeSet Region::get_live_rows_in(const RegionLayout& target) const {
   RangeSet live_rows;
   for (const Range& bytes : live_bytes.get_ranges()) live_rows.insert(target.get_rows(bytes));

@@ -29,10 +29,12 @@ struct Region {
   bool is_deleted = false;
 
   bool is_open() const { return owner != kNoIncarnation; }
+  bool has_unreadable_rows() const { return !lost_bytes.is_empty() || !layout.retained_shards.empty(); }
   // Returns true if the region is closed, and its rows take over 1.2 times its live bytes, plus one row.
   bool is_sparse() const;
-  // Returns the parts of `rows` that have live bytes.
+  // Both return the parts of `rows` that have live bytes.
   RangeSet get_live_rows(Range rows) const;
+  RangeSet select_live_rows(const RangeSet& rows) const;
   RangeSet get_live_rows() const { return get_live_rows({0, layout.row_count}); }
   // Returns the rows that would have live bytes with the layout `target`.
   RangeSet get_live_rows_in(const RegionLayout& target) const;

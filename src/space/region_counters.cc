@@ -67,6 +67,10 @@ void RegionCounters::add_multiple(const Region& region, int64_t factor) {
     add_shards({shard.disk, shard.verified_boot_id}, {multiplier, multiplier * region.live_row_count});
     changed_boots_.emplace(shard.disk, shard.verified_boot_id);
   }
+  for (const RetainedShard& shard : region.layout.retained_shards) {
+    add_shards({shard.disk, kUnverifiedBootId}, {multiplier, multiplier * shard.rows.get_total_length()});
+    changed_boots_.emplace(shard.disk, kUnverifiedBootId);
+  }
 }
 
 void RegionCounters::add_shards(DiskBoot boot, ShardTotals difference) {

@@ -35,6 +35,13 @@ bool RegionLayout::has_shard(DiskId disk, uint64_t version) const {
   return shard != shards.end() && shard->version == version;
 }
 
+const RetainedShard* RegionLayout::find_retained_shard(DiskId disk, uint64_t version) const {
+  const auto found = std::ranges::find_if(retained_shards, [&](const RetainedShard& shard) {
+    return shard.disk == disk && shard.version == version;
+  });
+  return found == retained_shards.end() ? nullptr : &*found;
+}
+
 proto::SpaceExtent encode_extent(const Extent& extent) {
   proto::SpaceExtent message;
   message.set_region(extent.region);
@@ -60,6 +67,13 @@ proto::SpaceLayout encode_layout(const RegionLayout& layout) {
     encoded.set_base_sector(shard.base_sector);
     encoded.set_verified_boot_id(shard.verified_boot_id);
   }
+  for (const RetainedShard& shard : layout.retained_shards) {
+    proto::SpaceRetainedShard& encoded = *message.add_retained_shards();
+    encoded.set_index(shard.index);
+    encoded.set_disk(shard.disk);
+    encoded.set_version(shard.version);
+    block::encode_ranges(shard.rows, *encoded.mutable_row_bounds());
+  }
   if (layout.packing) message.set_packing(layout.packing->get_encoding());
   return message;
 }
@@ -82,6 +96,16 @@ Result<RegionLayout> decode_layout(const proto::SpaceLayout& message, size_t dis
     return make_error(EIO, absl::StrCat("region ", layout.id, " has an invalid layout: row_count ",
                                         layout.row_count, ", data_shard_count ", layout.data_shard_count,
                                         ", shard count ", layout.shards.size()));
+  }
+  for (const proto::SpaceRetainedShard& shard : message.retained_shards()) {
+    RangeSet rows = block::decode_ranges(shard.row_bounds());
+    if (shard.index() >= layout.shards.size() || shard.disk() >= disk_count ||
+        rows.get_end() > layout.row_count) {
+      return make_error(
+          EIO, absl::StrCat("region ", layout.id, " has an invalid retained shard: index ", shard.index(),
+                            ", disk ", shard.disk(), ", end row ", rows.get_end()));
+    }
+    layout.retained_shards.push_back({shard.index(), shard.disk(), shard.version(), std::move(rows)});
   }
   if (!message.packing().empty()) {
     std::optional<PackedRanges> packing = PackedRanges::decode(message.packing());

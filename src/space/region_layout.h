@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/disk_table.h"
-#include "base/range.h"
+#include "base/range_set.h"
 #include "base/result.h"
 #include "block/shard_id.h"
 #include "proto/space.pb.h"
@@ -31,6 +31,9 @@ constexpr uint64_t kFirstShardVersion = 1;
 // In a result of RegionPlacement, until the region table assigns a version.
 constexpr uint64_t kNewShardVersion = kInfinity;
 
+// A Shard::verified_boot_id that matches no boot.
+constexpr uint64_t kUnverifiedBootId = kInfinity;
+
 struct Shard {
   DiskId disk = 0;
   uint64_t version = kFirstShardVersion;
@@ -40,6 +43,21 @@ struct Shard {
   int64_t base_sector = 0;
 
   bool operator==(const Shard&) const = default;
+};
+
+// The remainder of a shard that was unreachable during its move: the rows that could not be reconstructed. It
+// may have their last copy, so it stays allocated until it has been read, or the rows are rebuilt or freed.
+struct RetainedShard {
+  // These limits keep a region record within Object::kMaxValueSize.
+  static constexpr size_t kMaxCountPerRegion = 8;
+  static constexpr size_t kMaxRangeCount = 16;
+
+  size_t index = 0;
+  DiskId disk = 0;
+  uint64_t version = 0;
+  RangeSet rows;
+
+  bool operator==(const RetainedShard&) const = default;
 };
 
 // The position of a region's rows. A row has one sector in each shard; the data shards come first.
@@ -52,6 +70,7 @@ struct RegionLayout {
   std::vector<Shard> shards;
   // Set in a compacted layout, whose rows hold only these ranges of the region.
   std::shared_ptr<const PackedRanges> packing{};
+  std::vector<RetainedShard> retained_shards{};
 
   // A preallocation region has no shards, and its bytes are in no row. They keep as much space free.
   bool is_preallocation() const { return shards.empty(); }
@@ -67,12 +86,17 @@ struct RegionLayout {
   std::vector<DiskId> get_disks() const;
   bool uses_disk(DiskId disk) const;
   bool has_shard(DiskId disk, uint64_t version) const;
+  // Returns nullptr if no such shard is retained.
+  const RetainedShard* find_retained_shard(DiskId disk, uint64_t version) const;
   // Returns the layout whose bytes are the packed ones of this one. The row codec works on that.
-  RegionLayout remove_packing() const { return {id, row_count, data_shard_count, checksum_seed, shards}; }
+  RegionLayout remove_packing() const {
+    return {id, row_count, data_shard_count, checksum_seed, shards, nullptr, retained_shards};
+  }
   // The seed identifies the packing.
   bool operator==(const RegionLayout& other) const {
-    return std::tie(id, row_count, data_shard_count, checksum_seed, shards) ==
-           std::tie(other.id, other.row_count, other.data_shard_count, other.checksum_seed, other.shards);
+    return std::tie(id, row_count, data_shard_count, checksum_seed, shards, retained_shards) ==
+           std::tie(other.id, other.row_count, other.data_shard_count, other.checksum_seed, other.shards,
+                    other.retained_shards);
   }
 };
 

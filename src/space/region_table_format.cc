@@ -112,7 +112,11 @@ std::vector<std::string> list_index_keys(const Region& region) {
   for (const Shard& shard : region.layout.shards) {
     keys.push_back(make_table_key(TablePrefix::kDiskIndex, {shard.disk, id}));
   }
+  for (const RetainedShard& shard : region.layout.retained_shards) {
+    keys.push_back(make_table_key(TablePrefix::kDiskIndex, {shard.disk, id}));
+  }
   std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   if (region.is_narrowed) keys.push_back(make_table_key(TablePrefix::kNarrowedIndex, {id}));
   if (region.is_open()) keys.push_back(make_table_key(TablePrefix::kOpenIndex, {id}));
   if (region.is_sparse()) keys.push_back(make_table_key(TablePrefix::kSparseIndex, {id}));

@@ -30,7 +30,7 @@ struct DecodedBytes {
   Buffer data;
   // The present shards in which a sector failed verification.
   ShardSet invalid_shards{};
-  // A row has too few valid sectors even if all absent ones are valid.
+  // A row has too few valid sectors even if all absent and retained ones are valid.
   bool is_lost = false;
 };
 
@@ -44,7 +44,7 @@ struct RebuiltRows {
   // Indexed by shard. Only the sectors of `rebuilt_rows` are initialized.
   BufferList shards;
   std::vector<RangeSet> rebuilt_rows;
-  // Rows with too few valid sectors, and those of them that the absent shards cannot complete.
+  // Rows with too few valid sectors, and those of them that absent and retained shards cannot complete.
   RangeSet unrecovered_rows{};
   RangeSet lost_rows{};
 };

@@ -43,6 +43,7 @@ proto::SpaceCopyReply encode_copy_outcome(const CopyOutcome& outcome) {
   block::encode_ranges(outcome.unrecovered_rows, *reply.mutable_unrecovered_row_bounds());
   block::encode_ranges(outcome.lost_rows, *reply.mutable_lost_row_bounds());
   block::encode_ranges(outcome.recoverable_rows, *reply.mutable_recoverable_row_bounds());
+  reply.set_has_read_moved_shards(outcome.has_read_moved_shards);
   return reply;
 }
 
@@ -52,7 +53,8 @@ CopyOutcome decode_copy_outcome(const proto::SpaceCopyReply& reply) {
           reply.failed_shards(),
           block::decode_ranges(reply.unrecovered_row_bounds()),
           block::decode_ranges(reply.lost_row_bounds()),
-          block::decode_ranges(reply.recoverable_row_bounds())};
+          block::decode_ranges(reply.recoverable_row_bounds()),
+          reply.has_read_moved_shards()};
 }
 
 }  // namespace gyrefs::space

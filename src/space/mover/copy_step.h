@@ -33,13 +33,15 @@ struct CopyStep {
 struct CopyOutcome {
   uint64_t verified_sector_count = 0;
   uint64_t rebuilt_sector_count = 0;
-  // The requested shards that could not be read or written.
+  // The requested shards that could not be read or written, or for whose reconstruction too few answered.
   ShardSet failed_shards;
   // Rows with too few valid sectors, and those of them that the unreadable shards cannot complete.
   RangeSet unrecovered_rows;
   RangeSet lost_rows;
   // Rows in which enough valid sectors were seen.
   RangeSet recoverable_rows;
+  // The source of each moved shard was read, so it has no valid sector that its target lacks.
+  bool has_read_moved_shards = true;
 };
 
 proto::SpaceCopyRequest encode_copy_step(const CopyStep& step);

@@ -69,57 +69,56 @@ Task<Result<proto::SpaceInspectDiskReply>> DataMover::handle_inspect_disk(
   }
   co_await request_region_closure(context_.environment.runtime, context_.membership, std::move(owners));
 
-  CO_ASSIGN_OR_RETURN(const uint64_t unrecoverable_count, co_await count_unrecoverable_sectors(disk));
-  CO_ASSIGN_OR_RETURN(const uint64_t unmovable_count, co_await estimate_unmovable_sectors(disk));
+  CO_ASSIGN_OR_RETURN(const BlockedSectors blocked, co_await estimate_blocked_sectors(disk));
   const ShardTotals totals = table.get_disk_totals(disk);
   proto::SpaceInspectDiskReply reply;
   reply.set_view_epoch(view.epoch);
   reply.set_is_drained(context_.is_draining(disk) && totals.shard_count == 0);
   reply.set_used_bytes(totals.sector_count * kSectorSize);
   reply.set_unverified_bytes(table.get_unverified_totals(disk).sector_count * kSectorSize);
-  reply.set_unrecoverable_bytes(unrecoverable_count * kSectorSize);
-  reply.set_unmovable_bytes(unmovable_count * kSectorSize);
+  reply.set_unrecoverable_bytes(blocked.unrecoverable_count * kSectorSize);
+  reply.set_unmovable_bytes(blocked.unmovable_count * kSectorSize);
   CO_RETURN_IF_ERROR(co_await table.commit());
   co_return reply;
 }
 
-Task<Result<uint64_t>> DataMover::count_unrecoverable_sectors(DiskId disk) {
-  uint64_t sector_count = 0;
-  for (RegionId cursor = 0;;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
-                        co_await context_.table.list_regions(RegionIndex::kLost, cursor, kRegionPageSize));
-    for (const RegionId id : ids) {
-      const RegionHandle region = co_await context_.find_region(id);
-      if (region != nullptr && region->layout.uses_disk(disk)) sector_count += region->live_row_count;
-    }
-    if (ids.size() < kRegionPageSize) co_return sector_count;
-    cursor = ids.back();
-  }
-}
-
-Task<Result<uint64_t>> DataMover::estimate_unmovable_sectors(DiskId disk) {
+auto DataMover::estimate_blocked_sectors(DiskId disk) -> Task<Result<BlockedSectors>> {
   constexpr size_t kSampleSize = 4 * kRegionPageSize;
   CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
                       co_await context_.table.list_regions_on(disk, 0, kSampleSize));
   uint64_t sampled_count = 0;
-  uint64_t unmovable_count = 0;
+  BlockedSectors blocked;
   for (const RegionId id : ids) {
     co_await context_.environment.runtime.yield();
     const RegionHandle region = co_await context_.find_region(id);
-    const std::optional<size_t> index = region ? find_shard_index(region->layout, disk) : std::nullopt;
+    if (region == nullptr) continue;
+    for (const RetainedShard& shard : region->layout.retained_shards) {
+      if (shard.disk != disk) continue;
+      sampled_count += shard.rows.get_total_length();
+      if (!context_.get_view().disks[disk].is_up())
+        blocked.unrecoverable_count += shard.rows.get_total_length();
+    }
+    const std::optional<size_t> index = find_shard_index(region->layout, disk);
     if (!index) continue;
     sampled_count += region->live_row_count;
-    if (!region->is_open() && !region->is_moving &&
-        !context_.placement.place_shard(region->layout, *index, region->live_row_count,
-                                        context_.get_target_disks()) &&
-        !context_.place_narrower_layout(*region, disk)) {
-      unmovable_count += region->live_row_count;
+    if (region->is_open() || region->is_moving ||
+        context_.placement.place_shard(region->layout, *index, region->live_row_count,
+                                       context_.get_target_disks())) {
+      continue;
+    }
+    if (!context_.place_narrower_layout(*region, disk)) {
+      blocked.unmovable_count += region->live_row_count;
+    } else if (region->has_unreadable_rows()) {
+      blocked.unrecoverable_count += region->live_row_count;
     }
   }
-  if (ids.size() < kSampleSize || unmovable_count == 0) co_return unmovable_count;
-  const double fraction = static_cast<double>(unmovable_count) / static_cast<double>(sampled_count);
-  co_return static_cast<uint64_t>(fraction *
-                                  static_cast<double>(context_.table.get_disk_totals(disk).sector_count));
+  if (ids.size() < kSampleSize || sampled_count == 0) co_return blocked;
+  for (uint64_t* count : {&blocked.unmovable_count, &blocked.unrecoverable_count}) {
+    const double fraction = static_cast<double>(*count) / static_cast<double>(sampled_count);
+    *count = static_cast<uint64_t>(fraction *
+                                   static_cast<double>(context_.table.get_disk_totals(disk).sector_count));
+  }
+  co_return blocked;
 }
 
 }  // namespace gyrefs::space

@@ -27,12 +27,16 @@ class DataMover {
   void fill_status(proto::SpaceStatusReply& status) const;
 
  private:
+  // The sectors that cannot leave a disk: for lack of a target, and because of unreadable rows.
+  struct BlockedSectors {
+    uint64_t unmovable_count = 0;
+    uint64_t unrecoverable_count = 0;
+  };
+
   Task<Result<proto::SpaceInspectDiskReply>> handle_inspect_disk(
       const proto::SpaceInspectDiskRequest& request, rpc::CallContext& context);
-  // Return the sectors of `disk` in regions with lost bytes, and in shards that no other disk can take. The
-  // second is extrapolated if the disk has many shards.
-  Task<Result<uint64_t>> count_unrecoverable_sectors(DiskId disk);
-  Task<Result<uint64_t>> estimate_unmovable_sectors(DiskId disk);
+  // Extrapolates if the disk has many shards.
+  Task<Result<BlockedSectors>> estimate_blocked_sectors(DiskId disk);
 
   RegionMover mover_;
   MoverContext context_;

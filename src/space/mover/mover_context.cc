@@ -22,6 +22,7 @@ Task<RegionHandle> MoverContext::find_region(RegionId id) const {
 
 Task<bool> MoverContext::move_shard(RegionHandle region, size_t shard_index, DiskMask disks) const {
   if (region->is_deleted || region->is_open() || region->is_moving) co_return false;
+  if (region->layout.retained_shards.size() >= RetainedShard::kMaxCountPerRegion) co_return false;
   RegionLayout target = region->layout;
   const std::optional<Shard> shard =
       placement.place_shard(target, shard_index, region->live_row_count, disks);
@@ -63,11 +64,12 @@ std::unique_ptr<RegionMove> MoverContext::begin_packing(const RegionHandle& regi
 
 Task<bool> MoverContext::execute_packing(std::unique_ptr<RegionMove> move) const {
   const RegionHandle region = move->get_region();
+  if (co_await mover.probe_unrecovered_row(region)) co_return false;
   const uint64_t change_count = disk_watcher.get_change_count();
   const bool is_narrowed = move->get_target().shards.size() < placement.get_full_stripe_width();
   const bool is_moved = co_await mover.execute_move(std::move(move), is_narrowed);
   if (!is_moved && change_count == disk_watcher.get_change_count()) {
-    // If rows are lost, this records them, which ends the attempts.
+    // This records the unreadable rows, which suspends the attempts.
     co_await mover.repair_bytes(region, kWholeRange, region->layout.get_all_shards());
   }
   co_return is_moved;

@@ -105,6 +105,9 @@ Task<bool> RebuildScheduler::visit_regions(const std::vector<DiskId>& disks, Ran
 Task<> RebuildScheduler::restore_region(RegionId id) {
   const RegionHandle region = co_await context_.find_region(id);
   if (region == nullptr || region->is_open()) co_return;
+  for (const RetainedShard& shard : std::vector(region->layout.retained_shards)) {
+    if (co_await context_.mover.restore_retained_shard(region, shard)) has_progressed_ = true;
+  }
   co_await verify_restarted_shards(region);
   for (size_t index = 0; index < region->layout.shards.size(); ++index) {
     const DiskId disk = region->layout.shards[index].disk;
@@ -119,7 +122,7 @@ Task<> RebuildScheduler::restore_region(RegionId id) {
 }
 
 Task<bool> RebuildScheduler::narrow_region(RegionHandle region, DiskId draining_disk) {
-  if (region->is_deleted || region->is_open() || region->is_moving || !region->lost_bytes.is_empty())
+  if (region->is_deleted || region->is_open() || region->is_moving || region->has_unreadable_rows())
     co_return false;
   std::optional<RegionLayout> target = context_.place_narrower_layout(*region, draining_disk);
   if (!target) co_return false;

@@ -176,7 +176,7 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
 
 std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, uint64_t size) const {
   const DiskMask disks = context_.get_target_disks();
-  if (!region.lost_bytes.is_empty() ||
+  if (region.has_unreadable_rows() ||
       context_.placement.get_stripe_width(disks) < region.layout.shards.size())
     return std::nullopt;
   return context_.placement.place_whole_region(disks, size);

@@ -27,8 +27,9 @@ Task<RepairResult> RegionMover::repair_bytes(RegionHandle region, Range bytes, S
   const RegionLayout& layout = region->layout;
   bytes = bytes.intersect({0, layout.get_size()});
   if (bytes.is_empty()) co_return RepairResult();
-  co_return co_await run_job(
-      {region, {layout, layout, shards, {}, {}}, region->get_live_rows(layout.get_rows(bytes))});
+  Job job{region, {layout, layout, shards, {}, {}}, region->get_live_rows(layout.get_rows(bytes))};
+  co_await run_job(job);
+  co_return job.result;
 }
 
 Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_narrowed) {
@@ -39,9 +40,10 @@ Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_n
   }
   environment_.count_event("probe_space_move_started");
   bool is_copied = (co_await allocator_.allocate_target(*move)).ok();
+  Job job{region, step, move->get_rows(), 0, true};
   if (is_copied) {
-    const RepairResult result = co_await run_job({region, step, move->get_rows(), 0, true});
-    is_copied = result.unfinished_shards.none();
+    co_await run_job(job);
+    is_copied = job.result.unfinished_shards.none();
   }
   if (region->is_deleted) co_return true;
   if (!is_copied || (GYREFS_GUARD(move_target_state) && !is_target_intact(step.target, step.shards))) {
@@ -50,18 +52,51 @@ Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_n
   }
   moved_bytes_ += move->get_rows().get_total_length() * step.shards.count() * kSectorSize;
   ++move_count_;
-  table_.finish_move(std::move(move), is_narrowed);
+  table_.finish_move(std::move(move), is_narrowed, std::move(job.missing_rows));
   // Every live byte has been decoded.
   if (step.changes_encoding()) table_.set_bytes_lost(region, kWholeRange, false);
   co_return true;
 }
 
-Task<RepairResult> RegionMover::run_job(Job job) {
+Task<bool> RegionMover::restore_retained_shard(RegionHandle region, RetainedShard shard) {
+  const RangeSet live_rows = region->select_live_rows(shard.rows);
+  if (live_rows.is_empty()) co_return true;
+  CopyStep step{region->layout, region->layout, ShardSet().set(shard.index), {}, {}};
+  step.source.shards[shard.index] = {shard.disk, shard.version};
+  const DiskId target_disk = step.target.shards[shard.index].disk;
+  const uint64_t boot_id = membership_.get_view().disks[target_disk].boot_id;
+  // While the disk stays down, an attempt costs only one row.
+  RangeSet first_row;
+  first_row.insert(find_next_span(live_rows, 0, 1));
+  for (const RangeSet& rows : std::array{first_row, live_rows}) {
+    Job job{
+        .region = region, .step = step, .rows = rows, .is_move = true, .initial_shards = step.target.shards};
+    co_await run_job(job);
+    if (job.result.unfinished_shards.any() || !job.missing_rows.is_empty()) co_return false;
+  }
+  // A restart may have lost the copied sectors, and a move may have read the target before they arrived.
+  if (membership_.get_view().disks[target_disk].boot_id != boot_id || region->is_moving ||
+      !std::ranges::equal(region->layout.shards, step.target.shards, is_same_shard)) {
+    co_return false;
+  }
+  table_.release_retained_shard(region, shard);
+  // This rebuilds the other invalid sectors of the rows, or records their loss.
+  table_.request_verification(region);
+  co_return true;
+}
+
+Task<bool> RegionMover::probe_unrecovered_row(RegionHandle region) {
+  const auto entry = unrecovered_bytes_.extract(region->layout.id);
+  if (entry.empty()) co_return false;
+  co_return (co_await repair_bytes(region, entry.mapped(), region->layout.get_all_shards()))
+      .has_unrecovered_row;
+}
+
+Task<> RegionMover::run_job(Job& job) {
   std::vector<Task<>> workers;
   workers.reserve(kMaxStepsPerJob);
   for (size_t count = 0; count < kMaxStepsPerJob; ++count) workers.push_back(run_steps(job));
   co_await run_all(environment_.runtime, std::move(workers));
-  co_return job.result;
 }
 
 Task<> RegionMover::run_steps(Job& job) {
@@ -93,24 +128,26 @@ Task<> RegionMover::run_step(Job& job, Range rows) {
     repaired_bytes_ += outcome->rebuilt_sector_count * kSectorSize;
     if (outcome->rebuilt_sector_count > 0) environment_.count_event("probe_space_sectors_rebuilt");
     record_lost_rows(job, *outcome);
-    if (!get_pending_rows(job, outcome->unrecovered_rows, rows).is_empty()) unfinished_shards = step.shards;
+    if (!record_unrecovered_rows(job, *outcome, rows)) unfinished_shards = step.shards;
     // Another executor cannot read a disk that is down either, or recover a lost row.
     ShardSet failed_shards = outcome->failed_shards & step.shards;
     for (size_t index = 0; const Shard& shard : step.target.shards) {
       if (!membership_.get_view().disks[shard.disk].is_up()) failed_shards.reset(index);
       ++index;
     }
-    if (failed_shards.none() && outcome->unrecovered_rows == outcome->lost_rows) break;
+    if (failed_shards.none()) break;
   }
   if (job.region->is_deleted) co_return;
   result.unfinished_shards |= is_source_current(job) ? unfinished_shards : step.shards;
   result.has_unexecuted_step |= !outcome;
-  if (outcome) result.verified_sector_count += outcome->verified_sector_count;
+  if (!outcome) co_return;
+  result.verified_sector_count += outcome->verified_sector_count;
+  result.has_unrecovered_row |= !get_pending_rows(job, outcome->unrecovered_rows, rows).is_empty();
 }
 
 bool RegionMover::is_source_current(const Job& job) {
   return !job.region->is_deleted &&
-         std::ranges::equal(job.region->layout.shards, job.step.source.shards, is_same_shard);
+         std::ranges::equal(job.region->layout.shards, job.initial_shards, is_same_shard);
 }
 
 RangeSet RegionMover::get_pending_rows(const Job& job, const RangeSet& rows, Range window) {
@@ -134,8 +171,27 @@ void RegionMover::record_lost_rows(const Job& job, const CopyOutcome& outcome) {
     loss_log_.add_error(fmt::format("region {} has rows that cannot be recovered", layout.id));
   if (job.region->lost_bytes.is_empty()) return;
   for (const Range& rows : outcome.recoverable_rows.get_ranges()) {
-    table_.set_bytes_lost(job.region, layout.get_bytes(rows), false);
+    // Shards have been moved and verified without these rows.
+    if (table_.set_bytes_lost(job.region, layout.get_bytes(rows), false))
+      table_.request_verification(job.region);
   }
+}
+
+bool RegionMover::record_unrecovered_rows(Job& job, const CopyOutcome& outcome, Range window) {
+  RangeSet rows = get_pending_rows(job, outcome.unrecovered_rows, window);
+  if (job.is_move) {
+    if (outcome.has_read_moved_shards || outcome.failed_shards.any()) return true;
+    for (const Range& range : rows.get_ranges()) job.missing_rows.insert(range);
+    return true;
+  }
+  // The end of a loss or of a retention causes another verification.
+  for (const Range& range : outcome.lost_rows.get_ranges()) rows.erase(range);
+  for (const RetainedShard& shard : job.region->layout.retained_shards) {
+    for (const Range& range : shard.rows.get_ranges()) rows.erase(range);
+  }
+  if (rows.is_empty()) return true;
+  unrecovered_bytes_[job.region->layout.id] = job.step.source.get_bytes(find_next_span(rows, 0, 1));
+  return false;
 }
 
 // A disk that has restarted may have lost the copy. One that is draining may have been reported as unused.

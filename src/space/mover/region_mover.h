@@ -10,8 +10,11 @@ namespace gyrefs::space {
 struct RepairResult {
   uint64_t verified_sector_count = 0;
   uint64_t repaired_sector_count = 0;
-  // The requested shards that were unreachable, or that still have an invalid sector.
+  // The requested shards that were unreachable, or that a disk which is down may complete.
   ShardSet unfinished_shards;
+  // A row still has an invalid sector. One that is lost or awaits a retained shard leaves no shard
+  // unfinished.
+  bool has_unrecovered_row = false;
   // No block server executed one of the steps.
   bool has_unexecuted_step = false;
 };
@@ -28,6 +31,12 @@ class RegionMover {
   // Fills the new shards of `move`, and finishes it. Returns false, after aborting it, if that fails.
   Task<bool> execute_move(std::unique_ptr<RegionMove> move, bool is_narrowed);
 
+  // Completes the successor of `shard`, from that shard or from the others, and releases it. Returns false if
+  // a row is still missing.
+  Task<bool> restore_retained_shard(RegionHandle region, RetainedShard shard);
+  // Verifies the last row of `region` that a job could not recover, if any. Returns true if that fails again.
+  Task<bool> probe_unrecovered_row(RegionHandle region);
+
   // The number of moves that this leader has finished.
   uint64_t get_move_count() const { return move_count_; }
   // The number of concurrent jobs that keeps every block server busy.
@@ -43,16 +52,21 @@ class RegionMover {
     uint64_t next_row = 0;
     bool is_move = false;
     RepairResult result{};
+    // The rows of a moved shard that were neither read nor reconstructed.
+    RangeSet missing_rows{};
+    std::vector<Shard> initial_shards = region->layout.shards;
   };
 
-  Task<RepairResult> run_job(Job job);
+  Task<> run_job(Job& job);
   Task<> run_steps(Job& job);
   Task<> run_step(Job& job, Range rows);
-  // Returns false if the region is deleted, or has other shards than the job's source.
+  // Returns false if the region is deleted, or has other shards than at the start of the job.
   static bool is_source_current(const Job& job);
   // Returns those of the job's `rows` that still need a copy.
   static RangeSet get_pending_rows(const Job& job, const RangeSet& rows, Range window);
   void record_lost_rows(const Job& job, const CopyOutcome& outcome);
+  // Returns false if the step's shards are unfinished because of these rows.
+  bool record_unrecovered_rows(Job& job, const CopyOutcome& outcome, Range window);
   bool is_target_intact(const RegionLayout& target, ShardSet shards) const;
 
   Environment environment_;
@@ -60,6 +74,8 @@ class RegionMover {
   RegionTable& table_;
   ShardAllocator& allocator_;
   StepDispatcher dispatcher_;
+  // For each region, the bytes of one row that a job could not recover, and that is not known to be lost.
+  std::map<RegionId, Range> unrecovered_bytes_;
   uint64_t move_count_ = 0;
   uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
   uint64_t& moved_bytes_ = environment_.metrics.get_counter("moved_bytes");

@@ -69,16 +69,27 @@ Task<> StepExecutor::rebuild_batch(Range rows) {
   uint64_t row_count = 0;
   for (const Range& range : step_.rows.get_ranges(rows)) row_count += range.get_length();
   outcome_.verified_sector_count += batch.get_present_shards().count() * row_count;
+  ShardSet unread_shards;
   for (size_t index = 0; index < batch.shards.size(); ++index) {
     if (!step_.shards[index] || !batch.shards[index].is_empty()) continue;
     if (is_moved(index)) {
-      // Invalid sectors, which are rebuilt like any others.
+      // Invalid sectors, which are rebuilt like any others. They prove no loss, since those on the disk may
+      // be valid.
       batch.shards[index] = Buffer::allocate_zeroed(rows.get_length() * kSectorSize);
+      const Shard& shard = step_.source.shards[index];
+      batch.layout.retained_shards.push_back({index, shard.disk, shard.version, make_range_set(rows)});
+      unread_shards.set(index);
+      outcome_.has_read_moved_shards = false;
     } else {
       outcome_.failed_shards.set(index);
     }
   }
   RebuiltRows rebuilt = co_await reconstruct_rows(source);
+  const ShardSet received_shards = batch.get_present_shards() & ~unread_shards;
+  if (has_requested_row(rebuilt.unrecovered_rows) &&
+      (received_shards != step_.readable_shards || received_shards.count() < batch.layout.data_shard_count)) {
+    outcome_.failed_shards = step_.shards;
+  }
   record_row_states(batch, rebuilt);
   co_await write_rebuilt_batch(std::move(batch), std::move(rebuilt));
 }
@@ -124,7 +135,12 @@ Task<> StepExecutor::write_rebuilt_batch(RowBatch batch, RebuiltRows rebuilt) {
     if (!is_moved(index)) continue;
     RangeSet valid_rows = make_range_set(batch.rows);
     for (const Range& rows : rebuilt_rows.get_ranges()) valid_rows.erase(rows);
-    for (const Range& rows : rebuilt.unrecovered_rows.get_ranges()) valid_rows.erase(rows);
+    // A valid data sector is readable even if its row is lost.
+    if (has_requested_row(rebuilt.unrecovered_rows)) {
+      const auto invalid_rows = co_await run_codec(runtime_, get_total_size(batch.shards),
+                                                   [batch] { return find_invalid_rows(batch); });
+      for (const Range& rows : invalid_rows[index].get_ranges()) valid_rows.erase(rows);
+    }
     writes.push_back(write_rows(step_.target, index, batch.rows, batch.shards[index], std::move(valid_rows)));
   }
   co_await run_all(runtime_, std::move(writes));
@@ -196,7 +212,7 @@ Task<> StepExecutor::write_rows(const RegionLayout& layout, size_t shard_index, 
 }
 
 bool StepExecutor::is_moved(size_t shard_index) const {
-  return step_.source.shards[shard_index].disk != step_.target.shards[shard_index].disk;
+  return step_.source.shards[shard_index].version != step_.target.shards[shard_index].version;
 }
 
 bool StepExecutor::has_requested_row(const RangeSet& rows) const {

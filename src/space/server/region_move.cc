@@ -37,13 +37,28 @@ std::unique_ptr<RegionMove> RegionTable::begin_move(const RegionHandle& region, 
   return move;
 }
 
-void RegionTable::finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed) {
+void RegionTable::finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed, RangeSet missing_rows) {
+  missing_rows = move->region_->select_live_rows(missing_rows);
+  if (missing_rows.get_range_count() > RetainedShard::kMaxRangeCount)
+    missing_rows.insert({missing_rows.get_ranges().front().begin, missing_rows.get_end()});
   update_region(move->region_, [&](Region& region) {
     const RegionId id = region.layout.id;
-    for (const Shard& shard : region.layout.shards) {
-      if (!move->target_.has_shard(shard.disk, shard.version)) trims_.add_trim(make_shard_trim(id, shard));
+    const RegionLayout source = std::exchange(region.layout, move->target_);
+    // The retained shards and the boot ids may have changed during the move.
+    region.layout.retained_shards = source.retained_shards;
+    for (size_t index = 0; index < source.shards.size(); ++index) {
+      const Shard& shard = source.shards[index];
+      if (region.layout.has_shard(shard.disk, shard.version)) {
+        region.layout.shards.at(index).verified_boot_id = shard.verified_boot_id;
+        continue;
+      }
+      for (const Range& rows : missing_rows.get_gaps(kWholeRange))
+        trims_.add_trim(make_shard_trim(id, shard, rows));
+      if (!missing_rows.is_empty())
+        region.layout.retained_shards.push_back({index, shard.disk, shard.version, missing_rows});
     }
-    region.layout = move->target_;
+    GYREFS_CHECK(region.layout.retained_shards.empty() ||
+                 region.layout.checksum_seed == source.checksum_seed);
     region.is_narrowed = is_narrowed;
     const RangeSet live_rows = region.get_live_rows();
     region.live_row_count = live_rows.get_total_length();
@@ -60,11 +75,27 @@ void RegionTable::finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed
   });
 }
 
+void RegionTable::release_retained_shard(const RegionHandle& region, const RetainedShard& shard) {
+  update_region(region, [&](Region& changed) { erase_retained_shard(changed, shard); });
+}
+
+void RegionTable::erase_retained_shard(Region& region, const RetainedShard& shard) {
+  trims_.add_trim({shard.disk, {region.layout.id, shard.version}, kWholeRange});
+  std::erase(region.layout.retained_shards, shard);
+  store_record(region);
+}
+
 void RegionTable::trim_unreferenced_rows(DiskId disk, block::ShardId shard, const RegionHandle& region,
                                          const RangeSet& allocated_rows) {
   const auto move = moves_.find(shard.region);
   if (move != moves_.end() && move->second->version_ == shard.version) return;
   const RegionHandle& current = move == moves_.end() ? region : move->second->region_;
+  const RetainedShard* retained =
+      current ? current->layout.find_retained_shard(disk, shard.version) : nullptr;
+  if (retained != nullptr && GYREFS_GUARD(retained_shard)) {
+    for (const Range& rows : retained->rows.get_gaps(kWholeRange)) trims_.add_trim({disk, shard, rows});
+    return;
+  }
   if (current == nullptr || !current->layout.has_shard(disk, shard.version)) {
     return trims_.add_trim({disk, shard, kWholeRange});
   }

@@ -130,6 +130,9 @@ void RegionTable::free_bytes(const RegionHandle& region, std::span<const Range> 
     }
     changed.live_row_count -= dead_rows.get_total_length();
     for (const Range& rows : dead_rows.get_ranges()) trim_rows(changed, rows);
+    for (const RetainedShard& shard : std::vector(changed.layout.retained_shards)) {
+      if (changed.select_live_rows(shard.rows).is_empty()) erase_retained_shard(changed, shard);
+    }
   });
   changed_.notify_all();
 }
@@ -163,6 +166,13 @@ void RegionTable::set_verified_boot_id(const RegionHandle& region, size_t shard_
     changed.layout.shards.at(shard_index).verified_boot_id = boot_id;
     store_record(changed);
     shard_listener_(changed.layout.id, changed.layout.shards[shard_index]);
+  });
+}
+
+void RegionTable::request_verification(const RegionHandle& region) {
+  update_region(region, [&](Region& changed) {
+    for (Shard& shard : changed.layout.shards) shard.verified_boot_id = kUnverifiedBootId;
+    store_record(changed);
   });
 }
 

@@ -115,6 +115,8 @@ class RegionTable {
   void close_region(const RegionHandle& region);
   void set_narrowed(const RegionHandle& region, bool is_narrowed);
   void set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id);
+  // Makes every shard unverified.
+  void request_verification(const RegionHandle& region);
   // Adds the live ones of `bytes` to Region::lost_bytes, or removes them. Returns true if that is a change.
   bool set_bytes_lost(const RegionHandle& region, Range bytes, bool is_lost);
 
@@ -122,7 +124,10 @@ class RegionTable {
   // on their space, and may be allocated after the next commit. The others are shards of the current layout.
   std::unique_ptr<RegionMove> begin_move(const RegionHandle& region, RegionLayout target);
   // Replaces the layout, and trims the shards and rows that are no longer in use. Lost bytes stay lost.
-  void finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed);
+  // The `missing_rows` of the replaced shard, which were neither read nor reconstructed, are retained.
+  void finish_move(std::unique_ptr<RegionMove> move, bool is_narrowed, RangeSet missing_rows = {});
+  // Removes `shard` from the layout, and trims it.
+  void release_retained_shard(const RegionHandle& region, const RetainedShard& shard);
   // Trims those of the `allocated_rows` of a shard on `disk` to which neither the table nor a move refers.
   // `region` is the result of load_region.
   void trim_unreferenced_rows(DiskId disk, block::ShardId shard, const RegionHandle& region,
@@ -153,6 +158,7 @@ class RegionTable {
   // Stores the insertion or removal of `part` in `ranges`, which are the live or lost bytes of region `id`.
   void update_ranges(TablePrefix prefix, RegionId id, RangeSet& ranges, Range part, bool is_inserted);
   void trim_rows(const Region& region, Range rows);
+  void erase_retained_shard(Region& region, const RetainedShard& shard);
   void end_move(RegionMove& move);
 
   Environment environment_;

@@ -125,6 +125,7 @@ TEST_F(CompactionTest, ReadsAPageWhoseNeighborsHaveLostTheirRows) {
   simulator_.run_for(1s);
   cluster_.expect_readable(1, kept);
   EXPECT_EQ(cluster_.get_count("probe_space_invalid_sector_read"), 0);
+  EXPECT_EQ(cluster_.get_count("probe_space_read_retried"), 0);
 }
 
 TEST_F(CompactionTest, RebuildsAndReportsRowsOfAPackedLayout) {
@@ -137,6 +138,22 @@ TEST_F(CompactionTest, RebuildsAndReportsRowsOfAPackedLayout) {
   const RegionLayout layout = get_layout(page);
   for (const size_t shard : {0, 1, 2}) cluster_.corrupt_sector(layout, page.extents[0], shard);
   EXPECT_EQ(cluster_.scrub().lost_bytes(), layout.get_row_size());
+}
+
+TEST_F(CompactionTest, ReadsTheValidSectorsOfALostRow) {
+  wait_for_compaction();
+  const RegionLayout layout = get_layout(pages_.front());
+  for (const size_t shard : {1, 4, 5}) cluster_.corrupt_sector(layout, pages_.front().extents[0], shard);
+  RangeSet lost_bytes;
+  lost_bytes.insert(layout.packing->unpack({kSectorPayloadSize, 2 * kSectorPayloadSize}));
+  for (const StoredData& page : std::span(pages_).first(4)) {
+    const Range bytes = get_byte_range(page.extents[0]);
+    for (const Range& part : lost_bytes.get_gaps(bytes))
+      cluster_.expect_readable(1, {get_part(page, part.begin - bytes.begin, part.get_length())});
+    if (lost_bytes.overlaps(bytes)) {
+      EXPECT_ERROR(EIO, cluster_.get_process(1).run(cluster_.verify_data(1, page)));
+    }
+  }
 }
 
 TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
@@ -162,21 +179,24 @@ TEST_F(CompactionTest, CopiesAroundInvalidSectorsButNotLostOnes) {
   cluster_.expect_consistent(pages_);
 }
 
-// Has one region, whose copy is one step.
-class CompactionRaceTest : public CompactionTest {
+// Has one region, whose copy is one step. The parameter is a shard index: the block server of one of the
+// shards executes the verification.
+class CompactionRaceTest : public CompactionTest, public testing::WithParamInterface<size_t> {
  protected:
   CompactionRaceTest() : CompactionTest({.disk_count = 12}, 200) {}
 };
 
-TEST_F(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {
+INSTANTIATE_TEST_SUITE_P(Executors, CompactionRaceTest, testing::Range<size_t>(0, 6));
+
+TEST_P(CompactionRaceTest, VerificationOfTheOldLayoutReportsNoLoss) {
   const RegionLayout layout = get_layout(pages_.front());
   // The executor of the verification reaches the other disks only after the trim of their shards.
   ClusterFixture& fixture = cluster_.get_fixture();
   ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_count("probe_space_move_started") > 0; }, 100s));
-  // The first disk executes the copy, which lasts until the verification has gone to the second.
+  // The copy lasts until the verification has been sent.
   fixture.get_disk(layout.shards[2].disk).get_options() = {.minimum_latency = 100ms,
                                                            .maximum_latency = 100ms};
-  const std::string executor = fixture.get_block_server(layout.shards[1].disk).get_host();
+  const std::string executor = fixture.get_block_server(layout.shards[GetParam()].disk).get_host();
   std::optional<proto::SpaceScrubReply> reply;
   const MemberContext& context = fixture.get_node(0).get_context();
   SpaceClient client(context.environment, context.membership);

@@ -1,6 +1,4 @@
 // Drains after which too few failure groups remain for the present stripes.
-#include "cluster/cluster_admin.h"
-#include "cluster/view_codec.h"
 #include "space_cluster.h"
 
 namespace gyrefs::space {
@@ -11,25 +9,9 @@ class DrainTest : public testing::Test {
  protected:
   static constexpr DiskId kDrainedDisk = 5;
 
-  void start_drain() {
-    proto::ChangeDiskRequest change;
-    change.set_action(proto::ChangeDiskRequest::DRAIN);
-    *change.mutable_disk() =
-        cluster::encode_disk_entry(make_disk_entry(simulator_.get_config().block_servers[kDrainedDisk]));
-    rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
-    ASSERT_OK(simulator_.run(cluster::change_disk(simulator_.get_environment(), rpc, change, 10s)));
-  }
-
-  proto::SpaceInspectDiskReply inspect_disk() {
-    proto::SpaceInspectDiskRequest request;
-    request.set_disk(kDrainedDisk);
-    request.set_closes_regions(true);
-    return cluster_.call<proto::SpaceInspectDiskReply>(request);
-  }
-
   void expect_drained(const std::vector<StoredData>& writes) {
     simulator_.run_for(60s);
-    ASSERT_TRUE(inspect_disk().is_drained());
+    ASSERT_TRUE(cluster_.inspect_disk(kDrainedDisk).is_drained());
     for (const auto& [id, region] : cluster_.load_table().regions) EXPECT_EQ(region.layout.shards.size(), 5);
     cluster_.expect_consistent(writes);
     for (const DiskId disk : {DiskId{0}, DiskId{1}, kDrainedDisk})
@@ -48,8 +30,8 @@ TEST_F(DrainTest, NarrowsTheStripesAndKeepsTheirParity) {
   const std::vector<StoredData> writes = cluster_.write_many(0, 10, 2 * kMiB);
   // Node 1 caches the wide layouts.
   cluster_.expect_readable(1, writes);
-  EXPECT_EQ(inspect_disk().unmovable_bytes(), 0);
-  start_drain();
+  EXPECT_EQ(cluster_.inspect_disk(kDrainedDisk).unmovable_bytes(), 0);
+  cluster_.start_drain(kDrainedDisk);
   expect_drained(writes);
 }
 
@@ -58,7 +40,7 @@ TEST_F(DrainTest, NarrowsTheStripesOfADeadDiskUnderANewLeader) {
   cluster_.release_all_regions();
   cluster_.get_fixture().get_block_server(kDrainedDisk).crash();
   cluster_.get_fixture().get_disk(2).get_options() = {.minimum_latency = 50ms, .maximum_latency = 50ms};
-  start_drain();
+  cluster_.start_drain(kDrainedDisk);
   ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_count("probe_space_move_started") > 0; }, 60s));
   cluster_.get_fixture().find_leader()->get_process().crash();
   cluster_.get_fixture().get_disk(2).get_options() = {};
@@ -73,9 +55,9 @@ TEST_F(DrainTest, CopiesNothingUntilAllDataFitsTheNarrowerStripe) {
     writes.push_back(cluster_.write(0, kMiB));
     cluster_.release_all_regions();
   }
-  const proto::SpaceInspectDiskReply contents = inspect_disk();
+  const proto::SpaceInspectDiskReply contents = cluster_.inspect_disk(kDrainedDisk);
   EXPECT_EQ(contents.unmovable_bytes(), contents.used_bytes());
-  start_drain();
+  cluster_.start_drain(kDrainedDisk);
   simulator_.run_for(60s);
   EXPECT_EQ(cluster_.get_count("probe_space_move_started"), 0);
   cluster_.expect_readable(1, writes);

@@ -15,14 +15,6 @@ class LossReportTest : public testing::Test {
 
   DiskId get_disk(size_t shard) const { return layout_.shards[shard].disk; }
 
-  void restart_leader() {
-    SimulatedProcess& leader = cluster_.get_fixture().find_leader()->get_process();
-    leader.crash();
-    leader.restart();
-    cluster_.get_simulator().run_for(30s);
-    cluster_.get_fixture().wait_until_ready();
-  }
-
   void expect_lost_bytes(uint64_t expected_bytes) {
     EXPECT_EQ(cluster_.get_status().lost_bytes(), expected_bytes);
     const std::vector<Gauge> gauges =
@@ -41,13 +33,13 @@ class LossReportTest : public testing::Test {
 
 TEST_F(LossReportTest, SurvivesLeaderChangesUntilTheBytesAreFreed) {
   EXPECT_EQ(cluster_.scrub().lost_bytes(), row_size_);
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(row_size_);
   cluster_.free(0, {{.extents = {{layout_.id, stored_.extents[0].offset + 100, 1000}}}});
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(row_size_ - 1000);
   cluster_.free(0, {stored_});
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(0);
   cluster_.expect_consistent({});
 }
@@ -60,7 +52,7 @@ TEST_F(LossReportTest, ReaderRepeatsItsReportToTheNextLeader) {
   network.partition(leader_host, cluster_.get_fixture().get_block_server(get_disk(0)).get_host());
   cluster_.get_simulator().run_for(100ms);
   network.heal_all();
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(row_size_);
 }
 
@@ -74,10 +66,10 @@ TEST_F(LossReportTest, DiskThatIsDownDoesNotEndIt) {
 
 TEST_F(LossReportTest, EndsWhenADiskReturnsWithItsContents) {
   EXPECT_EQ(cluster_.scrub().lost_bytes(), row_size_);
-  restart_leader();
+  cluster_.restart_leader();
   cluster_.replace_disk(get_disk(0), intact_disk_contents_);
   cluster_.wait_for_status([](const auto& status) { return status.lost_bytes() == 0; });
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(0);
   cluster_.expect_consistent({stored_});
 }
@@ -85,7 +77,7 @@ TEST_F(LossReportTest, EndsWhenADiskReturnsWithItsContents) {
 TEST_F(LossReportTest, NewLeaderVerifiesTheLostRowsAgain) {
   EXPECT_EQ(cluster_.scrub().lost_bytes(), row_size_);
   cluster_.get_fixture().get_disk(get_disk(0)).restore_snapshot(intact_disk_contents_);
-  restart_leader();
+  cluster_.restart_leader();
   expect_lost_bytes(0);
 }
 

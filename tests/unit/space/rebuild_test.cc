@@ -1,5 +1,3 @@
-#include "cluster/cluster_admin.h"
-#include "cluster/view_codec.h"
 #include "space_cluster.h"
 
 namespace gyrefs::space {
@@ -160,12 +158,7 @@ TEST(RebuildTest, PutsNoShardOnADiskThatWasReportedAsDrained) {
   ASSERT_TRUE(simulator.run_until([&] { return cluster.get_count("probe_space_move_started") > 0; }, 100s));
   fixture.get_disk(kTarget).get_options() = {.minimum_latency = 300ms, .maximum_latency = 300ms};
 
-  proto::ChangeDiskRequest change;
-  change.set_action(proto::ChangeDiskRequest::DRAIN);
-  *change.mutable_disk() =
-      cluster::encode_disk_entry(make_disk_entry(simulator.get_config().block_servers[kTarget]));
-  rpc::RpcClient rpc(simulator.get_environment(), kNoIncarnation);
-  ASSERT_OK(simulator.run(cluster::change_disk(simulator.get_environment(), rpc, change, 10s)));
+  cluster.start_drain(kTarget);
   simulator.run_for(100ms);
   proto::SpaceInspectDiskRequest inspection;
   inspection.set_disk(kTarget);

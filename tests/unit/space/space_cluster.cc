@@ -5,6 +5,8 @@
 
 #include "block/client/versioned_client.h"
 #include "block/disk_layout.h"
+#include "cluster/cluster_admin.h"
+#include "cluster/view_codec.h"
 #include "space/row_codec.h"
 #include "space/server/space_manager.h"
 #include "space/space_checker.h"
@@ -328,6 +330,30 @@ void SpaceCluster::replace_disk(DiskId disk, SimulatedDisk::Snapshot contents) {
   fixture_.get_block_server(disk).crash();
   fixture_.get_disk(disk).restore_snapshot(std::move(contents));
   fixture_.get_block_server(disk).restart();
+}
+
+void SpaceCluster::start_drain(DiskId disk) {
+  proto::ChangeDiskRequest change;
+  change.set_action(proto::ChangeDiskRequest::DRAIN);
+  *change.mutable_disk() =
+      cluster::encode_disk_entry(make_disk_entry(simulator_.get_config().block_servers[disk]));
+  rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+  ASSERT_OK(simulator_.run(cluster::change_disk(simulator_.get_environment(), rpc, change, 10s)));
+}
+
+proto::SpaceInspectDiskReply SpaceCluster::inspect_disk(DiskId disk) {
+  proto::SpaceInspectDiskRequest request;
+  request.set_disk(disk);
+  request.set_closes_regions(true);
+  return call<proto::SpaceInspectDiskReply>(request);
+}
+
+void SpaceCluster::restart_leader() {
+  SimulatedProcess& leader = fixture_.find_leader()->get_process();
+  leader.crash();
+  leader.restart();
+  simulator_.run_for(30s);
+  fixture_.wait_until_ready();
 }
 
 uint64_t SpaceCluster::find_sector(const RegionLayout& layout, uint64_t row, size_t shard) {

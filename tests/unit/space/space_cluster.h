@@ -88,6 +88,10 @@ class SpaceCluster {
   std::vector<std::string> check_data(const RegionTableContents& table);
   // Restarts a block server with `contents` in place of those of its disk.
   void replace_disk(DiskId disk, SimulatedDisk::Snapshot contents = {});
+  void start_drain(DiskId disk);
+  // Also closes the regions on `disk`.
+  proto::SpaceInspectDiskReply inspect_disk(DiskId disk);
+  void restart_leader();
   // Returns the number of the sector that holds `row` of `shard` on its disk.
   uint64_t find_sector(const RegionLayout& layout, uint64_t row, size_t shard);
   // Corrupts the sector of `shard` in the row of the first byte of `extent`.
