@@ -80,6 +80,12 @@ DamageReport decode_damage_report(const proto::ClusterDamage& message) {
           .needs_repair = message.needs_repair()};
 }
 
+void encode_all_disk_states(const ClusterView& view, proto::ClusterViewDelta& delta) {
+  delta.clear_changed_disks();
+  delta.clear_disks();
+  for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
+}
+
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {
   proto::ClusterViewDelta delta;
   delta.set_base_epoch(base.epoch);
@@ -102,8 +108,15 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
       message.set_epoch(shard.epoch);
     }
   }
-  if (view.disks != base.disks) {
-    for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
+  if (view.disks.size() != base.disks.size()) {
+    encode_all_disk_states(view, delta);
+  } else {
+    for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
+      if (view.disks[disk] == base.disks[disk]) continue;
+      proto::ClusterViewDelta::ChangedDisk& change = *delta.add_changed_disks();
+      change.set_disk(disk);
+      *change.mutable_state() = encode_disk_state(view.disks[disk]);
+    }
   }
   if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
   if (view.damage != base.damage) *delta.mutable_damage() = encode_damage_report(view.damage);
@@ -129,6 +142,10 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   if (entry_count > (delta.disks().empty() ? view.disks.size() : delta.disks_size())) {
     return make_error(EINVAL, fmt::format("the view lacks the states of some of its {} disks", entry_count));
   }
+  for (const auto& change : delta.changed_disks()) {
+    if (change.disk() >= view.disks.size())
+      return make_error(EINVAL, fmt::format("changed disk {} is out of range", change.disk()));
+  }
 
   if (delta.has_disk_table()) view.disk_table = std::move(disk_table);
   if (is_complete) view.members.clear();
@@ -142,6 +159,8 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   for (const Incarnation incarnation : delta.removed_members()) view.members.erase(incarnation);
   if (!delta.token_shards().empty()) view.token_shards.clear();
   for (const auto& shard : delta.token_shards()) view.token_shards.push_back({shard.server(), shard.epoch()});
+  for (const auto& change : delta.changed_disks())
+    view.disks[change.disk()] = decode_disk_state(change.state());
   if (!delta.disks().empty()) view.disks.clear();
   for (const auto& disk : delta.disks()) view.disks.push_back(decode_disk_state(disk));
   return absl::OkStatus();

@@ -34,7 +34,9 @@ TEST(ViewCodecTest, DeltaHoldsOnlyTheChanges) {
   next.epoch = 9;
   next.members.erase(4);
   next.members[next.next_incarnation++] = {.name = "node-1"};
+  next.disks[1].health = DiskHealth::kDown;
   const proto::ClusterViewDelta delta = encode_view_delta(view, next);
+  EXPECT_EQ(delta.changed_disks_size(), 1);
   EXPECT_EQ(delta.changed_members_size(), 1);
   EXPECT_EQ(delta.token_shards_size() + delta.disks_size(), 0);
   ASSERT_OK(apply_view_delta(delta, view));
@@ -48,6 +50,7 @@ TEST(ViewCodecTest, MalformedDeltaLeavesTheViewUnchanged) {
   const std::vector<std::function<void(proto::ClusterViewDelta&)>> corruptions{
       [](auto& delta) { delta.set_base_epoch(6); },
       [](auto& delta) { delta.set_epoch(7); },
+      [](auto& delta) { delta.add_changed_disks()->set_disk(2); },
       [](auto& delta) { delta.set_next_incarnation(2); },
       [](auto& delta) { delta.mutable_changed_members(0)->set_state(5); },
       [](auto& delta) { delta.mutable_changed_members(0)->set_role(2); },
