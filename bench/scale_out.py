@@ -8,6 +8,7 @@ PREFIX<COUNT-1>. Copy the cluster key to KEY_FILE on each beforehand. The steps 
   bench    runs `gyrefs bench OPTIONS` after `up`; the first machine prints the result
   faults   does the same as `up`, and runs `gyrefs bench forecast OPTIONS` and a recorder under three faults
   resume   continues `faults` on machine 4, whose power you cut when DIRECTORY/power-loss-due appears there
+  series   runs each of OPTIONS as a step of scale/series.py, to compare binaries on the same machines
 
 `faults` leaves its results in DIRECTORY/results on the first machine, for scale_check.py.
 """
@@ -18,6 +19,7 @@ from pathlib import Path
 
 from scale.machine import Machine
 from scale.procedure import Procedure
+from scale.series import Series
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--probe-peer-counts", type=lambda text: list(map(int, text.split(","))),
                         default=[6, 24], help="comma-separated; a node writes to 24 block servers at a time")
     parser.add_argument("--probe-seconds", type=float, default=4.5)
-    parser.add_argument("step", choices=["up", "bench", "faults", "resume"])
+    parser.add_argument("step", choices=["up", "bench", "faults", "resume", "series"])
     parser.add_argument("options", nargs=argparse.REMAINDER)
     return parser.parse_args()
 
@@ -53,6 +55,8 @@ def main() -> None:
     if arguments.step == "up":
         procedure.set_up_cluster()
         procedure.disconnect()
+    elif arguments.step == "series":
+        Series(procedure).run_steps(arguments.options)
     elif arguments.step == "faults":
         procedure.run_with_faults()
     else:

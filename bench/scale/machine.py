@@ -1,8 +1,10 @@
 """The daemons of one machine: a block server, a node, and on the first three machines a manager."""
 
 import argparse
+import contextlib
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -25,9 +27,9 @@ class Machine:
         self.output_directory = self.directory / "output"
         self.output_directory.mkdir(parents=True, exist_ok=True)
 
-    def format_disk(self) -> None:
+    def format_disk(self, *toml_lines: str, forces_format: bool = False) -> None:
         lines = ['cluster_name = "scale-out"', f"key_file = {json.dumps(str(self.arguments.key_file))}",
-                 *self.arguments.set]
+                 *self.arguments.set, *toml_lines]
         for host in self.hosts[:MANAGER_COUNT]:
             lines += ["[[manager]]", f'name = "manager-{host}"', f'address = "{host}:{MANAGER_PORT}"']
         for host in self.hosts:
@@ -36,14 +38,34 @@ class Machine:
                       f'disk_size = "{self.arguments.disk_size}"']
         self.mount.mkdir(exist_ok=True)
         self.config_file.write_text("\n".join(lines) + "\n")
-        subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}"], check=True,
-                       stdout=subprocess.DEVNULL)
+        subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}",
+                        *["--force"] * forces_format], check=True, stdout=subprocess.DEVNULL)
 
     def start_daemons(self) -> None:
         self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
         if self.index < MANAGER_COUNT:
             self.start_process("manager", "manager", self.config_file, f"manager-{self.host}")
         self.start_node()
+
+    def kill_daemons(self) -> None:
+        process_ids = self.find_daemons().values()
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", self.mount], stderr=subprocess.DEVNULL)
+        # The last thread closes the ports and the disk, and a zombie keeps only its first one.
+        wait_until(lambda: not self.find_daemons() and all(
+            len(list(Path(f"/proc/{process_id}/task").glob("*"))) <= 1 for process_id in process_ids),
+            "the exit of the daemons")
+
+    def find_daemons(self) -> dict[str, int]:
+        """Returns the process id of each running daemon."""
+        process_ids = {}
+        for name in "node", "block-server", "manager":
+            with contextlib.suppress(OSError):
+                process_id = self.get_process_id(name)
+                if str(self.config_file) in Path(f"/proc/{process_id}/cmdline").read_text():
+                    process_ids[name] = process_id
+        return process_ids
 
     def start_node(self) -> None:
         """Returns when the mount works."""
@@ -73,8 +95,8 @@ class Machine:
     def get_cpu_seconds(self) -> dict[str, float]:
         """Returns the CPU time of each daemon."""
         seconds = {}
-        for name in ["node", "block-server"] + ["manager"] * (self.index < MANAGER_COUNT):
-            fields = Path(f"/proc/{self.get_process_id(name)}/stat").read_text().split()
+        for name, process_id in self.find_daemons().items():
+            fields = Path(f"/proc/{process_id}/stat").read_text().split()
             seconds[name] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
         return seconds
 

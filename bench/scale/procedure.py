@@ -41,7 +41,7 @@ class Procedure:
         address = machine.hosts[0], RENDEZVOUS_PORT
         if machine.index == 0:
             self.result_directory.mkdir(exist_ok=True)
-            RendezvousServer(address, len(machine.hosts), self.result_directory)
+            self.server = RendezvousServer(address, len(machine.hosts), self.result_directory)
         self.rendezvous = RendezvousClient(address, machine.index)
 
     def log_event(self, name: str, **values: object) -> None:

@@ -22,6 +22,8 @@ class RendezvousServer(socketserver.ThreadingTCPServer):
         self.machine_count = machine_count
         self.lock = threading.Lock()
         self.barriers: dict[str, tuple[set[int], threading.Event]] = {}
+        # The last line that each machine has published.
+        self.values: dict[int, str] = {}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def wait_at_barrier(self, name: str, index: int) -> list[int]:
@@ -46,6 +48,10 @@ class RequestHandler(socketserver.StreamRequestHandler):
                     reply = str(time.time_ns())
                 case ["barrier", name, index]:
                     reply = " ".join(map(str, self.server.wait_at_barrier(name, int(index))))
+                case ["fetch", index]:
+                    reply = self.server.values[int(index)]
+                case ["publish", index, *words]:
+                    self.server.values[int(index)] = " ".join(words)
                 case ["result", index, size]:
                     path = self.server.result_directory / f"{int(index)}.tar.xz"
                     path.write_bytes(self.rfile.read(int(size)))
@@ -85,6 +91,12 @@ class RendezvousClient:
                    for _ in range(CLOCK_SAMPLE_COUNT)]
         return {"min_clock_offset": max(server_time - end_time for _, server_time, end_time in samples),
                 "max_clock_offset": min(server_time - begin_time for begin_time, server_time, _ in samples)}
+
+    def publish_value(self, line: str) -> None:
+        self.send_request(f"publish {self.index} {line}")
+
+    def fetch_value(self, index: int) -> str:
+        return self.send_request(f"fetch {index}")
 
     def upload_result(self, archive: bytes) -> None:
         self.send_request(f"result {self.index} {len(archive)}", archive)
