@@ -103,12 +103,12 @@ std::vector<ClusterSetting> list_cluster_settings(const Config& config) {
 }
 
 uint64_t compute_settings_digest(const Config& config) {
-  uint64_t digest = 0;
+  std::string values;
   visit_cluster_settings(config, [&](const ConfigKey&, size_t, const std::string& value) {
     // The terminating zero byte separates the values.
-    digest = crc64_ecma_refl(digest, reinterpret_cast<const unsigned char*>(value.c_str()), value.size() + 1);
+    values.append(value.c_str(), value.size() + 1);
   });
-  return digest;
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(values.data()), values.size());
 }
 
 }  // namespace gyrefs::inline base

@@ -79,6 +79,12 @@ class StatusCollector {
     if (report_["health"] == "healthy") report_["health"] = "degraded";
   }
 
+  // Adds the reason if the server at `address` runs, but with another protocol version or cluster key.
+  void add_server_problem(const std::string& description, const Address& address) {
+    const Status error = client_.rpc.get_handshake_error(address);
+    add_problem(error.ok() ? description : fmt::format("{}: {}", description, std::string(error.message())));
+  }
+
   void add_critical_problem(const std::string& description) {
     report_["problems"].insert(report_["problems"].begin(), description);
     report_["health"] = "critical";
@@ -129,7 +135,7 @@ class StatusCollector {
       shard_count =
           std::ranges::count(membership_->view.token_shards, incarnation, &cluster::TokenShard::server);
     }
-    if (state == "down") add_problem(fmt::format("manager {} is down", manager.name));
+    if (state == "down") add_server_problem(fmt::format("manager {} is down", manager.name), manager.address);
     report_["managers"].push_back({{"name", manager.name},
                                    {"address", manager.address.to_string()},
                                    {"state", state},
@@ -157,7 +163,8 @@ class StatusCollector {
       const DiskEntry& server = disk_table_.entries[disk];
       if (server.phase == DiskPhase::kRemoved) continue;
       const std::string state = get_disk_state(disk);
-      if (state != "up") add_problem(fmt::format("block server {} is {}", server.name, state));
+      if (state != "up")
+        add_server_problem(fmt::format("block server {} is {}", server.name, state), server.address);
       // A replica that is catching up counts toward no majority (I2).
       if (state == "down" || state == "hung" || (disks_[disk].ok() && !disks_[disk]->is_caught_up()))
         failed_groups.insert(server.failure_group);

@@ -10,6 +10,7 @@
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/settings_check.h"
+#include "cluster/settings_service.h"
 #include "cluster/view_codec.h"
 #include "cluster/vote_service.h"
 #include "runtime/combinators.h"
@@ -95,8 +96,9 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
 // The election of a leader may need a replica that this server does not know it has.
 Task<> run_table_fetches(Environment environment, block::BlockServer& block_server) {
   rpc::RpcClient rpc(environment, kNoIncarnation);
-  while (true) {
-    if (!block_server.has_lease()) co_await block::fetch_disk_table(environment, rpc);
+  // Consecutive samples overlap, so each fetch opens one connection.
+  for (uint64_t first_index = environment.runtime.get_random_number();; ++first_index) {
+    if (!block_server.has_lease()) co_await block::fetch_disk_table(environment, rpc, first_index);
     block_server.adopt_disk_table();
     co_await environment.runtime.sleep_for(LeaseTiming(environment.config).disk_table_poll_interval);
   }

@@ -1,7 +1,7 @@
 #include "cluster/cluster_manager.h"
 
 #include "cluster/election.h"
-#include "cluster/settings_check.h"
+#include "cluster/settings_service.h"
 
 namespace gyrefs::cluster {
 
@@ -10,8 +10,9 @@ class ClusterManager::Implementation {
  public:
   Implementation(const Environment& environment, rpc::RpcServer& server, std::string name)
       : environment_(environment),
-        election_(environment, server, std::move(name)),
-        settings_service_(environment, server, [this] { return election_.get_serving_term() != nullptr; }),
+        election_(environment, server, name),
+        settings_service_(environment, server, std::move(name),
+                          [this] { return election_.get_serving_term() != nullptr; }),
         service_(environment, server) {
     service_.add_method(this, &Implementation::handle_join);
     add_method<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>();

@@ -35,6 +35,8 @@ void ClientChannel::start_call(PendingCall& call) {
 Task<Status> ClientChannel::connect() {
   const auto& [address, lane] = key_;
   const Environment& environment = client_.environment_;
+  client_.handshake_errors_.erase(address);
+  environment.count_event("rpc_connection_attempts");
   CO_ASSIGN_OR_RETURN(connection_, co_await environment.runtime.get_network().connect(address, lane));
   proto::RpcHello hello;
   hello.set_client_id(client_.client_id_);
@@ -42,6 +44,7 @@ Task<Status> ClientChannel::connect() {
   hello.set_connection_number(++client_.connection_count_);
   hello.set_incarnation(client_.incarnation_);
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
+  if (!status.ok()) client_.handshake_errors_[address] = status;
   if (has_error(status, EACCES)) {
     client_.connection_log_.add_refusal(
         fmt::format("The handshake with {} failed: {}", address.to_string(), std::string(status.message())));

@@ -92,7 +92,16 @@ Task<Status> authenticate_to_server(Environment environment, Connection& connect
   const std::string encoded_hello = encode_message({.type = FrameType::kHello}, hello);
   connection.send({encoded_hello});
 
-  CO_ASSIGN_OR_RETURN(const proto::RpcHelloReply challenge, co_await receive_reply(connection));
+  Result<proto::RpcHelloReply> first_reply = co_await receive_reply(connection);
+  // Version 2 has another preamble, so it sends no refusal.
+  if (has_error(first_reply, ClusterError::kUnreachable)) {
+    co_return make_error(
+        ClusterError::kUnreachable,
+        fmt::format("the client has protocol version {}, and the server closed the connection "
+                    "without a reply: it has protocol version 2 or older, or is exiting",
+                    kProtocolVersion));
+  }
+  CO_ASSIGN_OR_RETURN(const proto::RpcHelloReply challenge, std::move(first_reply));
   if (challenge.nonce().size() != kNonceSize) co_return make_refusal("the server sent no valid nonce");
   proto::RpcClientProof client_proof;
   client_proof.set_proof(compute_proof(key, Prover::kClient, challenge.nonce(), encoded_hello));

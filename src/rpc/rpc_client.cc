@@ -18,6 +18,11 @@ Task<Status> RpcClient::drain(Address address, Lane lane) {
       .status();
 }
 
+Status RpcClient::get_handshake_error(const Address& address) const {
+  const auto entry = handshake_errors_.find(address);
+  return entry == handshake_errors_.end() ? Status() : entry->second;
+}
+
 Task<Result<std::string>> RpcClient::exchange_frames(Address address, std::string header,
                                                      CallOptions options) {
   if (tasks_.is_cancelled()) co_return make_error(ClusterError::kUnreachable, "the client has shut down");

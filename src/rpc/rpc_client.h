@@ -59,6 +59,10 @@ class RpcClient {
   // running or can still start.
   Task<Status> drain(Address address, Lane lane);
 
+  // Returns the error of the last connection attempt to `address` if the server ended its handshake: EACCES
+  // for a refusal, and kUnreachable if it closed the connection. A call reports both as kUnreachable.
+  Status get_handshake_error(const Address& address) const;
+
  private:
   friend class ClientChannel;
   using ChannelKey = std::pair<Address, Lane>;
@@ -81,6 +85,7 @@ class RpcClient {
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
   ConnectionLog connection_log_{environment_};
+  std::map<Address, Status> handshake_errors_;
   // The channels that have not failed. Each is owned by its coroutine.
   std::map<ChannelKey, ClientChannel*> channels_;
   TaskGroup tasks_;

@@ -4,12 +4,15 @@ import contextlib
 import random
 import shutil
 import socket
+import socketserver
 import stat
 import struct
+import subprocess
+import threading
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, get_error_message, list_mount_points, run_concurrently, run_gyrefs
+from harness import KIB, MIB, get_error_message, list_mount_points, make_command, run_concurrently, run_gyrefs
 
 pytestmark = pytest.mark.sanitizer
 
@@ -166,6 +169,46 @@ def test_garbage_oversized_frames_and_other_versions(cluster):
     run_under_load(cluster, check_refusals)
     assert cluster.read_logs()["block-server-0"].count("the client has protocol version 99") in (1, 2)
     assert cluster.read_logs()["block-server-0"].count("protocol version 2 or older") in (1, 2)
+
+
+class Version2Handler(socketserver.StreamRequestHandler):
+    """Closes the connection after a preamble that it does not know."""
+
+    def handle(self):
+        self.rfile.read(len(VERSION_2_PREAMBLE))
+
+
+class Version99Handler(socketserver.StreamRequestHandler):
+    def handle(self):
+        reason = b"the client has protocol version 3, but the server has version 99"
+        # A frame prefix of type 2, and a reply with refusal_reason.
+        self.wfile.write(encode_two_frames(struct.pack("<QQIHBBB", 0, 0, 0, 0, 2, 10, len(reason)) + reason))
+        with contextlib.suppress(ConnectionError):
+            self.rfile.read()
+
+
+@pytest.mark.parametrize("handler, expected_text", [(Version2Handler, "it has protocol version 2 or older"),
+                                                    (Version99Handler, "the server has version 99")],
+                         ids=["older", "newer"])
+def test_status_and_mount_name_the_version_of_the_servers(tmp_path, handler, expected_text):
+    with contextlib.ExitStack() as stack:
+        text = 'cluster_name = "lab"\nfault_tolerance = 0\n'
+        for table in ("manager", "block_server"):
+            server = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler))
+            threading.Thread(target=server.serve_forever, args=[0.01]).start()
+            stack.callback(server.shutdown)
+            text += f'[[{table}]]\nname = "{table}"\naddress = "127.0.0.1:{server.server_address[1]}"\n'
+        config_path, key_path = tmp_path / "gyrefs.toml", tmp_path / "lab.key"
+        config_path.write_text(text + 'disk = "disk"\ndisk_size = "64MiB"\n')
+        key_path.write_text("ab" * 32)
+        key_path.chmod(0o600)
+
+        status = run_gyrefs("status", config_path, check=False)
+        assert status.returncode != 0 and expected_text in status.stdout + status.stderr
+        node = stack.enter_context(subprocess.Popen(make_command("mount", config_path, tmp_path),
+                                                    stderr=subprocess.PIPE, text=True))
+        stack.callback(node.terminate)
+        assert any(expected_text in line for line in node.stderr)
 
 
 def test_idle_connections_expire_and_do_not_keep_a_node_out(cluster):

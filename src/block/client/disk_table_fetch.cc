@@ -12,7 +12,7 @@ namespace gyrefs::block {
 namespace {
 
 // From each of the table and the configuration.
-constexpr size_t kRandomServerCount = 6;
+constexpr size_t kSampledServerCount = 6;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Task<Status> fetch_disk_table_from(const Environment& environment, rpc::RpcClien
   co_return Status();
 }
 
-Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc) {
+Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc, uint64_t first_index) {
   const DiskTable& table = environment.disk_directory.get_table();
   std::set<Address> addresses;
   const Placement placement(environment.config);
@@ -35,13 +35,12 @@ Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc) {
        placement.get_group(table, placement.get_set(table, KeySpace::kClusterRecord, 0)).slots) {
     addresses.insert(get_disk_peer(environment, slot.disk).address);
   }
-  const auto add_random_servers = [&](const auto& servers) {
-    const uint64_t first_index = environment.runtime.get_random_number() % kMaxDiskCount;
-    for (size_t count = 0; count < std::min(kRandomServerCount, servers.size()); ++count)
+  const auto add_sample = [&](const auto& servers) {
+    for (size_t count = 0; count < std::min(kSampledServerCount, servers.size()); ++count)
       addresses.insert(servers[(first_index + count) % servers.size()].address);
   };
-  add_random_servers(table.entries);
-  add_random_servers(environment.config.block_servers);
+  add_sample(table.entries);
+  add_sample(environment.config.block_servers);
   addresses.erase(Address());
   std::vector<Task<Status>> calls;
   calls.reserve(addresses.size());

@@ -9,7 +9,8 @@ namespace gyrefs::block {
 Task<Status> fetch_disk_table_from(const Environment& environment, rpc::RpcClient& rpc, Address address);
 
 // For a process that cannot ask a leader: asks some block servers for a newer DiskTable, and adopts the
-// newest. They include the replicas of the cluster record, as far as the process knows them.
-Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc);
+// newest. They are the replicas of the cluster record, as far as the process knows them, and a few servers
+// from `first_index` on, modulo their number.
+Task<> fetch_disk_table(const Environment& environment, rpc::RpcClient& rpc, uint64_t first_index);
 
 }  // namespace gyrefs::block

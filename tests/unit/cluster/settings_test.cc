@@ -3,7 +3,9 @@
 #include "block/placement.h"
 #include "cluster/cluster_record.h"
 #include "cluster/settings_check.h"
+#include "cluster/settings_service.h"
 #include "cluster_scenario.h"
+#include "simulator/assertions.h"
 
 namespace gyrefs::cluster {
 namespace {
@@ -66,6 +68,103 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
   cluster_.get_block_server(replicas[2].disk).restart();
   checker_.run_for(1s);
   expect_verdicts();
+}
+
+// More block servers than a sample, which run only a SettingsService, and no leader.
+class SettingsSampleTest : public testing::Test {
+ protected:
+  static constexpr size_t kServerCount = 100;
+
+  SettingsSampleTest() {
+    for (size_t index = 0; index < kServerCount; ++index) {
+      const std::string name = fmt::format("server-{}", index);
+      config_.block_servers.push_back({.name = name, .address = {name, 7000}, .failure_group = name});
+    }
+    config_.managers.push_back({"manager", {"manager", 7000}});
+    other_config_ = config_;
+    other_config_.lease_duration = 2s;
+  }
+
+  static Environment replace_config(const Environment& base, const Config& config) {
+    return {base.runtime, base.tasks, config, base.metrics, base.logger, base.disk_directory};
+  }
+
+  SimulatedProcess& start_service(const Address& address, const Config& config) {
+    SimulatedProcess& process = simulator_.add_process(address.host);
+    process.start([address, &config](Environment base) -> Task<> {
+      const Environment environment = replace_config(base, config);
+      const auto server = rpc::RpcServer::create(environment, address).value();
+      const SettingsService service(environment, *server, address.host == "manager" ? "manager" : "",
+                                    [] { return false; });
+      co_await wait_forever();
+    });
+    return process;
+  }
+
+  std::vector<SimulatedProcess*> start_servers(size_t first_index, size_t count, const Config& config) {
+    std::vector<SimulatedProcess*> processes;
+    for (size_t index = first_index; index < first_index + count; ++index)
+      processes.push_back(&start_service(config.block_servers[index].address, config));
+    return processes;
+  }
+
+  std::optional<Status> wait_for_verdict(SettingsCheck& check) {
+    return simulator_.run(
+        run_with_timeout(simulator_.get_environment().runtime, 30s, check.wait_for_acceptance()));
+  }
+
+  Config other_config_;
+  Simulator simulator_{1, {.fault_tolerance = 2}};
+  Config& config_ = simulator_.get_config();
+};
+
+TEST_F(SettingsSampleTest, AcceptanceNeedsAMajorityOfAllGroups) {
+  start_service(config_.managers[0].address, config_);
+  start_servers(0, kServerCount / 2, config_);
+  SettingsCheck check(simulator_.get_environment());
+  EXPECT_EQ(wait_for_verdict(check), std::nullopt);
+  start_servers(kServerCount / 2, 1, config_);
+  EXPECT_EQ(wait_for_verdict(check), Status());
+}
+
+TEST_F(SettingsSampleTest, RefusalNeedsNoManager) {
+  start_servers(0, kServerCount, other_config_);
+  SettingsCheck check(simulator_.get_environment());
+  EXPECT_ERROR(EINVAL, wait_for_verdict(check).value_or(Status()));
+  other_config_.cluster_key[0] ^= 1;
+  simulator_.run_for(1s);
+  SettingsCheck second_check(simulator_.get_environment());
+  EXPECT_ERROR(EACCES, wait_for_verdict(second_check).value_or(Status()));
+}
+
+TEST_F(SettingsSampleTest, RefusalsOfDifferentTimesAreNoMajority) {
+  SettingsCheck check(simulator_.get_environment(), "manager");
+  for (const size_t first_index : {size_t{0}, kServerCount / 2}) {
+    const auto processes = start_servers(first_index, kServerCount / 2, other_config_);
+    EXPECT_EQ(wait_for_verdict(check), std::nullopt);
+    for (SimulatedProcess* process : processes) process->crash();
+    EXPECT_EQ(wait_for_verdict(check), std::nullopt);
+  }
+}
+
+TEST_F(SettingsSampleTest, MajorityOfAManagerExpires) {
+  start_service(config_.managers[0].address, config_);
+  const auto processes = start_servers(0, kServerCount, config_);
+  SettingsCheck check(simulator_.get_environment());
+  EXPECT_EQ(wait_for_verdict(check), Status());
+  for (SimulatedProcess* process : processes) process->crash();
+  simulator_.run_for(10s);
+  SettingsCheck late_check(simulator_.get_environment());
+  EXPECT_EQ(wait_for_verdict(late_check), std::nullopt);
+}
+
+TEST_F(SettingsSampleTest, SlowAnswersAreKept) {
+  simulator_.get_network().get_options() = {.minimum_latency = 300ms, .maximum_latency = 350ms};
+  start_service(config_.managers[0].address, config_);
+  start_servers(0, kServerCount, config_);
+  SettingsCheck check(simulator_.get_environment());
+  EXPECT_EQ(wait_for_verdict(check), Status());
+  EXPECT_LT(simulator_.get_counter_total("rpc_connection_attempts"), kServerCount);
 }
 
 }  // namespace
