@@ -12,6 +12,7 @@
 #include "cli/value_parser.h"
 #include "cluster/settings_check.h"
 #include "fuse/agent_launcher.h"
+#include "fuse/agent_process.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
 
@@ -150,7 +151,9 @@ void add_agent_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(fuse::kAgentCommandName)->group("");
   const auto arguments = std::make_shared<std::pair<std::string, std::string>>();
   command.add_option("MOUNT_POINT_AND_DEVICE", *arguments)->required();
-  command.callback([arguments] { fuse::run_agent_launcher(arguments->first, arguments->second); });
+  command.callback([arguments] {
+    fuse::run_agent_launcher([&] { fuse::run_agent_process(arguments->first, arguments->second); });
+  });
 }
 
 }  // namespace

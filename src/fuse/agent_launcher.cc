@@ -6,7 +6,6 @@
 
 #include <csignal>
 
-#include "fuse/agent_process.h"
 #include "fuse/child_process.h"
 
 namespace gyrefs::fuse {
@@ -95,7 +94,7 @@ Task<bool> receive_packet(Descriptor& socket, void* target, size_t size) {
   co_return received_size > 0;
 }
 
-void run_agent_launcher(const std::string& mount_path, const std::string& device) {
+void run_agent_launcher(const std::function<void()>& run_agent) {
   // The launcher must not keep the daemon's connections open after its death.
   close_other_descriptors({});
   std::ignore = chdir("/");
@@ -105,7 +104,7 @@ void run_agent_launcher(const std::string& mount_path, const std::string& device
     const pid_t process_id = fork();
     if (process_id == 0) {
       dup2(*socket, STDIN_FILENO);
-      return run_agent_process(mount_path, device);
+      return run_agent();
     }
     const pid_t reply = process_id < 0 ? -errno : process_id;
     send(*socket, &reply, sizeof(reply), MSG_NOSIGNAL);

@@ -41,8 +41,8 @@ class AgentLauncher {
 // Receives one packet into `target`. Returns false if the peer has closed `socket`.
 Task<bool> receive_packet(Descriptor& socket, void* target, size_t size);
 
-// Forks a process with run_agent_process for each socket that arrives on the standard input, until that is
+// Forks a process with `run_agent` for each socket that arrives on the standard input, until that is
 // closed.
-void run_agent_launcher(const std::string& mount_path, const std::string& device);
+void run_agent_launcher(const std::function<void()>& run_agent);
 
 }  // namespace gyrefs::fuse

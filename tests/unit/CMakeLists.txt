@@ -13,6 +13,6 @@ foreach(name cluster space token)
 endforeach()
 
 # DirectoryTracker is tested on simulated nodes, which need the switchable copy of the file system library.
-foreach(name child_process conversions directory_tracker kernel_agent node_table)
+foreach(name agent_launcher child_process conversions directory_tracker kernel_agent node_table)
   target_sources(fs_test PRIVATE ${PROJECT_SOURCE_DIR}/src/fuse/${name}.cc)
 endforeach()

@@ -88,8 +88,10 @@ TEST_F(DirectoryWatchTest, WatchThatTimesOutReleasesItsToken) {
 TEST_F(DirectoryWatchTest, LookupIsRepeatedIfNoticeArrivesDuringItsCheck) {
   SimulatedProcess& process = watcher_.get_process();
   fuse::NodeTable table(process.get_metrics());
-  fuse::DirectoryTracker tracker(process.get_environment(), watcher_.get_node(), table,
-                                 [](fuse::KernelNode&) -> Task<> { co_return; }, {});
+  fuse::AgentLauncher unused_launcher(process.get_environment().runtime, {}, {});
+  fuse::DirectoryTracker tracker(
+      process.get_environment(), watcher_.get_node(), table, [](fuse::KernelNode&) -> Task<> { co_return; },
+      unused_launcher);
   const auto rename_during_check = [&](const Attributes&) -> Task<Status> {
     const auto result = start_rename();
     while (kernel_.update_count == 0) co_await process.sleep_for(1ms);
