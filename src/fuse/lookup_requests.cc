@@ -37,7 +37,7 @@ Task<Reply> LookupRequests::look_up_entry(const Request& request) {
   // A concurrent lookup may put an older link count in `node` meanwhile.
   const uint32_t link_count = node->attributes.link_count;
   // The kernel drops the reply if its size is raised further meanwhile.
-  fs::Attributes attributes = co_await context_.cache.prepare_size_reply(node);
+  CO_ASSIGN_OR_RETURN(fs::Attributes attributes, co_await context_.prepare_entry_reply(request, node));
   attributes.link_count = link_count;
   node->size.record_reply(attributes.size);
   if (S_ISDIR(attributes.mode) && !context_.is_agent_request(request))
