@@ -16,9 +16,8 @@ struct Server {
          std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountPoint& mount_point,
          const std::string& config_path)
       : notifier(std::move(kernel_notifier)),
-        pages(
-            environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
-            [this](InodeId inode) { return session.get_splice_barrier().wait_for_runnable_threads(inode); }),
+        pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
+              [this](InodeId inode) { return session.get_splice_barrier().wait_for_readers(inode); }),
         agent_launcher(environment.runtime, mount_point.get_path(), mount_point.get_device()),
         session(
             environment, node, device, pages, limit, agent_launcher,

@@ -45,7 +45,7 @@ struct ThreadState {
 };
 
 // Returns once each thread has run whose reply has at least `minimum_effect` on `node`, because it would undo
-// a correction that came before. Waits at most 4 s for one thread.
+// a correction that came before. Has no timeout.
 Task<> wait_for_unapplied_replies(CallerInspector& callers, Runtime& runtime, KernelNode& node,
                                   SizeEffect minimum_effect);
 

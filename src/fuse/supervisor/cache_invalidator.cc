@@ -1,12 +1,14 @@
 #include "fuse/supervisor/cache_invalidator.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "fuse/cached_size.h"
 #include "fuse/device.h"
 #include "fuse/notifications.h"
+#include "fuse/splice_barrier.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -27,7 +29,14 @@ struct CacheInvalidator::Pass {
     return std::exchange(cpu_time, total) != total;
   }
 
-  std::vector<uint64_t> node_ids;
+  void write_marker(int descriptor, SharedState& state, uint64_t node_id) const {
+    if (is_cancelled || !state.try_begin_marker_write()) return;
+    write_minimum_size(descriptor, node_id, kSizeMarker);
+    state.count_marker_step();
+  }
+  void mark_nodes_with_short_pages(int descriptor, SharedState& state) const;
+
+  std::vector<RegisteredNode> nodes;
   // By node id.
   std::map<uint64_t, RangeSet> omitted_ranges;
   bool has_thread = false;
@@ -36,17 +45,38 @@ struct CacheInvalidator::Pass {
   // Written by the thread.
   clockid_t cpu_clock = 0;
   std::atomic<bool> has_cpu_clock = false;
-  std::atomic<size_t> finished_node_count = 0;
+  std::atomic<size_t> invalidated_node_count = 0;
   std::atomic<bool> has_ended = false;
   // Read by the thread.
   std::atomic<bool> is_cancelled = false;
 };
 
+// A thread that gets no processor delays only the markers of the files that it has open.
+void CacheInvalidator::Pass::mark_nodes_with_short_pages(int descriptor, SharedState& state) const {
+  std::vector<RegisteredNode> unmarked_nodes = nodes;
+  std::erase_if(unmarked_nodes, [](const RegisteredNode& node) { return node.short_page_inode == 0; });
+  std::set<InodeId> inodes;
+  for (const RegisteredNode& node : unmarked_nodes) inodes.insert(node.short_page_inode);
+  const CallerThread observer(getpid(), is_cancelled);
+  Result<SpliceReaders> readers = make_error(EAGAIN);
+  for (; !unmarked_nodes.empty() && !is_cancelled; std::this_thread::sleep_for(kPollInterval)) {
+    if (!readers.ok()) readers = find_splice_readers(inodes, observer);
+    if (!readers.ok()) continue;
+    for (auto entry = readers->begin(); entry != readers->end();)
+      entry = entry->second.has_left_section(observer) ? readers->erase(entry) : std::next(entry);
+    std::erase_if(unmarked_nodes, [&](const RegisteredNode& node) {
+      if (readers->contains(node.short_page_inode)) return false;
+      write_marker(descriptor, state, node.id);
+      return true;
+    });
+  }
+}
+
 void CacheInvalidator::start(TimePoint now, Duration margin) {
   failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
   guaranteed_omission_count_ = std::min(kGuaranteedOmissionCount, margin / 4 / kPollInterval);
   state_->count_marker_step();
-  start_pass(state_->list_nodes());
+  start_pass(state_->list_nodes(), 0);
 }
 
 void CacheInvalidator::cancel() {
@@ -62,11 +92,12 @@ bool CacheInvalidator::is_idle() {
          std::ranges::all_of(cancelled_passes_, [](const auto& pass) { return pass->has_ended.load(); });
 }
 
-void CacheInvalidator::start_pass(std::vector<uint64_t> node_ids) {
+void CacheInvalidator::start_pass(std::vector<RegisteredNode> nodes, size_t invalidated_node_count) {
   cancel();
-  if (node_ids.empty()) return;
+  if (nodes.empty()) return;
   pass_ = std::make_shared<Pass>();
-  pass_->node_ids = std::move(node_ids);
+  pass_->nodes = std::move(nodes);
+  pass_->invalidated_node_count = invalidated_node_count;
   for (const PageRead& read : state_->list_page_reads()) {
     if (read.awaits_lease_check) pass_->omitted_ranges[read.node_id].insert(read.range);
   }
@@ -77,17 +108,18 @@ void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& 
   // A thread that has no clone must invalidate all the same.
   const int descriptor = isolate_thread(device).value_or(device);
   pass->has_cpu_clock = pthread_getcpuclockid(pthread_self(), &pass->cpu_clock) == 0;
-  for (const uint64_t node_id : pass->node_ids) {
+  for (const auto& [node_id, short_page_inode] :
+       std::span(pass->nodes).subspan(pass->invalidated_node_count)) {
     const auto omitted = pass->omitted_ranges.find(node_id);
     const bool is_whole = omitted == pass->omitted_ranges.end();
     for (const Range range : is_whole ? std::vector{kWholeRange} : omitted->second.get_gaps(kWholeRange)) {
       if (!pass->is_cancelled) write_invalidation(descriptor, node_id, range);
     }
     if (pass->is_cancelled) break;
-    if (state->try_begin_marker_write()) write_minimum_size(descriptor, node_id, kSizeMarker);
-    state->count_marker_step();
-    ++pass->finished_node_count;
+    if (short_page_inode == 0) pass->write_marker(descriptor, *state, node_id);
+    ++pass->invalidated_node_count;
   }
+  pass->mark_nodes_with_short_pages(descriptor, *state);
   pass->has_ended = true;
 }
 
@@ -107,14 +139,14 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
       return Progress::kBlocked;
     }
   }
-  const size_t index = pass_->finished_node_count;
-  if (index == pass_->node_ids.size()) {
+  if (pass_->has_ended) {
     cancel();
     return Progress::kFinished;
   }
-  if (pass_->has_used_cpu_time()) return Progress::kRunning;
+  const size_t index = pass_->invalidated_node_count;
+  if (index == pass_->nodes.size() || pass_->has_used_cpu_time()) return Progress::kRunning;
 
-  const uint64_t node_id = pass_->node_ids[index];
+  const uint64_t node_id = pass_->nodes[index].id;
   const auto omitted = pass_->omitted_ranges.find(node_id);
   const bool is_late = --guaranteed_omission_count_ < 0 && now >= failure_time_;
   const bool may_omit_reads = !is_late && cancelled_passes_.size() < kMaxBlockedThreadCount;
@@ -127,8 +159,7 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
       write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
     }
   }
-  if (has_new_read)
-    start_pass({pass_->node_ids.begin() + static_cast<ptrdiff_t>(index), pass_->node_ids.end()});
+  if (has_new_read) start_pass(pass_->nodes, index);
   return Progress::kBlocked;
 }
 

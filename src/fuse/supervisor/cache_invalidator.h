@@ -9,7 +9,8 @@
 namespace gyrefs::fuse {
 
 // Drops the pages of all registered node ids, and sets their cached size to kSizeMarker, without waiting for
-// the daemon. No method blocks.
+// the daemon. A node id that has had a short page gets the marker only after the splice barrier. No method
+// blocks.
 //
 // An invalidation waits for each locked page, so it runs in a thread, and omits the pages of the READs that
 // await a lease check. If the thread blocks nevertheless, the READs in its way are failed, or a new thread
@@ -39,7 +40,7 @@ class CacheInvalidator {
  private:
   struct Pass;
 
-  void start_pass(std::vector<uint64_t> node_ids);
+  void start_pass(std::vector<RegisteredNode> nodes, size_t invalidated_node_count);
   static void run_pass(int device, const std::shared_ptr<SharedState>& state,
                        const std::shared_ptr<Pass>& pass);
 

@@ -71,6 +71,8 @@ struct SharedState::Layout {
   std::array<RequestSlot, kMaxSlotCount> slots;
   // 0 marks a free entry.
   std::array<std::atomic<uint64_t>, kMaxNodeCount> node_ids;
+  // RegisteredNode::short_page_inode for each entry of node_ids.
+  std::array<std::atomic<InodeId>, kMaxNodeCount> short_page_inodes;
 };
 
 // The kernel may write the prefix meanwhile. Callers compare two copies where a torn one would matter.
@@ -154,6 +156,7 @@ std::vector<Incarnation> SharedState::list_incarnations() const {
 void SharedState::register_node(uint64_t node_id) {
   const size_t index = allocate_index(free_node_indexes_, layout_->used_node_count, kMaxNodeCount);
   GYREFS_CHECK(node_indexes_.emplace(node_id, index).second);
+  layout_->short_page_inodes[index] = 0;
   layout_->node_ids[index] = node_id;
 }
 
@@ -165,12 +168,18 @@ void SharedState::unregister_node(uint64_t node_id) {
   if (layout_->marker_step_count != known_marker_step_count_) unregistered_marked_nodes_.push_back(node_id);
 }
 
-std::vector<uint64_t> SharedState::list_nodes() const {
-  std::vector<uint64_t> node_ids;
-  for (const uint64_t node_id : std::span(layout_->node_ids).first(layout_->used_node_count)) {
-    if (node_id != 0) node_ids.push_back(node_id);
+void SharedState::record_short_page(uint64_t node_id, InodeId inode) {
+  if (const auto entry = node_indexes_.find(node_id); entry != node_indexes_.end())
+    layout_->short_page_inodes[entry->second] = inode;
+}
+
+std::vector<RegisteredNode> SharedState::list_nodes() const {
+  std::vector<RegisteredNode> nodes;
+  for (size_t index = 0; index < layout_->used_node_count; ++index) {
+    const RegisteredNode node{layout_->node_ids[index], layout_->short_page_inodes[index]};
+    if (node.id != 0) nodes.push_back(node);
   }
-  return node_ids;
+  return nodes;
 }
 
 void SharedState::count_marker_step() { ++layout_->marker_step_count; }
@@ -202,7 +211,7 @@ std::vector<uint64_t> SharedState::take_marked_nodes() {
   const uint64_t count = layout_->marker_step_count;
   if (std::exchange(known_marker_step_count_, count) == count) return {};
   std::vector<uint64_t> node_ids = std::exchange(unregistered_marked_nodes_, {});
-  std::ranges::copy(list_nodes(), std::back_inserter(node_ids));
+  for (const RegisteredNode& node : list_nodes()) node_ids.push_back(node.id);
   return node_ids;
 }
 

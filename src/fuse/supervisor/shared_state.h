@@ -37,6 +37,12 @@ struct PageRead {
   bool awaits_lease_check = false;
 };
 
+struct RegisteredNode {
+  uint64_t id = 0;
+  // Its inode if record_short_page has been called for it, or 0.
+  InodeId short_page_inode = 0;
+};
+
 // The record of one request in shared memory. The kernel itself writes it, so it is complete even if the
 // reader stops as its system call returns.
 class RequestSlot {
@@ -99,8 +105,10 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // Records that the kernel may cache pages of `node_id`. The daemon's event loop only.
   void register_node(uint64_t node_id);
   void unregister_node(uint64_t node_id);
-  // Returns the registered node ids.
-  std::vector<uint64_t> list_nodes() const;
+  // Precedes the last lease check of a READ that fills a page with zeros after the end of `inode`. The
+  // daemon's event loop only.
+  void record_short_page(uint64_t node_id, InodeId inode);
+  std::vector<RegisteredNode> list_nodes() const;
 
   // Called before the node ids are listed, and after each of them has got kSizeMarker.
   void count_marker_step();
