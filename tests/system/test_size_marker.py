@@ -1,6 +1,9 @@
-"""Page-cache reads that overlap an append whose offset is the supervisor's size marker."""
+"""Page-cache reads that overlap an append and the supervisor's size marker."""
 
+import contextlib
+import functools
 import mmap
+import operator
 import os
 import threading
 
@@ -47,3 +50,33 @@ def test_append_at_the_size_marker_exposes_no_zeros(make_cluster):
         run_concurrently([finish_append],
                          background=[lambda: results.add(read_with_sendfile(descriptor))] * READER_COUNT)
         assert results <= {b"a", b"ab"}
+
+
+def test_last_page_of_a_growing_file_is_readable_after_a_late_renewal(make_cluster):
+    cluster = make_cluster(nodes=4, managers=1, block_servers=3, lease_duration="3s")
+    writer_path, *reader_paths = cluster.get_paths("file")
+    writer_path.write_bytes(b"a")
+
+    def append_byte():
+        with writer_path.open("ab", buffering=0) as file:
+            file.write(b"a")
+
+    def read_page(descriptor):
+        assert set(read_with_sendfile(descriptor)) == set(b"a")
+
+    def count_invalidations():
+        return [cluster.get_stats(index).get("lease_end_invalidation_count", 0) for index in range(4)]
+
+    def delay_renewals():
+        for _ in range(2):
+            counts = count_invalidations()
+            cluster.pause("manager-0")
+            wait_until(lambda: all(map(operator.gt, count_invalidations(), counts)))
+            cluster.resume("manager-0")
+            size = writer_path.stat().st_size
+            wait_until(lambda: writer_path.stat().st_size > size + 2)
+
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path, os.O_RDONLY)) for path in reader_paths]
+        readers = [functools.partial(read_page, descriptor) for descriptor in descriptors]
+        run_concurrently([delay_renewals], background=[append_byte, *readers * READER_COUNT])

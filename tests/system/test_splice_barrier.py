@@ -1,15 +1,26 @@
 """splice takes a cached page, and then reads the size. Its thread may be preempted between the two."""
 
 import contextlib
+import errno
+import fcntl
 import os
 import signal
 import socket
 import subprocess
 import sys
+import termios
+import time
 from pathlib import Path
 
 import pytest
-from harness import open_descriptor
+from delayed_processes import occupy_processor
+from harness import open_descriptor, run_concurrently, wait_until
+from page_readers import PageReader
+
+# The barrier passes a runnable thread once it has used this many nanoseconds of processor time.
+SECTION_CPU_TIME = 20_000_000
+# After this many seconds, it also passes a thread whose kernel stack shows that it is not in splice.
+STACK_CHECK_DELAY = 0.05
 
 # Prints its process id once it has the descriptor, and then stays runnable.
 SPINNER = """
@@ -21,6 +32,14 @@ if sys.argv[1] == "orphaned" and os.fork() != 0:
 print(os.getpid(), flush=True)
 while True:
     pass
+"""
+# Caches the last page of a file, sends the descriptor, and keeps its own.
+SENDER = """
+import os, signal, socket, sys
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+os.splice(descriptor, os.pipe()[1], 4096, 0)
+socket.send_fds(socket.socket(fileno=0), [b"x"], [descriptor])
+signal.pause()
 """
 
 
@@ -55,9 +74,23 @@ def splice_page(descriptor):
         return output.read(os.splice(descriptor, write_end, 4096, offset_src=0))
 
 
-def get_tick_count(pid):
-    """The file of the whole process rounds the user and system times differently."""
-    return sum(map(int, Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+def get_cpu_time(pid):
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0])
+
+
+def start_barrier_check(pid, stack_check_delay=STACK_CHECK_DELAY):
+    """Returns a function that asserts that a barrier which starts after this call may have passed `pid`."""
+    end_cpu_time, end_time = get_cpu_time(pid) + SECTION_CPU_TIME, time.monotonic() + stack_check_delay
+
+    def assert_barrier_has_waited():
+        assert get_cpu_time(pid) >= end_cpu_time or time.monotonic() >= end_time
+
+    return assert_barrier_has_waited
+
+
+def get_cached_size(descriptor):
+    """Returns the low 32 bits of the kernel's size, without a request."""
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 @pytest.mark.parametrize("writer_index, origin", [(0, "inherited"), (1, "inherited"), (1, "orphaned"),
@@ -69,11 +102,85 @@ def test_append_to_a_cached_page_waits_for_each_runnable_holder_of_the_file(clus
     with (open_descriptor(paths[0], os.O_RDONLY) as reader,
           open_descriptor(paths[writer_index], os.O_WRONLY | os.O_APPEND) as writer,
           run_spinner(reader, origin) as pid):
-        timeout_count = 0
         for size in range(1, 6):
             assert splice_page(reader) == b"x" * size
-            tick_count = get_tick_count(pid)
+            assert_barrier_has_waited = start_barrier_check(pid)
             os.write(writer, b"x")
-            if get_tick_count(pid) < tick_count + 2:
-                timeout_count += 1
-                assert cluster.get_stats(0).get("splice_barrier_timeout_count", 0) >= timeout_count
+            assert_barrier_has_waited()
+
+
+def test_append_waits_for_a_holder_that_is_no_descendant_of_the_opener(cluster):
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"x")
+    sender, receiver = socket.socketpair()
+    with (sender, receiver, open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
+          subprocess.Popen([sys.executable, "-c", SENDER, local_path], stdin=sender) as opener,
+          subprocess.Popen([sys.executable, "-c", SPINNER, "passed"], stdin=receiver,
+                           stdout=subprocess.PIPE) as spinner):
+        try:
+            assert_barrier_has_waited = start_barrier_check(int(spinner.stdout.readline()))
+            os.write(writer, b"x")
+            assert_barrier_has_waited()
+        finally:
+            opener.kill()
+            spinner.kill()
+
+
+def test_size_marker_waits_for_each_runnable_holder_of_the_file(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, lease_duration="3s")
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"x")
+    with (PageReader(path) as observer, open_descriptor(path, os.O_RDONLY) as reader,
+          run_spinner(reader, "inherited") as pid):
+        checks = [start_barrier_check(pid)]
+
+        def has_marker():
+            check = start_barrier_check(pid)
+            if observer.run("residency", 0) == "cached":
+                checks.append(check)
+            return get_cached_size(reader) != 1
+
+        assert observer.run("mapping", 0) == "x"
+        cluster.pause(*cluster.pids)
+        try:
+            wait_until(has_marker)
+            checks[-1]()
+        finally:
+            cluster.resume(*reversed(cluster.pids))
+
+
+def test_calls_fail_while_a_holder_of_the_file_gets_no_processor(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, operation_timeout="6s")
+    # This daemon cannot read the kernel stack of the holder, which may therefore be in splice.
+    cluster.restart_without_tracing("node-0")
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"x")
+
+    def append_byte():
+        try:
+            os.write(writer, b"x")
+            assert_barrier_has_waited()
+        except OSError as error:
+            assert error.errno == errno.EIO
+
+    def seek_to_new_end():
+        try:
+            wait_until(lambda: os.lseek(seeker, 0, os.SEEK_END) == 2)
+            assert_barrier_has_waited()
+        except OSError as error:
+            assert error.errno == errno.EIO
+
+    with (open_descriptor(local_path, os.O_RDONLY) as reader,
+          open_descriptor(local_path, os.O_RDONLY) as seeker,
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer):
+        with (run_spinner(reader, "inherited") as pid,
+              occupy_processor() as processor, occupy_processor(), occupy_processor()):
+            os.sched_setaffinity(pid, {processor})
+            os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+            assert splice_page(reader) == b"x"
+            assert_barrier_has_waited = start_barrier_check(pid, stack_check_delay=float("inf"))
+            run_concurrently([append_byte, seek_to_new_end])
+            if get_cached_size(reader) != 1:
+                assert_barrier_has_waited()
+        wait_until(lambda: get_cached_size(reader) == 2)
+        assert splice_page(reader) == b"xx"

@@ -151,6 +151,22 @@ TEST(PageCacheTrackerTest, ForgetsPagesOfClosedFile) {
   });
 }
 
+TEST(PageCacheTrackerTest, RestartedReadDoesNotWaitForItsFirstAttempt) {
+  CacheModel model;
+  model.read_latency = 1h;
+  model.simulator.run(
+      [&]() -> Task<> {
+        TaskGroup reader(model.simulator.get_driver());
+        reader.spawn(model.fault_page(0));
+        co_await model.simulator.sleep_for(10ms);
+        model.read_latency = {};
+        model.tracker.restart_reads(kInode);
+        co_await reader.join();
+      },
+      1s);
+  EXPECT_EQ(model.pages[0].version, model.version);
+}
+
 TEST(PageCacheTrackerTest, SlowReadEndsUnderContinuousWrites) {
   CacheModel model;
   model.read_latency = 100ms;
