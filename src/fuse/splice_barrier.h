@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "fuse/open_file_table.h"
 #include "fuse/runnable_thread.h"
 
 // splice and sendfile take a cached page, and then read the size, without a lock or a request. If the size
@@ -13,20 +14,23 @@ namespace gyrefs::fuse {
 
 using SpliceReaders = std::multimap<InodeId, RunnableThread>;
 
-// Returns the runnable threads that may have one of `inodes` open. It searches the whole machine, because a
-// descriptor can be passed to any process without a request. Blocks.
+// Returns the runnable threads of the whole machine that may have one of `inodes` open. Blocks.
 Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer);
 
 class SpliceBarrier {
  public:
-  explicit SpliceBarrier(const Environment& environment)
-      : environment_(environment), inspector_(environment) {}
+  SpliceBarrier(const Environment& environment, OpenFileTable& files)
+      : environment_(environment), files_(files), inspector_(environment) {}
 
   // Returns once each thread that is between the two steps for `inode` now has read the size. Has no timeout.
   Task<> wait_for_readers(InodeId inode);
 
  private:
+  Task<Result<SpliceReaders>> find_readers(InodeId inode);
+  std::set<uint32_t> list_known_users(InodeId inode);
+
   Environment environment_;
+  OpenFileTable& files_;
   // Not that of the requests, which must not wait behind these inspections.
   CallerInspector inspector_;
 };

@@ -3,15 +3,15 @@
 import contextlib
 import functools
 import mmap
-import operator
 import os
 import threading
 
 from harness import open_descriptor, run_concurrently, wait_until
-from page_readers import PageReader
+from page_readers import PageReader, get_cached_size
 from process_control import get_system_call
 
 READER_COUNT = 4
+MARKER_LOW_BITS = 12345
 
 
 def read_with_sendfile(descriptor):
@@ -64,14 +64,10 @@ def test_last_page_of_a_growing_file_is_readable_after_a_late_renewal(make_clust
     def read_page(descriptor):
         assert set(read_with_sendfile(descriptor)) == set(b"a")
 
-    def count_invalidations():
-        return [cluster.get_stats(index).get("lease_end_invalidation_count", 0) for index in range(4)]
-
     def delay_renewals():
         for _ in range(2):
-            counts = count_invalidations()
             cluster.pause("manager-0")
-            wait_until(lambda: all(map(operator.gt, count_invalidations(), counts)))
+            wait_until(lambda: set(map(get_cached_size, descriptors)) == {MARKER_LOW_BITS})
             cluster.resume("manager-0")
             size = writer_path.stat().st_size
             wait_until(lambda: writer_path.stat().st_size > size + 2)

@@ -2,20 +2,18 @@
 
 import contextlib
 import errno
-import fcntl
 import os
 import signal
 import socket
 import subprocess
 import sys
-import termios
 import time
 from pathlib import Path
 
 import pytest
 from delayed_processes import occupy_processor
 from harness import open_descriptor, run_concurrently, wait_until
-from page_readers import PageReader
+from page_readers import PageReader, get_cached_size
 
 # The barrier passes a runnable thread once it has used this many nanoseconds of processor time.
 SECTION_CPU_TIME = 20_000_000
@@ -88,11 +86,6 @@ def start_barrier_check(pid, stack_check_delay=STACK_CHECK_DELAY):
     return assert_barrier_has_waited
 
 
-def get_cached_size(descriptor):
-    """Returns the low 32 bits of the kernel's size, without a request."""
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
-
-
 @pytest.mark.parametrize("writer_index, origin", [(0, "inherited"), (1, "inherited"), (1, "orphaned"),
                                                   (1, "passed")])
 def test_append_to_a_cached_page_waits_for_each_runnable_holder_of_the_file(cluster, writer_index, origin):
@@ -156,31 +149,24 @@ def test_calls_fail_while_a_holder_of_the_file_gets_no_processor(make_cluster):
     local_path, remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"x")
 
-    def append_byte():
+    def try_append(writer):
         try:
-            os.write(writer, b"x")
-            assert_barrier_has_waited()
+            return os.write(writer, b"x") == 1
         except OSError as error:
             assert error.errno == errno.EIO
-
-    def seek_to_new_end():
-        try:
-            wait_until(lambda: os.lseek(seeker, 0, os.SEEK_END) == 2)
-            assert_barrier_has_waited()
-        except OSError as error:
-            assert error.errno == errno.EIO
+            return False
 
     with (open_descriptor(local_path, os.O_RDONLY) as reader,
-          open_descriptor(local_path, os.O_RDONLY) as seeker,
-          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer):
+          open_descriptor(local_path, os.O_WRONLY | os.O_APPEND) as local_writer,
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as remote_writer):
         with (run_spinner(reader, "inherited") as pid,
               occupy_processor() as processor, occupy_processor(), occupy_processor()):
             os.sched_setaffinity(pid, {processor})
             os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
             assert splice_page(reader) == b"x"
             assert_barrier_has_waited = start_barrier_check(pid, stack_check_delay=float("inf"))
-            run_concurrently([append_byte, seek_to_new_end])
-            if get_cached_size(reader) != 1:
+            results = run_concurrently([lambda: try_append(local_writer), lambda: try_append(remote_writer)])
+            if any(results) or get_cached_size(reader) != 1:
                 assert_barrier_has_waited()
-        wait_until(lambda: get_cached_size(reader) == 2)
-        assert splice_page(reader) == b"xx"
+        wait_until(lambda: try_append(remote_writer))
+        assert set(splice_page(reader)) == set(b"x")
