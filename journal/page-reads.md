@@ -93,7 +93,7 @@ down separately, so their sum can rise by two within microseconds. It now takes 
 
 Mappings need no barrier, because a fault locks the page and checks that it is still in the cache.
 
-These cases remain, and none was reproduced:
+These cases remained. Several were reproduced later: see [waits without a timeout](waits-without-timeout.md).
 
 - A thread gets no processor for 4 s. The writer cannot wait without limit (P5).
 - The descriptor was passed to a process that has sent no request for it, and the sender keeps its own. The full search would cover that, at the cost above.
