@@ -1,20 +1,13 @@
 """Processes that read a file through the kernel's page cache."""
 
-import fcntl
 import select
 import signal
 import subprocess
 import sys
-import termios
 from pathlib import Path
 
 from harness import wait_until
 from process_control import get_system_call
-
-
-def get_cached_size(descriptor):
-    """Returns the low 32 bits of the kernel's size, without a request. `descriptor` is at position 0."""
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 class PageReader:

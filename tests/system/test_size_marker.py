@@ -7,11 +7,12 @@ import os
 import threading
 
 from harness import open_descriptor, run_concurrently, wait_until
-from page_readers import PageReader, get_cached_size
+from page_readers import PageReader
 from process_control import get_system_call
+from system_calls import get_cached_size
 
 READER_COUNT = 4
-MARKER_LOW_BITS = 12345
+MIN_SIZE_MARKER = 1 << 62
 
 
 def read_with_sendfile(descriptor):
@@ -67,7 +68,7 @@ def test_last_page_of_a_growing_file_is_readable_after_a_late_renewal(make_clust
     def delay_renewals():
         for _ in range(2):
             cluster.pause("manager-0")
-            wait_until(lambda: set(map(get_cached_size, descriptors)) == {MARKER_LOW_BITS})
+            wait_until(lambda: min(map(get_cached_size, descriptors)) >= MIN_SIZE_MARKER)
             cluster.resume("manager-0")
             size = writer_path.stat().st_size
             wait_until(lambda: writer_path.stat().st_size > size + 2)

@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 from delayed_processes import occupy_processor
 from harness import open_descriptor, run_concurrently, wait_until
-from page_readers import PageReader, get_cached_size
+from page_readers import PageReader
+from system_calls import get_cached_size
 
 # The barrier passes a runnable thread once it has used this many nanoseconds of processor time.
 SECTION_CPU_TIME = 20_000_000
