@@ -150,12 +150,20 @@ def test_calls_fail_while_a_holder_of_the_file_gets_no_processor(make_cluster):
     local_path, remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"x")
 
-    def try_append(writer):
+    def try_call(function, *arguments):
         try:
-            return os.write(writer, b"x") == 1
+            return function(*arguments)
         except OSError as error:
             assert error.errno == errno.EIO
-            return False
+            return None
+
+    def try_append(writer):
+        return try_call(os.write, writer, b"x")
+
+    def try_splice():
+        data = try_call(splice_page, reader)
+        assert data is None or set(data) == set(b"x") and len(data) > 1
+        return data
 
     with (open_descriptor(local_path, os.O_RDONLY) as reader,
           open_descriptor(local_path, os.O_WRONLY | os.O_APPEND) as local_writer,
@@ -170,4 +178,5 @@ def test_calls_fail_while_a_holder_of_the_file_gets_no_processor(make_cluster):
             if any(results) or get_cached_size(reader) != 1:
                 assert_barrier_has_waited()
         wait_until(lambda: try_append(remote_writer))
-        assert set(splice_page(reader)) == set(b"x")
+        # The calls that directly follow a timeout can inherit it.
+        wait_until(try_splice)
