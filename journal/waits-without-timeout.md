@@ -57,6 +57,9 @@ meanwhile put newer bytes in the READ, which then had to fail. The readers can t
 |---|---|
 | Lower the size to a page boundary, and raise it again | Readers see a size that is too low. |
 | Let the short READ lower the size | The kernel ignores that after any concurrent change of the attributes, and then shows zeros. |
-| **Keep the size until the agent has finished, and end READs at that size** | Chosen. Such a READ waits for no announcement. After 2 s the size may rise, and the READ fails as before. |
+| **Keep the size until the agent has finished, and end READs at that size** | Chosen. Such a READ normally waits for no announcement. After 2 s the size may rise, and the READ fails as before. |
 
 The same run then had no failure. A real truncation does not use this, because its READ waits for the token of the truncation, which waits for this correction.
+
+One order remains by reading, and was not reproduced. A read waits for the announcement of the largest size that its node has fetched with a block map. If the node fetched
+the append's size before the limit applied, the READ waits for this correction, and fails after the 2 s.
