@@ -61,5 +61,5 @@ meanwhile put newer bytes in the READ, which then had to fail. The readers can t
 
 The same run then had no failure. A real truncation does not use this, because its READ waits for the token of the truncation, which waits for this correction.
 
-One order remains by reading, and was not reproduced. A read waits for the announcement of the largest size that its node has fetched with a block map. If the node fetched
-the append's size before the limit applied, the READ waits for this correction, and fails after the 2 s.
+The first version held `update_mutex` during the wait, and used the ordinary read. It passed twice, and then had 8 failures in one run, once a read also raised its own
+node's cached size to the largest size that it had fetched. Now only a raise beyond the corrected size waits, and the READ uses `read_below_size`, which ignores later sizes.
