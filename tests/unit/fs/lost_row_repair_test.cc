@@ -99,12 +99,17 @@ TEST_F(LostRowRepairTest, FreesACompactedRowThatHasOnlyPadding) {
 
 TEST_F(LostRowRepairTest, NeedsNoFreeRow) {
   write_contents(40 * kRowSize);
-  const FileHandle filler = writer_.get_handle(writer_.create_file("filler"));
-  uint64_t offset = 0;
-  for (const uint64_t row_count : {128, 3, 1}) {
-    const Buffer data = Buffer::allocate_zeroed(row_count * kRowSize);
-    while (writer_.run([&](FileSystem& fs) { return fs.write(filler, offset, data); }).ok())
-      offset += data.size();
+  // Each node takes the rows that the unmount of the previous one has returned.
+  for (TestNode* node : {&writer_, &nodes_[2], &nodes_[1]}) {
+    const FileHandle filler = node->get_handle(node->create_file(node->get_host()));
+    uint64_t offset = 0;
+    for (const uint64_t payload_count : {256, 6, 2, 1}) {
+      const Buffer data = Buffer::allocate_zeroed(payload_count * kPayloadSize);
+      while (node->run([&](FileSystem& fs) { return fs.write(filler, offset, data); }).ok())
+        offset += data.size();
+    }
+    if (node != &nodes_[1]) node->shut_down();
+    simulator_.run_for(100s);
   }
   corrupt_row(unmount_and_get_layout(), 10, 0);
   expect_repair_loses(kPayloadSize);
