@@ -33,7 +33,7 @@ After the change, `pread` on the writer's node had 0 misses of 563. `fstat`, `SE
 `lseek(SEEK_END)` returns the cached size, which the next announcement may have raised since the GETATTR. With two watchers, the
 other one then missed the last byte in 10 of 489 reads.
 
-A remedy is to defer the raises of the seeking node until its cached size is published and the thread has run. The writers wait
+The chosen remedy is to defer the raises of the seeking node until its cached size is published and the thread has run. The writers wait
 for those raises. In three alternating runs of 1.5 s with a process that seeks in a loop, on a loaded machine:
 
 | | Missed | Writes |

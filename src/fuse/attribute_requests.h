@@ -18,6 +18,7 @@ class AttributeRequests {
   Task<Reply> get_space_usage(const Request& request);
 
  private:
+  Task<Status> publish_cached_size(const Request& request, fs::SizeVersion published, Mutex::Permit& lock);
   Task<fs::AttributeChanges> get_requested_changes(const Request& request);
   Task<bool> is_requested_truncation(const Request& request, uint64_t size);
 

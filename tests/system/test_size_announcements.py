@@ -113,6 +113,18 @@ def test_every_node_id_of_the_only_watcher_has_the_size_that_a_call_has_shown(cl
                                          lambda: check_size(os.fstat(second).st_size)])
 
 
+def test_every_watcher_has_the_size_that_seek_end_has_shown(cluster):
+    paths = cluster.get_paths("file")
+    with (open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer,
+          open_descriptor(paths[1], os.O_RDONLY) as first, open_descriptor(paths[2], os.O_RDONLY) as second):
+
+        def check_size(seeking_descriptor, other_descriptor):
+            assert os.lseek(seeking_descriptor, 0, os.SEEK_END) <= get_cached_size(other_descriptor)
+
+        run_concurrently([lambda: [os.write(writer, b"x") for _ in range(1000)]],
+                         background=[lambda: check_size(first, second), lambda: check_size(second, first)])
+
+
 def test_announcements_leave_at_most_one_page(cluster):
     writer_path, watcher_path, _ = cluster.get_paths("file")
     with open_descriptor(writer_path) as writer, open_descriptor(watcher_path, os.O_RDONLY) as watcher:
