@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "runtime/cpu_load.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
@@ -46,6 +47,9 @@ class Runtime : public Scheduler {
   // Unpredictable in a real process, unlike get_random_number.
   virtual void fill_secure_random_bytes(std::span<uint8_t> bytes) = 0;
   virtual Network& get_network() = 0;
+  // Returns the mean between the last two measurements. A call measures unless the last measurement is newer
+  // than kMinLoadInterval, so the first call after a long time returns the mean of that time.
+  CpuLoad get_cpu_load();
 
   // Runs `callback` on the event loop. Thread-safe.
   virtual void post(std::function<void()> callback) = 0;
@@ -56,6 +60,13 @@ class Runtime : public Scheduler {
   WaitOperation sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
   // Lets every other ready coroutine run.
   WaitOperation yield() { return sleep_until(TimePoint::min()); }
+
+ private:
+  virtual CpuTimes read_cpu_times() = 0;
+
+  CpuTimes cpu_times_;
+  CpuLoad cpu_load_;
+  TimePoint next_cpu_sample_time_ = TimePoint::min();
 };
 
 }  // namespace gyrefs::inline runtime

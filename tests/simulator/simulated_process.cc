@@ -148,6 +148,22 @@ void SimulatedProcess::set_clock_drift(double drift) {
   on_deadline_changed();
 }
 
+void SimulatedProcess::set_external_cpu_load(CpuLoad load) {
+  read_cpu_times();
+  external_cpu_load_ = load;
+}
+
+CpuTimes SimulatedProcess::read_cpu_times() {
+  const TimePoint now = simulator_.get_time();
+  const Duration elapsed = now - std::exchange(cpu_accounting_time_, now);
+  const Duration idle_time = scale_duration(elapsed, external_cpu_load_.count_idle_cores()) -
+                             std::exchange(unaccounted_cpu_time_, {});
+  accounted_cpu_times_.core_count = external_cpu_load_.core_count;
+  accounted_cpu_times_.total_time += (elapsed * external_cpu_load_.core_count).count();
+  accounted_cpu_times_.idle_time += std::max(idle_time, 0ns).count();
+  return accounted_cpu_times_;
+}
+
 TimePoint SimulatedProcess::get_time() {
   const Duration elapsed = simulator_.get_time() - clock_base_time_;
   return clock_base_ + elapsed + scale_duration(elapsed, clock_drift_);
@@ -237,6 +253,7 @@ void SimulatedProcess::run_step() {
   busy_end_ = simulator_.get_time();
   for (size_t count = max_cpu_time_ > 0ns ? waiters.size() : 0; count > 0; --count)
     busy_end_ += simulator_.get_random_duration(0ns, max_cpu_time_);
+  unaccounted_cpu_time_ += busy_end_ - simulator_.get_time();
   resume_waiters(std::move(waiters));
   is_in_step_ = false;
   if (callbacks_.empty() && get_next_deadline() > get_time()) {

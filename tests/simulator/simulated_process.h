@@ -66,6 +66,9 @@ class SimulatedProcess final : public Runtime, private Network {
   // Each resumption of a coroutine occupies the event loop for a random time of up to `maximum`, which delays
   // the next turn. The default is 0.
   void set_cpu_time(Duration maximum) { max_cpu_time_ = maximum; }
+  // Sets the machine's cores and their use by other processes, which delays nothing. get_cpu_load adds the
+  // time of the event loop. The default is one idle core.
+  void set_external_cpu_load(CpuLoad load);
 
   // From now on, the clocks advance by 1 + `drift` seconds in each true second. The monotonic clock starts
   // at a random value.
@@ -84,6 +87,7 @@ class SimulatedProcess final : public Runtime, private Network {
  private:
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, Lane lane) override;
+  CpuTimes read_cpu_times() override;
   void on_deadline_changed() override;
   void boot();
   void delay_random_waiters(IntrusiveList<Waiter>& waiters);
@@ -115,6 +119,12 @@ class SimulatedProcess final : public Runtime, private Network {
   Duration max_cpu_time_{};
   // The true time at which the event loop has finished its last turn.
   TimePoint busy_end_;
+  CpuLoad external_cpu_load_;
+  // In nanoseconds, up to the true time cpu_accounting_time_.
+  CpuTimes accounted_cpu_times_;
+  TimePoint cpu_accounting_time_ = clock_base_time_;
+  // The event loop's time since then.
+  Duration unaccounted_cpu_time_{};
   std::optional<EventQueue::EventId> next_step_;
   uint64_t immediate_step_count_ = 0;
   std::vector<std::function<void()>> callbacks_;

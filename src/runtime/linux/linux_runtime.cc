@@ -6,10 +6,12 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <fstream>
 #include <random>
 
 #include "base/check.h"
 #include "runtime/linux/clocks.h"
+#include "runtime/linux/cpu_times.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/tcp_network.h"
 
@@ -115,6 +117,13 @@ void LinuxRuntime::fill_secure_random_bytes(std::span<uint8_t> bytes) {
 }
 
 Network& LinuxRuntime::get_network() { return state_->network; }
+
+CpuTimes LinuxRuntime::read_cpu_times() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  std::ifstream statistics("/proc/stat");
+  return parse_cpu_times(statistics, cores);
+}
 
 void LinuxRuntime::post(std::function<void()> callback) {
   asio::post(state_->loop.get_context(), std::move(callback));

@@ -55,6 +55,7 @@ class LinuxRuntime final : public Runtime {
  private:
   struct State;
 
+  CpuTimes read_cpu_times() override;
   void on_deadline_changed() override {}
   void run_to_completion(Task<> task);
 
