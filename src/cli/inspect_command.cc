@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/report_format.h"
-#include "fuse/inspection_query.h"
-#include "fuse/query.h"
+#include "fuse/channel/query.h"
+#include "fuse/requests/inspection_query.h"
 
 namespace gyrefs::cli {
 namespace {

@@ -11,10 +11,10 @@
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
 #include "cluster/settings_check.h"
-#include "fuse/agent_launcher.h"
-#include "fuse/agent_process.h"
+#include "fuse/channel/agent_launcher.h"
+#include "fuse/channel/agent_process.h"
+#include "fuse/channel/mount_point.h"
 #include "fuse/mount.h"
-#include "fuse/mount_point.h"
 
 namespace gyrefs::cli {
 namespace {

@@ -16,7 +16,7 @@
 #include "cli/local_cluster/os_process.h"
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
-#include "fuse/mount_point.h"
+#include "fuse/channel/mount_point.h"
 
 namespace gyrefs::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "fuse/query.h"
+#include "fuse/channel/query.h"
 
 namespace gyrefs::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include "fuse/mount.h"
 
-#include "fuse/kernel_notifier.h"
-#include "fuse/local_lock_filter.h"
-#include "fuse/request_reader.h"
+#include "fuse/cache/kernel_notifier.h"
+#include "fuse/channel/request_reader.h"
+#include "fuse/lock_filter/local_lock_filter.h"
 #include "fuse/session.h"
 #include "fuse/supervisor/supervisor.h"
 #include "runtime/combinators.h"

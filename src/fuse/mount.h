@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "fs/node.h"
-#include "fuse/connection.h"
+#include "fuse/channel/connection.h"
 
 namespace gyrefs::fuse {
 

@@ -5,7 +5,7 @@
 
 #include "fs/file_system.h"
 #include "fs/size_version.h"
-#include "fuse/cached_size.h"
+#include "fuse/cache/cached_size.h"
 #include "simulator/simulator.h"
 
 namespace gyrefs {

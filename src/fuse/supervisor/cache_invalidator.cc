@@ -5,10 +5,10 @@
 
 #include <thread>
 
-#include "fuse/cached_size.h"
-#include "fuse/device.h"
-#include "fuse/notifications.h"
-#include "fuse/splice_barrier.h"
+#include "fuse/cache/cached_size.h"
+#include "fuse/cache/splice_barrier.h"
+#include "fuse/channel/device.h"
+#include "fuse/channel/notifications.h"
 
 namespace gyrefs::fuse {
 namespace {

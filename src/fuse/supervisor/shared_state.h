@@ -13,7 +13,7 @@
 
 #include "base/range.h"
 #include "base/types.h"
-#include "fuse/request.h"
+#include "fuse/channel/request.h"
 
 namespace gyrefs::fuse {
 

@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 #include "base/timeouts.h"
-#include "fuse/child_process.h"
+#include "fuse/channel/child_process.h"
 #include "fuse/supervisor/supervisor_process.h"
 
 namespace gyrefs::fuse {

@@ -4,7 +4,7 @@
 
 #include "cluster/membership.h"
 #include "fs/node.h"
-#include "fuse/device.h"
+#include "fuse/channel/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/event_loop.h"
 

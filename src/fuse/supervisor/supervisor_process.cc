@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "base/timeouts.h"
-#include "fuse/child_process.h"
-#include "fuse/device.h"
+#include "fuse/channel/child_process.h"
+#include "fuse/channel/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/clocks.h"
 

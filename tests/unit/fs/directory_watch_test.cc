@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
 #include "file_system_fixture.h"
-#include "fuse/directory_tracker.h"
+#include "fuse/entries/directory_tracker.h"
 #include "simulation/kernel_sizes.h"
 
 namespace gyrefs::fs {

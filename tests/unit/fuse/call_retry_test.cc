@@ -1,4 +1,4 @@
-#include "fuse/call_retry.h"
+#include "fuse/caller/call_retry.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

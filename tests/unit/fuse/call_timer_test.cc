@@ -1,4 +1,4 @@
-#include "fuse/call_timer.h"
+#include "fuse/caller/call_timer.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "fuse/continuation_tracker.h"
+#include "fuse/caller/continuation_tracker.h"
 
 #include <gtest/gtest.h>
 

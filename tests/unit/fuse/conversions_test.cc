@@ -1,11 +1,11 @@
-#include "fuse/conversions.h"
+#include "fuse/channel/conversions.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
-#include "fuse/query.h"
+#include "fuse/channel/query.h"
 #include "simulator/assertions.h"
 
 namespace gyrefs::fuse {

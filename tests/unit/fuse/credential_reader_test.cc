@@ -1,4 +1,4 @@
-#include "fuse/credential_reader.h"
+#include "fuse/entries/credential_reader.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

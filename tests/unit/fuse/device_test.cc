@@ -1,4 +1,4 @@
-#include "fuse/device.h"
+#include "fuse/channel/device.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -5,9 +5,9 @@
 #include <sstream>
 
 #include "base/types.h"
-#include "fuse/caller_thread.h"
-#include "fuse/kernel_limits.h"
-#include "fuse/mount_point.h"
+#include "fuse/caller/caller_thread.h"
+#include "fuse/channel/kernel_limits.h"
+#include "fuse/channel/mount_point.h"
 
 namespace gyrefs::fuse {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "fuse/thread_table.h"
+#include "fuse/caller/thread_table.h"
 
 namespace gyrefs::fuse {
 namespace {

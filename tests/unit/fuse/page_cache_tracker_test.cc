@@ -1,4 +1,4 @@
-#include "fuse/page_cache_tracker.h"
+#include "fuse/cache/page_cache_tracker.h"
 
 #include <gmock/gmock.h>
 

@@ -2,8 +2,8 @@
 
 #include <latch>
 
-#include "fuse/user_memory.h"
-#include "fuse/user_thread_pool.h"
+#include "fuse/caller/user_memory.h"
+#include "fuse/channel/user_thread_pool.h"
 #include "runtime/linux/linux_runtime.h"
 #include "simulator/assertions.h"
 

@@ -1,0 +1,219 @@
+#include "fuse/cache/page_cache_tracker.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+// An invalidation waits this long for a running READ. The time doubles with each restart of that READ, so a
+// range that is overwritten continuously can be read.
+constexpr Duration kReadGracePeriod = 1ms;
+constexpr int kMaxGraceDoublingCount = 10;
+// An invalidation that takes longer may wait for a page that read-ahead has locked for a later READ.
+constexpr Duration kReadAheadTimeout = 50ms;
+constexpr size_t kMaxCachedRangeCount = 64;
+
+Range round_to_pages(Range range) {
+  const uint64_t page_size = getpagesize();
+  return {range.begin / page_size * page_size,
+          range.end > fs::kMaxFileSize ? kInfinity : divide_rounding_up(range.end, page_size) * page_size};
+}
+
+}  // namespace
+
+bool PageCacheTracker::InodeState::is_invalidating(Range range) const {
+  return std::ranges::any_of(invalidations,
+                             [&](const Invalidation& other) { return other.range.overlaps(range); });
+}
+
+void PageCacheTracker::InodeState::finish_read(PendingRead& read, Result<BufferList> result) {
+  read.unlink();
+  read.is_running = false;
+  read.result = std::move(result);
+  changed.notify_all();
+}
+
+std::vector<Range> PageCacheTracker::InodeState::list_valid_ranges(NodeId node_id, Range range) const {
+  RangeSet valid;
+  for (const Range part : cached.get_ranges(range)) valid.insert(part);
+  for (const PendingRead& read : reads) {
+    if (read.node_id == node_id) valid.erase(read.range);
+  }
+  return valid.get_ranges();
+}
+
+void PageCacheTracker::ReferenceReleaser::operator()(InodeState* state) const {
+  if (--state->reference_count == 0 && state->cached.is_empty()) tracker->states_.erase(inode);
+  if (--tracker->reference_count_ == 0) tracker->idle_.notify_all();
+}
+
+PageCacheTracker::PageCacheTracker(const Environment& environment, NotifyFunction notify,
+                                   BarrierFunction wait_for_readers)
+    : environment_(environment),
+      notify_(std::move(notify)),
+      wait_for_readers_(std::move(wait_for_readers)),
+      tasks_(environment.tasks) {}
+
+Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
+  if (!states_.contains(inode)) co_return;
+  const StateReference state = acquire_state(inode);
+  // No READ may start under the old token before the return to the caller.
+  Invalidation invalidation;
+  invalidation.range = range;
+  state->invalidations.push_back(invalidation);
+  const absl::Cleanup resume_reads = [&state] { state->changed.notify_all(); };
+  co_await stop_reads(*state, range);
+  if (!state->cached.overlaps(range)) co_return;
+  environment_.count_event("page_invalidation_count");
+  for (const NodeId node_id : std::set(state->node_ids))
+    co_await invalidate_node(inode, *state, node_id, range);
+  // The kernel has dropped whole pages.
+  const Range pages = round_to_pages(range);
+  if (state->padding.overlaps(pages)) co_await wait_for_readers_(inode);
+  state->cached.erase(pages);
+  state->padding.erase(pages);
+}
+
+// Returns once no READ that overlaps `range` is running.
+Task<> PageCacheTracker::stop_reads(InodeState& state, Range range) {
+  const TimePoint start_time = environment_.runtime.get_time();
+  while (true) {
+    const auto read = std::ranges::find_if(state.reads, [&](const PendingRead& other) {
+      return other.is_running && other.range.overlaps(range);
+    });
+    if (read == state.reads.end()) co_return;
+    const TimePoint deadline =
+        start_time + kReadGracePeriod * (1 << std::min(read->restart_count, kMaxGraceDoublingCount));
+    if (environment_.runtime.get_time() < deadline) {
+      co_await state.changed.wait_until(deadline);
+      continue;
+    }
+    environment_.count_event("page_read_restart_count");
+    read->is_running = false;
+    ++read->restart_count;
+    state.changed.notify_all();
+  }
+}
+
+Task<> PageCacheTracker::invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range) {
+  std::vector<Range> sent_ranges;
+  std::shared_ptr<Event> finished;
+  TimePoint deadline = environment_.runtime.get_time() + kReadAheadTimeout;
+  while (finished == nullptr || !finished->is_set()) {
+    std::vector<Range> ranges = state.list_valid_ranges(node_id, range);
+    if (ranges.empty()) co_return;
+    // A READ that has arrived since the last notification may block it for as long as this call lasts.
+    if (ranges != sent_ranges) {
+      sent_ranges = ranges;
+      finished = start_notification(inode, {.node_id = node_id, .outdated_ranges = std::move(ranges)});
+    }
+    if (co_await state.changed.wait_until(deadline)) continue;
+    // The kernel ignores a failed read-ahead, unlocks all its pages, and then reads them one by one.
+    fail_reads(inode, getpagesize());
+    deadline = environment_.runtime.get_time() + kReadAheadTimeout;
+  }
+}
+
+bool PageCacheTracker::may_have_pages(InodeId inode, Range range) const {
+  const auto state = states_.find(inode);
+  return state != states_.end() && state->second.cached.overlaps(range);
+}
+
+Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
+                                                      ReadFunction read) {
+  const StateReference state = acquire_state(inode);
+  // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
+  for (auto other = state->reads.begin(); other != state->reads.end();) {
+    PendingRead& earlier = *other++;
+    if (earlier.node_id == node_id && earlier.range.overlaps(range))
+      state->finish_read(earlier, make_error(EIO, "the kernel has repeated the READ"));
+  }
+  PendingRead pending;
+  pending.node_id = node_id;
+  pending.range = range;
+  state->reads.push_back(pending);
+  state->node_ids.insert(node_id);
+  state->changed.notify_all();
+
+  while (!pending.result) {
+    TaskGroup attempt(environment_.runtime);
+    pending.is_running = !state->is_invalidating(range);
+    if (pending.is_running) attempt.spawn(run_read(*state, pending, read));
+    do co_await state->changed.wait();
+    while (pending.is_running);
+  }
+  co_return *std::move(pending.result);
+}
+
+Task<> PageCacheTracker::run_read(InodeState& state, PendingRead& pending, const ReadFunction& read) {
+  Result<BufferList> result = co_await read();
+  if (!pending.is_running) co_return;
+  if (result.ok()) {
+    state.cached.insert(pending.range);
+    state.padding.insert({pending.range.begin + get_total_size(*result), pending.range.end});
+  }
+  if (state.cached.get_range_count() > kMaxCachedRangeCount) state.cached.insert({0, state.cached.get_end()});
+  state.finish_read(pending, std::move(result));
+}
+
+bool PageCacheTracker::has_pending_reads(InodeId inode) const {
+  const auto state = states_.find(inode);
+  return state != states_.end() && !state->second.reads.empty();
+}
+
+void PageCacheTracker::restart_reads(InodeId inode) {
+  const StateReference state = acquire_state(inode);
+  for (PendingRead& read : state->reads) read.is_running = false;
+  state->changed.notify_all();
+}
+
+void PageCacheTracker::fail_reads(InodeId inode, uint64_t length) {
+  const StateReference state = acquire_state(inode);
+  for (auto entry = state->reads.begin(); entry != state->reads.end();) {
+    PendingRead& read = *entry++;
+    if (read.range.get_length() <= length) continue;
+    environment_.count_event("blocking_page_read_count");
+    state->finish_read(read, make_error(EIO, "the READ blocks a notification"));
+  }
+}
+
+std::shared_ptr<Event> PageCacheTracker::start_notification(InodeId inode, Notification notification) {
+  auto finished = std::make_shared<Event>();
+  StateReference state = acquire_state(inode);
+  ++state->notification_count;
+  tasks_.spawn(send_notification(std::move(state), std::move(notification), finished));
+  return finished;
+}
+
+size_t PageCacheTracker::count_notifications(InodeId inode) const {
+  const auto state = states_.find(inode);
+  return state == states_.end() ? 0 : state->second.notification_count;
+}
+
+Task<> PageCacheTracker::send_notification(StateReference state, Notification notification,
+                                           std::shared_ptr<Event> finished) {
+  co_await notify_(std::move(notification));
+  --state->notification_count;
+  finished->set();
+  state->changed.notify_all();
+}
+
+void PageCacheTracker::forget_pages(InodeId inode) {
+  if (!states_.contains(inode)) return;
+  const StateReference state = acquire_state(inode);
+  state->cached = state->padding = {};
+}
+
+Task<> PageCacheTracker::wait_until_idle() {
+  while (reference_count_ > 0) co_await idle_.wait();
+}
+
+PageCacheTracker::StateReference PageCacheTracker::acquire_state(InodeId inode) {
+  InodeState& state = states_[inode];
+  ++state.reference_count;
+  ++reference_count_;
+  return {&state, {this, inode}};
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,167 @@
+#include "fuse/cache/splice_barrier.h"
+
+#include <absl/strings/str_cat.h>
+#include <unistd.h>
+
+#include <iterator>
+#include <sstream>
+
+#include "runtime/backoff.h"
+#include "runtime/linux/descriptor_table.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// A descriptor can be passed to any process without a request. But a search of the whole machine can take 100
+// ms, so a file that changes more often than this gets only one in each interval.
+constexpr Duration kFullSearchInterval = 1s;
+// lseek(SEEK_END) also reads the cached size some time after the reply to its request.
+constexpr std::array<std::string_view, 2> kSizeReadingFunctions{"splice_read", "lseek"};
+
+// Returns those of `inodes` from which `thread` may splice. The inode number is compared without its device,
+// because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on, and splice uses the page cache
+// of a direct I/O file from Linux 6.5 on.
+std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<InodeId>& inodes) {
+  // A worker of io_uring can splice from a registered file, which needs no descriptor.
+  if (thread.read_file("comm").value_or("").starts_with("iou-wrk-")) return inodes;
+  const auto descriptors = list_numbered_entries(absl::StrCat("/proc/", thread.get_id(), "/fdinfo"));
+  if (!descriptors.ok()) return has_error(descriptors, ENOENT) ? std::set<InodeId>() : inodes;
+  std::set<InodeId> open_inodes;
+  for (const int descriptor : *descriptors) {
+    const Result<std::string> text = thread.read_file(absl::StrCat("fdinfo/", descriptor));
+    if (!text.ok() && !has_error(text, ENOENT)) return inodes;
+    const InodeId inode = find_labelled_number(text.value_or(""), "ino:").value_or(0);
+    if (inodes.contains(inode)) open_inodes.insert(inode);
+    if (open_inodes.size() == inodes.size()) break;
+  }
+  return open_inodes;
+}
+
+std::vector<int> list_process_threads(int process_id) {
+  return list_numbered_entries(absl::StrCat("/proc/", process_id, "/task")).value_or(std::vector{process_id});
+}
+
+std::set<int> list_child_processes(const CallerThread& thread) {
+  std::istringstream children(
+      thread.read_file(absl::StrCat("task/", thread.get_id(), "/children")).value_or(""));
+  return {std::istream_iterator<int>(children), std::istream_iterator<int>()};
+}
+
+bool has_thread_name(const CallerThread& thread, const std::string& name) {
+  return thread.read_file("comm").value_or("") == name + "\n";
+}
+
+// Omits the kernel's threads and those of GyreFS, which splice from no file and are the majority on a node.
+Result<std::vector<int>> list_application_threads(const CallerThread& observer) {
+  ASSIGN_OR_RETURN(const std::vector<int> process_ids, list_numbered_entries("/proc"));
+  // In a PID namespace, process 2 is not the parent of the kernel's threads.
+  const CallerThread parent = observer.get_other_thread(2);
+  const std::set<int> kernel_thread_ids =
+      has_thread_name(parent, "kthreadd") ? list_child_processes(parent) : std::set<int>();
+  std::vector<int> thread_ids;
+  for (const int process_id : process_ids) {
+    if (kernel_thread_ids.contains(process_id) || process_id == getpid() ||
+        has_thread_name(observer.get_other_thread(process_id), "gyrefs")) {
+      continue;
+    }
+    std::ranges::copy(list_process_threads(process_id), std::back_inserter(thread_ids));
+  }
+  return thread_ids;
+}
+
+// Returns the threads of the processes in `pending_ids`, and of their descendants.
+std::vector<int> list_descendant_threads(const CallerThread& observer, std::vector<int> pending_ids) {
+  std::set<int> thread_ids;
+  while (!pending_ids.empty()) {
+    const int process_id = pending_ids.back();
+    pending_ids.pop_back();
+    if (process_id == getpid() || thread_ids.contains(process_id)) continue;
+    for (const int thread_id : list_process_threads(process_id)) {
+      thread_ids.insert(thread_id);
+      std::ranges::copy(list_child_processes(observer.get_other_thread(thread_id)),
+                        std::back_inserter(pending_ids));
+    }
+  }
+  return {thread_ids.begin(), thread_ids.end()};
+}
+
+Result<SpliceReaders> select_splice_readers(const std::set<InodeId>& inodes,
+                                            const std::vector<int>& thread_ids,
+                                            const CallerThread& observer) {
+  SpliceReaders readers;
+  for (const int thread_id : thread_ids) {
+    const CallerThread thread = observer.get_other_thread(thread_id);
+    ASSIGN_OR_RETURN(const bool may_be_preempted, is_runnable(thread));
+    if (!may_be_preempted) continue;
+    for (const InodeId inode : list_open_inodes(thread, inodes))
+      readers.emplace(inode, RunnableThread(thread_id, kSizeReadingFunctions));
+  }
+  return readers;
+}
+
+// A descriptor is inherited from one of `users`. Returns nullopt if one of them has closed the file or has
+// ended, because it may have passed the descriptor on, or its children have got another parent.
+Result<std::optional<SpliceReaders>> search_descendants(const std::set<InodeId>& inodes,
+                                                        const std::set<uint32_t>& users,
+                                                        const CallerThread& observer) {
+  const std::vector<int> thread_ids = list_descendant_threads(observer, {users.begin(), users.end()});
+  ASSIGN_OR_RETURN(SpliceReaders readers, select_splice_readers(inodes, thread_ids, observer));
+  const auto has_file = [&](uint32_t id) {
+    return !list_open_inodes(observer.get_other_thread(id), inodes).empty();
+  };
+  return std::ranges::all_of(users, has_file) ? std::optional(std::move(readers)) : std::nullopt;
+}
+
+}  // namespace
+
+Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer) {
+  ASSIGN_OR_RETURN(const std::vector<int> thread_ids, list_application_threads(observer));
+  return select_splice_readers(inodes, thread_ids, observer);
+}
+
+Task<> SpliceBarrier::wait_for_readers(InodeId inode) {
+  environment_.count_event("splice_barrier_count");
+  Backoff backoff(environment_.runtime, kPeerRetry);
+  while (true) {
+    const Result<SpliceReaders> readers = co_await find_readers(inode);
+    if (readers.ok()) {
+      std::vector<RunnableThread> threads;
+      for (const auto& [open_inode, thread] : *readers) threads.push_back(thread);
+      co_return co_await wait_for_runnable_threads(inspector_, environment_.runtime, 0, std::move(threads));
+    }
+    co_await backoff.wait_for_retry();
+  }
+}
+
+Task<Result<SpliceReaders>> SpliceBarrier::find_readers(InodeId inode) {
+  const auto run_search = [this](auto search) {
+    return inspector_.inspect_thread(0, getpid(), TimePoint::max(), std::move(search));
+  };
+  const std::set<InodeId> inodes{inode};
+  const bool has_recent_full_search = std::ranges::any_of(files_.list_files(inode), [&](uint64_t number) {
+    return environment_.runtime.get_time() < files_.find_file(number)->full_search_time + kFullSearchInterval;
+  });
+  if (has_recent_full_search) {
+    const std::set<uint32_t> users = list_known_users(inode);
+    std::optional<SpliceReaders> readers =
+        (co_await run_search(std::bind_front(search_descendants, inodes, users))).value_or(std::nullopt);
+    // A process that has ended during the search has sent a FLUSH.
+    if (readers && std::ranges::includes(users, list_known_users(inode))) co_return *std::move(readers);
+  }
+  environment_.count_event("full_splice_barrier_count");
+  Result<SpliceReaders> readers = co_await run_search(std::bind_front(find_splice_readers, inodes));
+  for (const uint64_t number : files_.list_files(inode))
+    files_.find_file(number)->full_search_time = environment_.runtime.get_time();
+  co_return readers;
+}
+
+std::set<uint32_t> SpliceBarrier::list_known_users(InodeId inode) {
+  std::set<uint32_t> users;
+  for (const uint64_t number : files_.list_files(inode)) {
+    const std::set<uint32_t>& thread_ids = files_.find_file(number)->thread_ids;
+    users.insert(thread_ids.begin(), thread_ids.end());
+  }
+  return users;
+}
+
+}  // namespace gyrefs::fuse

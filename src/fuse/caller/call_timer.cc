@@ -1,0 +1,235 @@
+#include "fuse/caller/call_timer.h"
+
+#include <sys/stat.h>
+
+#include "base/timeouts.h"
+#include "fuse/channel/conversions.h"
+#include "fuse/node_table.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// Stands for the mutex that the kernel holds during a rename between two directories.
+constexpr InodeId kRenameLock = 0;
+// After a stall, a thread with more possible first requests is taken to be in a later call.
+constexpr int kMaxFirstRequestCount = 8;
+// The same after the timeout, at which a wrong guess fails a healthy call.
+constexpr int kMaxLateFirstRequestCount = 2;
+// The kernel's limit for one path.
+constexpr int kMaxSymlinkCount = 40;
+
+constexpr OpcodeSet make_opcode_set(uint32_t opcode) { return opcode < 64 ? OpcodeSet{1} << opcode : 0; }
+
+constexpr OpcodeSet kAllOpcodes = ~OpcodeSet{0};
+constexpr OpcodeSet kPathOpcodes = make_opcode_set(FUSE_GETATTR) | make_opcode_set(FUSE_LOOKUP);
+// execve opens and reads the program and its interpreters, and closes descriptors.
+constexpr OpcodeSet kExecutionOpcodes = kPathOpcodes | make_opcode_set(FUSE_READLINK) |
+                                        make_opcode_set(FUSE_OPEN) | make_opcode_set(FUSE_READ) |
+                                        make_opcode_set(FUSE_FLUSH);
+// The callers of these hold no inode lock.
+constexpr OpcodeSet kUnlockedOpcodes = make_opcode_set(FUSE_READ) | make_opcode_set(FUSE_OPEN) |
+                                       make_opcode_set(FUSE_OPENDIR) | make_opcode_set(FUSE_FLUSH) |
+                                       make_opcode_set(FUSE_RELEASE) | make_opcode_set(FUSE_RELEASEDIR) |
+                                       make_opcode_set(FUSE_GETLK) | make_opcode_set(FUSE_SETLK) |
+                                       make_opcode_set(FUSE_SETLKW) | make_opcode_set(FUSE_STATFS);
+
+// Requests of the kernel itself have no thread. The check of security.capability is answered at once, and
+// belongs to the call of the next request.
+bool is_timed_with_call(const Request& request) {
+  return request.header.pid != 0 && !(request.header.opcode == FUSE_GETXATTR &&
+                                      request.get_string(sizeof(fuse_getxattr_in)) == "security.capability");
+}
+
+// Path resolution begins with such a request, before it takes any lock.
+bool is_permission_check(const Request& request) {
+  return request.header.opcode == FUSE_GETATTR &&
+         (request.get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) == 0;
+}
+
+InodeId get_kernel_lock(const Request& request) {
+  const bool is_rename = request.header.opcode == FUSE_RENAME || request.header.opcode == FUSE_RENAME2;
+  return is_rename ? kRenameLock : request.inode;
+}
+
+// Returns the node id that execve has opened last, if the successful `request` can be part of that call.
+uint64_t get_executed_node_id(const Request& request, const CallState& call) {
+  const fuse_in_header& header = request.header;
+  if (header.opcode == FUSE_OPEN)
+    return (request.get_argument<fuse_open_in>().flags & kExecutionOpenFlag) != 0 ? header.nodeid : 0;
+  const bool reads_other_file =
+      header.opcode == FUSE_READ && request.slot == nullptr && header.nodeid != call.executed_node_id;
+  return (make_opcode_set(header.opcode) & kExecutionOpcodes) == 0 || reads_other_file
+             ? 0
+             : call.executed_node_id;
+}
+
+// `call` still describes the thread's previous request.
+OpcodeSet get_continuing_opcodes(const Request& request, int error_number, const CallState& call) {
+  // The kernel resolves the path again.
+  if (error_number == ESTALE) return kAllOpcodes;
+  switch (request.header.opcode) {
+    case FUSE_LOOKUP:
+      if (error_number == 0 || error_number == ENOENT) return kAllOpcodes;
+      // The LOOKUP that revalidates a cached entry is repeated once after an error.
+      return call.continuing_opcodes == make_opcode_set(FUSE_LOOKUP) ? 0 : make_opcode_set(FUSE_LOOKUP);
+    case FUSE_GETATTR:
+      if (error_number != 0) return 0;
+      // link checks the permission for its source after the lookup of the new name.
+      if (call.opcode == FUSE_LOOKUP && call.node_id == 0 && is_permission_check(request)) return kAllOpcodes;
+      return S_ISDIR(request.node->attributes.mode) ? kAllOpcodes : ~kPathOpcodes;
+    case FUSE_READLINK:
+      return error_number == 0 ? kPathOpcodes : 0;
+    case FUSE_OPEN:  // O_TRUNC follows.
+      return error_number == 0 ? make_opcode_set(FUSE_SETATTR) : 0;
+    case FUSE_WRITE:  // The kernel truncates the file after a failed asynchronous extension.
+      return error_number != 0 ? make_opcode_set(FUSE_SETATTR) : 0;
+    case FUSE_FLUSH:  // An exit closes every descriptor, and follows the wait for a lock that it interrupts.
+    case FUSE_SETLKW:
+      return make_opcode_set(FUSE_FLUSH);
+    case FUSE_READ:
+      // The page cache is filled in steps, and a failed step is repeated. A direct read or write is executed
+      // at its first request.
+      return (request.get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0
+                 ? make_opcode_set(FUSE_READ)
+                 : 0;
+    default:
+      return 0;
+  }
+}
+
+// Returns false if the requests since the start or the last stall of `call`, with `request`, look like
+// several calls. Without a stall there is little time to lose, so one possible first request suffices.
+bool add_boundaries(CallState& call, const Request& request, Duration idle_time, bool is_late) {
+  CallBoundaries& boundaries = call.boundaries;
+  const uint32_t opcode = request.header.opcode;
+  // A lookup follows the permission check of its directory, and precedes the requests for its result.
+  const bool has_same_node = request.header.nodeid == call.node_id;
+  const bool follows_step = has_same_node && (call.opcode == FUSE_LOOKUP ||
+                                              (call.opcode == FUSE_GETATTR && opcode != FUSE_GETATTR));
+  if (call.opcode == FUSE_READLINK) {
+    ++boundaries.symlink_count;
+  } else if (!follows_step) {
+    ++boundaries.first_request_count;
+  }
+  boundaries.idle_time += idle_time;
+  const int max_count = call.stall_end <= call.start_time ? 0
+                        : is_late                         ? kMaxLateFirstRequestCount
+                                                          : kMaxFirstRequestCount;
+  return boundaries.first_request_count <= max_count && boundaries.symlink_count <= kMaxSymlinkCount &&
+         boundaries.idle_time <= CallTimer::kStallDuration;
+}
+
+void start_call(CallState& call, TimePoint time) {
+  call.start_time = time;
+  call.boundaries = {};
+  call.watch.reset();
+}
+
+void end_stall(CallState& call, TimePoint time) {
+  call.stall_end = time;
+  call.boundaries = {};
+}
+
+}  // namespace
+
+CallTimer::CallTimer(Duration timeout)
+    : timeout_(timeout), grace_period_(std::min(timeout / 2, kMaxGracePeriod)) {}
+
+TimePoint CallTimer::begin_request(const Request& request, CallState& call, TimePoint now) {
+  if (!is_timed_with_call(request)) return now + timeout_;
+  const bool continues_call =
+      call.watch || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
+  if (!continues_call) {
+    call.stall_end = TimePoint::min();
+    call.ambiguous_calls.clear();
+  }
+  const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
+  const TimePoint begin =
+      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(now)) : now;
+  // The time outside this file system does not count, such as that in which sendfile waits for a socket.
+  const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
+  for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;
+  if (call.watch) {
+    call.start_time += idle_time;
+  } else {
+    const bool is_same_call =
+        continues_call && add_boundaries(call, request, idle_time, now >= call.start_time + timeout_);
+    if (!is_same_call && begin > call.stall_end + kStallDuration) {
+      if (call.stall_end > call.start_time)
+        call.ambiguous_calls.push_back({call.start_time, call.boundaries.idle_time});
+      start_call(call, begin);
+    }
+  }
+  if (now - begin >= kStallDuration) end_stall(call, now);
+  if (has_expired(call.start_time, now)) start_call(call, now);
+  std::erase_if(call.ambiguous_calls,
+                [&](const AmbiguousCall& earlier) { return has_expired(earlier.start_time, now); });
+
+  const TimePoint limit = call.start_time + timeout_ + 2 * grace_period_;
+  // The calls that wait for one kernel lock run one at a time, so their grace periods would add up.
+  const TimePoint grace_end = has_recent_timeout(request, now) ? now : std::min(now + grace_period_, limit);
+  TimePoint start_time = call.start_time;
+  for (const AmbiguousCall& earlier : call.ambiguous_calls)
+    start_time = std::min(start_time, earlier.start_time + earlier.idle_time);
+  return std::max(start_time + timeout_, grace_end);
+}
+
+void CallTimer::end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
+                            TimePoint now) {
+  if (!is_timed_with_call(request)) return;
+  const int error_number = get_error_number(reply.status());
+  call.continuing_opcodes = get_continuing_opcodes(request, error_number, call);
+  call.executed_node_id = reply.ok() ? get_executed_node_id(request, call) : 0;
+  if (call.executed_node_id != 0) call.continuing_opcodes |= kExecutionOpcodes;
+  call.opcode = request.header.opcode;
+  call.node_id = request.header.nodeid;
+  if (call.opcode == FUSE_LOOKUP) call.node_id = reply.ok() ? decode_entry_node_id(*reply) : 0;
+  call.reply_time = now;
+  // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
+  // wait.
+  if (request.header.opcode == FUSE_SETLKW) call.start_time = begin = request.deadline - timeout_;
+  if (error_number == EIO && now >= request.deadline) {
+    std::erase_if(timeout_times_, [&](const auto& entry) { return now > entry.second + kStallDuration; });
+    timeout_times_[get_kernel_lock(request)] = now;
+  } else if (now - begin < kStallDuration) {
+    return;
+  }
+  end_stall(call, now);
+  // A stall that ended earlier and started later tells nothing more.
+  std::erase_if(recent_stalls_, [&](const Stall& stall) { return stall.call_start >= call.start_time; });
+  recent_stalls_.push_back({call.start_time, now});
+}
+
+void CallTimer::add_pending_request(const Request& request, PendingRequest& pending) {
+  if ((make_opcode_set(request.header.opcode) & kUnlockedOpcodes) != 0) return;
+  pending.deadline = request.deadline;
+  pending_requests_.push_back(pending);
+}
+
+std::vector<std::shared_ptr<Event>> CallTimer::find_later_lock_holders(const Request& request,
+                                                                       TimePoint begin, TimePoint now) {
+  std::vector<std::shared_ptr<Event>> events;
+  // The kernel repeats a LOOKUP that has timed out, and the answer may then be cached.
+  const bool has_stalled = now - begin >= kStallDuration || now >= request.deadline;
+  if ((make_opcode_set(request.header.opcode) & kPathOpcodes) == 0 || !has_stalled) return events;
+  for (PendingRequest& pending : pending_requests_) {
+    if (pending.deadline <= request.deadline + grace_period_) continue;
+    if (pending.finished == nullptr) pending.finished = std::make_shared<Event>();
+    events.push_back(pending.finished);
+  }
+  return events;
+}
+
+TimePoint CallTimer::find_lock_holder_start(TimePoint now) {
+  std::erase_if(recent_stalls_, [&](const Stall& stall) { return now > stall.end + kStallDuration; });
+  return recent_stalls_.empty() ? now : recent_stalls_.front().call_start;
+}
+
+// FLUSH holds no kernel lock while it waits.
+bool CallTimer::has_recent_timeout(const Request& request, TimePoint now) const {
+  const auto entry = timeout_times_.find(get_kernel_lock(request));
+  return entry != timeout_times_.end() && now <= entry->second + kStallDuration &&
+         request.header.opcode != FUSE_FLUSH;
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "fuse/caller/caller_thread.h"
+#include "fuse/channel/request.h"
+#include "runtime/synchronization.h"
+
+namespace gyrefs::fuse {
+
+// A set of FUSE opcodes, with one bit for each.
+using OpcodeSet = uint64_t;
+
+// Identifies one sendfile call of a thread.
+struct CallWatch {
+  bool operator==(const CallWatch&) const = default;
+
+  SystemCall registers;
+  // The thread's count of finished reading calls, which includes sendfile.
+  uint64_t finished_call_count = 0;
+};
+
+// A call that has stalled, and whose later requests equal those of a loop of calls.
+struct AmbiguousCall {
+  TimePoint start_time;
+  // The time since start_time without a request in progress.
+  Duration idle_time{};
+};
+
+// What may have ended a call between two requests, although their opcodes can follow each other.
+struct CallBoundaries {
+  // The requests that can be the first of a call. Each ".." and the second path of a call count too.
+  int first_request_count = 0;
+  int symlink_count = 0;
+  // The time without a request in progress.
+  Duration idle_time{};
+};
+
+// What CallTimer knows about the latest system call of one thread.
+struct CallState {
+  // The thread's next request is the first of a call.
+  void end_watched_call() {
+    watch.reset();
+    continuing_opcodes = 0;
+  }
+
+  // The call's timeout counts from this time.
+  TimePoint start_time = TimePoint::min();
+  // The end of the call's last stall.
+  TimePoint stall_end = TimePoint::min();
+  // The time of the last reply to the thread.
+  TimePoint reply_time = TimePoint::min();
+  // The requests that can follow that reply in the same system call.
+  OpcodeSet continuing_opcodes = 0;
+  // Of the last request. For a LOOKUP, the node id is that of the reply, or 0.
+  uint32_t opcode = 0;
+  uint64_t node_id = 0;
+  // Since start_time or stall_end, whichever is later.
+  CallBoundaries boundaries;
+  // The node id that execve has opened last, until the new program makes a call of its own.
+  uint64_t executed_node_id = 0;
+  // The earlier calls that may still be in progress, oldest first.
+  std::vector<AmbiguousCall> ambiguous_calls;
+  // Set by CallWatcher. Every request then belongs to this call.
+  std::optional<CallWatch> watch;
+};
+
+// A request in progress, whose caller may hold a kernel lock.
+struct PendingRequest : ListHook {
+  ~PendingRequest() {
+    if (finished != nullptr) finished->set();
+  }
+
+  TimePoint deadline;
+  // Created when another request waits for this one.
+  std::shared_ptr<Event> finished;
+};
+
+// Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
+//
+// The kernel does not say which requests form a call, or how long a caller has waited for one of its locks.
+// So a request shares the timeout of its thread's earlier requests if their call has a watch, or else if each
+// can have been followed by the next and they are too few for a loop of calls. It also shares that of another
+// thread's stall that has just ended, for the time in which its own thread was silent.
+//
+// A path with many ".." has the requests of a loop. After a stall, such a request gets the rest of the
+// stalled call's timeout, but always the grace period, so that only another stall can fail.
+class CallTimer {
+ public:
+  // A wait of at least this duration is a stall, and two stalls with at most this time between them are
+  // consecutive.
+  static constexpr Duration kStallDuration = 1s;
+
+  explicit CallTimer(Duration timeout);
+
+  // Returns the deadline of `request`. `call` belongs to its thread.
+  TimePoint begin_request(const Request& request, CallState& call, TimePoint now);
+  // Records the reply to a request that has waited since `begin`.
+  void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
+                   TimePoint now);
+
+  // Lists `pending` until its destruction, if the caller of `request` may hold a kernel lock.
+  void add_pending_request(const Request& request, PendingRequest& pending);
+  // The daemon cannot fail a call that waits for a kernel lock. So if `request` resolves a path and has
+  // stalled since `begin`, it must not be answered while a possible lock holder can outlast the timeout of
+  // its call. Returns an event for the end of each such request.
+  std::vector<std::shared_ptr<Event>> find_later_lock_holders(const Request& request, TimePoint begin,
+                                                              TimePoint now);
+
+ private:
+  struct Stall {
+    TimePoint call_start;
+    TimePoint end;
+  };
+
+  // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
+  TimePoint find_lock_holder_start(TimePoint now);
+
+  // Returns true if every call that began at `start_time` has been failed by `now`.
+  bool has_expired(TimePoint start_time, TimePoint now) const {
+    return now > start_time + timeout_ + 2 * grace_period_ + kStallDuration;
+  }
+  bool has_recent_timeout(const Request& request, TimePoint now) const;
+
+  const Duration timeout_;
+  // The least time for a request of a call that has used up timeout_, unless the request is bound to stall.
+  const Duration grace_period_;
+  IntrusiveList<PendingRequest> pending_requests_;
+  // Both members ascend.
+  std::vector<Stall> recent_stalls_;
+  // The time of the last timeout under each kernel lock, by inode.
+  std::map<InodeId, TimePoint> timeout_times_;
+};
+
+}  // namespace gyrefs::fuse

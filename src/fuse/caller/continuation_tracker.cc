@@ -1,0 +1,83 @@
+#include "fuse/caller/continuation_tracker.h"
+
+#include <algorithm>
+
+namespace gyrefs::fuse {
+namespace {
+
+// A thread that has ended, or cannot be inspected, leaves elements that no request matches.
+constexpr size_t kMaxElementCount = 8192;
+
+template <typename Element>
+void prepend_element(std::deque<Element>& elements, Element element) {
+  if (elements.size() == kMaxElementCount) elements.pop_back();
+  elements.push_front(element);
+}
+
+// The buffers may be unknown, so every request above three quarters of the limit counts as full.
+bool may_be_full(const Transfer& transfer, const TransferCall& call) {
+  return transfer.limit.can_be_filled_by(
+      transfer.size, std::max<uint64_t>(call.max_buffer_count, transfer.limit.page_count / 8));
+}
+
+}  // namespace
+
+void ContinuationTracker::record_result(uint32_t thread_id, const Transfer& transfer,
+                                        const TransferCall& call, uint64_t result_size) {
+  const uint64_t begin = take_sequence(thread_id, transfer.offset);
+  const bool may_be_longer = call.ends_at_size_limit || (!call.size && may_be_full(transfer, call));
+  const uint64_t missing_size = transfer.size - result_size;
+  if (missing_size == 0 && !call.ends_at_size_limit) {
+    if (may_be_longer)
+      prepend_element(sequences_, {thread_id, begin, {transfer.offset, transfer.offset + transfer.size}});
+  } else if (begin < transfer.offset + result_size) {
+    prepend_element(short_calls_, {.thread_id = thread_id,
+                                   .offsets = {begin, transfer.offset + (result_size > 0 ? 1 : 0)},
+                                   .sizes = {missing_size, may_be_longer ? kInfinity : missing_size + 1},
+                                   .seems_synchronous = call.size.has_value(),
+                                   .ends_at_next_request = call.size || call.is_ring_worker});
+  }
+}
+
+void ContinuationTracker::record_failure(uint32_t thread_id, uint64_t offset) {
+  if (const uint64_t begin = take_sequence(thread_id, offset); begin < offset)
+    prepend_element(short_calls_, {.thread_id = thread_id, .offsets = {begin, offset}});
+}
+
+bool ContinuationTracker::take_continuation(uint32_t thread_id, const Transfer& transfer,
+                                            const TransferCall& call) {
+  auto match = short_calls_.end();
+  for (auto other = short_calls_.begin(); other != short_calls_.end(); ++other) {
+    // io_uring may pass the remainder of a write to another thread.
+    if (other->thread_id != thread_id && transfer.direction == Direction::kRead) continue;
+    if (other->seems_synchronous && call.is_identified) continue;
+    const bool has_size = transfer.size < other->sizes.end &&
+                          (transfer.size >= other->sizes.begin || may_be_full(transfer, call));
+    if (!has_size || !other->offsets.contains(Range{transfer.offset, transfer.offset + 1})) continue;
+    // The call with the lower offsets may be the only match of a later continuation.
+    if (match == short_calls_.end() || other->offsets.begin >= match->offsets.begin) match = other;
+  }
+  const bool is_continuation = match != short_calls_.end();
+  // If this was another entry of the same size, the continuation is still to come.
+  if (is_continuation && match->match_count++ >= call.waiting_entry_count) short_calls_.erase(match);
+  std::erase_if(short_calls_, [&](const ShortCall& other) {
+    return other.thread_id == thread_id && other.ends_at_next_request;
+  });
+  return is_continuation;
+}
+
+uint64_t ContinuationTracker::take_sequence(uint32_t thread_id, uint64_t offset) {
+  uint64_t begin = offset;
+  for (const Sequence& sequence : sequences_) {
+    // The last request can still fail after record_result.
+    const Range last = sequence.last_request;
+    if (sequence.thread_id == thread_id && (last.end == offset || last.begin == offset))
+      begin = std::min(begin, sequence.begin);
+  }
+  // All threads outside the PID namespace of the daemon have the id 0, and their requests interleave.
+  if (thread_id != 0)
+    std::erase_if(sequences_, [&](const Sequence& sequence) { return sequence.thread_id == thread_id; });
+  return begin;
+}
+
+}  // namespace gyrefs::fuse

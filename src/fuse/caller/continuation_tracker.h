@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "base/range.h"
+#include "fuse/caller/transfer_call.h"
+
+namespace gyrefs::fuse {
+
+// Recognizes the request with which io_uring continues a short read or write, for one open file and one
+// direction with Transfer::has_offset_defect.
+//
+// That request has the remaining size and the original offset, so it would transfer the wrong bytes. It is
+// answered with an error, upon which io_uring reports the short count. A new call that is mistaken for it
+// fails cleanly, so every doubt is resolved that way.
+class ContinuationTracker {
+ public:
+  // `transfer`, which is not part of a SplitCall, has been answered with `result_size` bytes.
+  void record_result(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
+                     uint64_t result_size);
+  // The request at `offset` has failed, so its call returns the bytes of its earlier requests.
+  void record_failure(uint32_t thread_id, uint64_t offset);
+  // Returns true if `transfer` may continue a short call.
+  bool take_continuation(uint32_t thread_id, const Transfer& transfer, const TransferCall& call);
+
+ private:
+  // Consecutive requests that may have been full. The call of the next one may have begun at any of them.
+  struct Sequence {
+    uint32_t thread_id = 0;
+    uint64_t begin = 0;
+    Range last_request;
+  };
+
+  struct ShortCall {
+    uint32_t thread_id = 0;
+    // The possible offsets and sizes of the continuation.
+    Range offsets;
+    Range sizes{1, kInfinity};
+    // The registers showed a call, which can also be one that was returning while io_uring worked.
+    bool seems_synchronous = false;
+    // Only the next request of the thread can continue it.
+    bool ends_at_next_request = false;
+    // The number of matches that may have been new calls.
+    size_t match_count = 0;
+  };
+
+  // Returns the lowest offset at which the call of the request at `offset` may have begun.
+  uint64_t take_sequence(uint32_t thread_id, uint64_t offset);
+
+  // Both have the latest element first.
+  std::deque<Sequence> sequences_;
+  std::deque<ShortCall> short_calls_;
+};
+
+}  // namespace gyrefs::fuse

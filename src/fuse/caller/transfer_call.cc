@@ -1,0 +1,365 @@
+#include "fuse/caller/transfer_call.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/types.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// The number of bytes that are compared if only one submission is in question.
+constexpr size_t kSampleSize = 4 * kKiB;
+
+// How well a submission explains a transfer, in ascending order.
+enum class Fit : uint8_t {
+  // Its buffers are unreadable, too small, or hold other data.
+  kUnconfirmed,
+  // It is longer, and the request is not full: the kernel has met a bad address or RLIMIT_FSIZE.
+  kShortened,
+  kExact,
+};
+
+struct Candidate {
+  Submission submission;
+  Fit fit = Fit::kUnconfirmed;
+  std::vector<iovec> buffers;
+  uint64_t size = 0;
+};
+
+bool is_appending(const Submission& submission, const Transfer& transfer) {
+  return transfer.direction == Direction::kWrite &&
+         ((submission.flags & RWF_APPEND) != 0 ||
+          (transfer.has_append_descriptor && (submission.flags & Submission::kNoAppendFlag) == 0));
+}
+
+bool uses_position(const Submission& submission, const Transfer& transfer) {
+  return submission.offset == Submission::kFilePosition && !is_appending(submission, transfer);
+}
+
+// True if `transfer` may be a further request of `submission`.
+bool begins_earlier(const Submission& submission, const Transfer& transfer) {
+  if (submission.offset >= transfer.offset || is_appending(submission, transfer)) return false;
+  const uint64_t distance = transfer.offset - submission.offset;
+  return (submission.is_vector || submission.length >= distance + transfer.size) &&
+         transfer.limit.can_be_filled_by(distance, submission.get_buffer_count());
+}
+
+// True if `transfer` may be the first request of `submission`.
+bool is_plausible(const Submission& submission, const Transfer& transfer) {
+  return (submission.is_vector || submission.length >= transfer.size) &&
+         (submission.offset == transfer.offset || submission.offset == Submission::kFilePosition ||
+          is_appending(submission, transfer));
+}
+
+std::vector<Submission> filter_plausible(std::vector<Submission> submissions, const Transfer& transfer) {
+  std::erase_if(submissions,
+                [&](const Submission& submission) { return !is_plausible(submission, transfer); });
+  return submissions;
+}
+
+bool lacks_data(const Transfer& transfer) {
+  return transfer.direction == Direction::kWrite && transfer.data.size() < transfer.size;
+}
+
+// True if the request is the whole call of `submission`, as far as that shows without its buffers.
+bool is_single_request(const Submission& submission, const Transfer& transfer) {
+  if (lacks_data(transfer)) return false;
+  return submission.is_vector ? !transfer.limit.can_be_filled_by(transfer.size, submission.length)
+                              : submission.length == transfer.size;
+}
+
+// Returns nullopt if the descriptor is closed or unknown.
+std::optional<bool> has_same_file(const CallerThread& thread, const Submission& submission,
+                                  const Transfer& transfer) {
+  // overlayfs with xino stores the index of the layer in the bits above these.
+  constexpr uint64_t kInodeNumberMask = (uint64_t{1} << 52) - 1;
+  if (!submission.descriptor) return {};
+  if (uses_position(submission, transfer)) {
+    const std::string text = thread.read_file(absl::StrCat("fdinfo/", *submission.descriptor)).value_or("");
+    if (find_labelled_number(text, "pos:").value_or(transfer.offset) != transfer.offset) return false;
+  }
+  const Result<uint64_t> inode_number = thread.get_inode_number(*submission.descriptor);
+  if (!inode_number.ok()) return {};
+  return ((*inode_number ^ transfer.inode_number) & kInodeNumberMask) == 0;
+}
+
+Candidate examine_submission(const CallerThread& thread, const Submission& submission,
+                             const Transfer& transfer, size_t compared_size) {
+  Candidate candidate{.submission = submission,
+                      .buffers = read_buffer_list(thread, submission).value_or(std::vector<iovec>())};
+  if (begins_earlier(submission, transfer))
+    candidate.buffers = skip_bytes(candidate.buffers, transfer.offset - submission.offset);
+  for (const iovec& buffer : candidate.buffers) candidate.size += buffer.iov_len;
+  if (candidate.size < transfer.size) return candidate;
+  if (const size_t size = std::min(compared_size, transfer.data.size()); size > 0) {
+    const auto bytes = thread.read_elements<uint8_t>(candidate.buffers, size);
+    if (!bytes.ok() || !std::ranges::equal(*bytes, std::span(transfer.data.data(), size))) return candidate;
+  }
+  const bool is_exact =
+      candidate.size == transfer.size || transfer.limit.is_filled_by(transfer.size, candidate.buffers);
+  candidate.fit = is_exact ? Fit::kExact : Fit::kShortened;
+  return candidate;
+}
+
+// Returns those of the plausible `submissions` that fit best.
+std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector<Submission> submissions,
+                                         const Transfer& transfer) {
+  std::ranges::sort(submissions);
+  submissions.erase(std::ranges::unique(submissions).begin(), submissions.end());
+  std::erase_if(submissions, [&](const Submission& submission) {
+    return !has_same_file(thread, submission, transfer).value_or(true);
+  });
+  std::vector<Candidate> candidates;
+  for (const Submission& submission : submissions) {
+    Candidate candidate =
+        examine_submission(thread, submission, transfer, submissions.size() > 1 ? SIZE_MAX : kSampleSize);
+    if (!candidates.empty() && candidate.fit > candidates[0].fit) candidates.clear();
+    if (candidates.empty() || candidate.fit == candidates[0].fit) candidates.push_back(std::move(candidate));
+  }
+  return candidates;
+}
+
+Result<uint64_t> read_file_size_limit(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const std::string limits, thread.read_file("limits"));
+  return find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
+}
+
+// Sets the size and the buffers of `call`, whose submission is that of `candidate`.
+Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
+                     TransferCall& call) {
+  uint64_t size =
+      transfer.limit.is_filled_by(transfer.size, candidate.buffers) ? candidate.size : transfer.size;
+  if (transfer.direction == Direction::kWrite && size > transfer.size) {
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
+    size = std::clamp(file_size_limit - std::min(file_size_limit, transfer.offset), transfer.size, size);
+  }
+  call.size = size;
+  call.max_buffer_count = candidate.buffers.size();
+  call.buffers = std::move(candidate.buffers);
+  return {};
+}
+
+// Returns how many system calls of `thread` have transferred data in `direction`.
+Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
+  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
+  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
+}
+
+// Returns nullopt if the registers are those of another call: io_uring also works when a call returns.
+Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thread,
+                                                         const Submission& submission,
+                                                         const Transfer& transfer) {
+  TransferCall call{
+      .is_identified = true, .size = transfer.size, .is_append = is_appending(submission, transfer)};
+  if (!is_plausible(submission, transfer)) return std::nullopt;
+  if (is_single_request(submission, transfer)) return call;
+
+  Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);
+  if (candidate.size < transfer.size) return std::nullopt;
+  // Equal data also identifies a single request through a stacked file system, whose descriptor has another
+  // inode.
+  const bool is_confirmed =
+      candidate.size == transfer.size && candidate.fit == Fit::kExact && !lacks_data(transfer);
+  if (!is_confirmed && !has_same_file(thread, submission, transfer).value_or(true)) return std::nullopt;
+  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidate), transfer, call));
+  if (call.size > transfer.size) {
+    call.submissions = {submission};
+    if (const auto count = count_finished_calls(thread, transfer.direction); count.ok()) {
+      call.finished_call_count = *count;
+    }
+  }
+  return call;
+}
+
+// Returns the value of `get_value` if that is the same for all `elements`.
+template <typename Element, typename Function,
+          typename Value = std::decay_t<std::invoke_result_t<Function, Element>>>
+std::optional<Value> find_common_value(const std::vector<Element>& elements, Function get_value) {
+  const auto differs = [&](const Element& element) { return get_value(element) != get_value(elements[0]); };
+  if (elements.empty() || std::ranges::any_of(elements, differs)) return {};
+  return get_value(elements[0]);
+}
+
+std::optional<bool> find_common_append_flag(const std::vector<Submission>& submissions,
+                                            const Transfer& transfer) {
+  return find_common_value(submissions,
+                           [&](const Submission& submission) { return is_appending(submission, transfer); });
+}
+
+std::optional<bool> find_common_append_flag(const std::vector<Candidate>& candidates,
+                                            const Transfer& transfer) {
+  return find_common_value(
+      candidates, [&](const Candidate& candidate) { return is_appending(candidate.submission, transfer); });
+}
+
+bool are_single_requests(const std::vector<Submission>& submissions, const Transfer& transfer) {
+  return std::ranges::all_of(submissions, [&](const Submission& submission) {
+    return !uses_position(submission, transfer) && is_single_request(submission, transfer);
+  });
+}
+
+Result<TransferCall> identify_libaio_call(const CallerThread& thread,
+                                          const std::vector<Submission>& all_submissions,
+                                          const Transfer& transfer) {
+  const std::vector<Submission> submissions = filter_plausible(all_submissions, transfer);
+  TransferCall call{
+      .is_identified = true, .is_libaio = true, .is_append = find_common_append_flag(submissions, transfer)};
+  if (call.is_append && are_single_requests(submissions, transfer)) {
+    call.size = transfer.size;
+    return call;
+  }
+
+  std::vector<Candidate> candidates = select_candidates(thread, submissions, transfer);
+  for (const Candidate& candidate : candidates)
+    call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+  call.is_append = find_common_append_flag(candidates, transfer);
+  const std::optional<uint64_t> size = find_common_value(candidates, std::mem_fn(&Candidate::size));
+  if (size < transfer.size) return call;
+  // Writes that have the same first request can differ in the rest.
+  const bool needs_buffers =
+      transfer.direction == Direction::kWrite && (size > transfer.size || lacks_data(transfer));
+  const auto get_address = [](const Candidate& candidate) { return candidate.submission.address; };
+  if (needs_buffers && !find_common_value(candidates, get_address)) return call;
+  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidates[0]), transfer, call));
+  if (call.size > transfer.size) call.submissions = all_submissions;
+  return call;
+}
+
+// True if a descriptor of the thread has the file of `transfer`, and its offset as the position.
+bool has_descriptor_at_offset(const CallerThread& thread, const Transfer& transfer) {
+  const uint64_t table_size =
+      find_labelled_number(thread.read_file("status").value_or(""), "FDSize:").value_or(0);
+  for (uint64_t descriptor = 0; descriptor < table_size; ++descriptor) {
+    const Submission submission{.descriptor = static_cast<int>(descriptor)};
+    if (has_same_file(thread, submission, transfer).value_or(false)) return true;
+  }
+  return false;
+}
+
+// Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their queues.
+bool is_ring_kernel_thread(const CallerThread& thread) {
+  const std::string name = thread.read_file("comm").value_or("");
+  return name.starts_with("io_wq") || name.starts_with("io_uring") || absl::StrContains(name, "io_ring");
+}
+
+// Derives the flags of the request from those `entries` that may have caused it.
+TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submission> entries,
+                                const Transfer& transfer) {
+  const std::vector<Submission> plausible = filter_plausible(entries, transfer);
+  // They may all be finished entries, so they decide without an examination only what an unknown call gets.
+  if (find_common_append_flag(plausible, transfer) == transfer.has_append_descriptor &&
+      (transfer.has_append_descriptor || !transfer.may_be_append) &&
+      are_single_requests(plausible, transfer)) {
+    return {.is_identified = true};
+  }
+
+  TransferCall call;
+  std::vector<Candidate> candidates = select_candidates(thread, plausible, transfer);
+  // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
+  const bool has_offset = std::ranges::any_of(
+      candidates, [&](const Candidate& candidate) { return !uses_position(candidate.submission, transfer); });
+  for (const Candidate& candidate : candidates) {
+    call.uses_ring_position |= transfer.has_offset_defect && uses_position(candidate.submission, transfer) &&
+                               has_same_file(thread, candidate.submission, transfer)
+                                   .value_or(candidate.fit == Fit::kExact && !has_offset);
+  }
+  if (candidates.empty()) {
+    std::erase_if(entries, [&](const Submission& entry) { return !begins_earlier(entry, transfer); });
+    candidates = select_candidates(thread, std::move(entries), transfer);
+  }
+  for (const Candidate& candidate : candidates) {
+    if (candidate.fit == Fit::kUnconfirmed || candidate.size > transfer.size)
+      call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+  }
+  call.is_identified = !candidates.empty() && candidates[0].fit != Fit::kUnconfirmed;
+  if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
+  // A read that is longer may be the one that this request continues.
+  if (call.is_identified && transfer.direction == Direction::kRead)
+    call.is_identified = candidates[0].fit == Fit::kExact;
+  return call;
+}
+
+Result<TransferCall> identify_ring_entry(const CallerThread& thread, const SystemCall& system_call,
+                                         const Transfer& transfer, bool uses_cache) {
+  ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction, uses_cache));
+  if (rings.is_kernel_thread && !uses_cache)
+    return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
+  TransferCall call = match_ring_entries(thread, rings.submissions, transfer);
+  if (!transfer.has_offset_defect || (uses_cache && !call.is_identified)) return call;
+
+  call.has_replaced_entry = rings.has_entries && !call.is_identified;
+  if (call.has_replaced_entry && transfer.repeats_replaced_entry && !transfer.has_append_descriptor)
+    call.uses_ring_position |= has_descriptor_at_offset(thread, transfer);
+  if (transfer.direction == Direction::kWrite) {
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
+    call.ends_at_size_limit = transfer.offset + transfer.size == file_size_limit;
+  } else if (system_call.has_no_user_code) {
+    // The polling thread of a ring has no user code either.
+    call.is_ring_worker = thread.read_file("comm").value_or("").starts_with("iou-wrk");
+  }
+  const auto may_be_waiting = [&](const Submission& entry) {
+    return (rings.is_submitting || entry.is_deferred) &&
+           (begins_earlier(entry, transfer) ||
+            (is_plausible(entry, transfer) && (entry.is_vector || entry.length == transfer.size ||
+                                               transfer.limit.can_be_filled_by(transfer.size, 1))));
+  };
+  if (!call.is_ring_worker)
+    call.waiting_entry_count = std::ranges::count_if(rings.submissions, may_be_waiting);
+  return call;
+}
+
+bool is_kernel_transfer(const SystemCall& call) {
+  constexpr std::array kNumbers{SYS_sendfile, SYS_splice,   SYS_copy_file_range,
+                                SYS_execve,   SYS_execveat, SYS_finit_module};
+  return std::ranges::find(kNumbers, call.number) != kNumbers.end();
+}
+
+}  // namespace
+
+TransferCall make_kernel_call(const Transfer& transfer) {
+  return {.is_identified = true, .size = transfer.size, .is_append = transfer.has_append_descriptor};
+}
+
+Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
+  ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
+  if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {
+    ASSIGN_OR_RETURN(std::optional<TransferCall> call, identify_system_call(thread, *submission, transfer));
+    if (call) return *std::move(call);
+  } else if (system_call.number == SYS_io_submit) {
+    ASSIGN_OR_RETURN(const auto submissions,
+                     read_libaio_submissions(thread, system_call, transfer.direction));
+    if (!filter_plausible(submissions, transfer).empty()) {
+      return identify_libaio_call(thread, submissions, transfer);
+    }
+  } else if (is_kernel_transfer(system_call)) {
+    return make_kernel_call(transfer);
+  }
+  if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) return TransferCall();
+  Result<TransferCall> call = identify_ring_entry(thread, system_call, transfer, true);
+  return call.ok() && call->is_identified ? call : identify_ring_entry(thread, system_call, transfer, false);
+}
+
+Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer) {
+  ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
+  if (!call.is_libaio) {
+    if (decode_system_call(system_call, transfer.direction) != call.submissions.at(0)) return false;
+    return !call.finished_call_count ||
+           count_finished_calls(thread, transfer.direction).value_or(UINT64_MAX) == call.finished_call_count;
+  }
+  // An asynchronous call has ended if a submission that is newer than its first request explains this one.
+  if (system_call.number != SYS_io_submit) return false;
+  ASSIGN_OR_RETURN(auto submissions, read_libaio_submissions(thread, system_call, transfer.direction));
+  submissions = filter_plausible(std::move(submissions), transfer);
+  std::erase_if(submissions, [&](const Submission& submission) {
+    return std::ranges::find(call.submissions, submission) != call.submissions.end();
+  });
+  const std::vector<Candidate> candidates = select_candidates(thread, std::move(submissions), transfer);
+  return candidates.empty() || candidates[0].fit == Fit::kUnconfirmed;
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,226 @@
+#include "fuse/channel/agent_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <climits>
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "base/result.h"
+#include "fuse/caller/caller_thread.h"
+#include "fuse/channel/mount_point.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// FILEID_INO64_GEN: the high and the low half of the node id, and its generation.
+constexpr int kFuseHandleType = 0x81;
+// A lookup that is not blocked ends sooner, and then no longer keeps the mount busy.
+constexpr Duration kDropPollInterval = 5ms;
+constexpr Duration kDropTimeout = 200ms;
+
+Result<struct statx> get_cached_status(int descriptor) {
+  struct statx status{};
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0) {
+    return make_error(errno);
+  }
+  return status;
+}
+
+std::string format_device(const struct statx& status) {
+  return absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
+}
+
+// Makes the root of the mount the working directory, relative to which handles are opened.
+Status enter_mount_at(const std::string& mount_path, const std::string& device) {
+  const int root = open(mount_path.c_str(), O_PATH | O_DIRECTORY);
+  if (root < 0) return make_error(ENODEV);
+  const absl::Cleanup close_root = [root] { close(root); };
+  ASSIGN_OR_RETURN(const struct statx status, get_cached_status(root));
+  if (format_device(status) != device) return make_error(ENODEV);
+  return fchdir(root) == 0 ? Status() : make_error(errno);
+}
+
+// The mount may have been moved, or be left only as a bind mount.
+Status enter_mount(const std::string& mount_path, const std::string& device) {
+  if (enter_mount_at(mount_path, device).ok()) return {};
+  std::ifstream table("/proc/self/mountinfo");
+  for (const std::string& path : list_mount_paths(table, device)) {
+    if (enter_mount_at(path, device).ok()) return {};
+  }
+  return make_error(ENODEV);
+}
+
+// Sends no request, and takes no lock. Fails with EBADF if the kernel has no inode for `node_id`.
+Result<int> open_node(uint64_t node_id) {
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
+                                      0};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
+  auto* const handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof(words);
+  handle->handle_type = kFuseHandleType;
+  std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
+  const int descriptor = open_by_handle_at(AT_FDCWD, handle, O_PATH);
+  if (descriptor < 0) return make_error(errno == ESTALE ? EBADF : errno);
+  return descriptor;
+}
+
+// Fails with EBADF if the path of `entry` is outdated, and with EXDEV if it leads into another mount.
+Result<int> open_directory(const AgentEntry& entry) {
+  if (entry.directory_inode == 0) return open_node(entry.directory_id);
+  ASSIGN_OR_RETURN(const struct statx root, get_cached_status(AT_FDCWD));
+  struct statx status = root;
+  int directory = open(".", O_PATH);
+  absl::Cleanup close_directory = [&directory] { close(directory); };
+  for (const absl::string_view name : absl::StrSplit(entry.directory_path.data(), '/', absl::SkipEmpty())) {
+    const int child = openat(directory, std::string(name).c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
+    if (child < 0) return make_error(errno == EACCES || errno == EIO ? errno : EBADF);
+    close(std::exchange(directory, child));
+    ASSIGN_OR_RETURN(status, get_cached_status(directory));
+    if (format_device(status) != format_device(root)) return make_error(EXDEV);
+  }
+  if (entry.directory_path[0] != '\0' && status.stx_ino != entry.directory_inode) return make_error(EBADF);
+  std::move(close_directory).Cancel();
+  return directory;
+}
+
+// Makes the directory `node_id` the working directory, and returns its cached path. Fails with ENOENT if it
+// has no entry. Takes no lock.
+Result<std::string> enter_directory(uint64_t node_id) {
+  ASSIGN_OR_RETURN(const int directory, open_node(node_id));
+  const absl::Cleanup close_directory = [directory] { close(directory); };
+  std::array<char, PATH_MAX> path{};
+  if (fchdir(directory) != 0 || syscall(SYS_getcwd, path.data(), path.size()) < 0) return make_error(errno);
+  return std::string(path.data());
+}
+
+bool has_no_entry(const Result<std::string>& path) {
+  return has_error(path, ENOENT) || has_error(path, EBADF);
+}
+
+// Fails with EXDEV if another file system is mounted on the parent of the working directory.
+Result<int> open_parent() {
+  const int parent = open("..", O_PATH);
+  if (parent < 0) return make_error(errno);
+  const Result<struct statx> outer = get_cached_status(parent);
+  const Result<struct statx> inner = get_cached_status(AT_FDCWD);
+  if (outer.ok() && inner.ok() && format_device(*outer) == format_device(*inner)) return parent;
+  close(parent);
+  return make_error(EXDEV);
+}
+
+struct BackgroundLookup {
+  std::future<void> end;
+  uint32_t thread_id = 0;
+};
+
+// The kernel revalidates a cached entry without a lock, and drops it if that fails. The lookup then waits for
+// the lock of the parent, so it runs in a thread that may outlast the command. Closes `parent`.
+BackgroundLookup start_lookup(int parent, std::string name) {
+  std::promise<uint32_t> start;
+  std::future<uint32_t> thread_id = start.get_future();
+  std::packaged_task<void()> lookup([parent, name = std::move(name), start = std::move(start)]() mutable {
+    start.set_value(syscall(SYS_gettid));
+    struct stat ignored{};
+    fstatat(parent, name.c_str(), &ignored, AT_SYMLINK_NOFOLLOW);
+    close(parent);
+  });
+  std::future<void> end = lookup.get_future();
+  std::thread(std::move(lookup)).detach();
+  return {std::move(end), thread_id.get()};
+}
+
+// The removed directory cannot be opened. Its lookup sleeps uninterruptibly only for the lock, after the
+// drop.
+Status drop_entry_by_path(const AgentEntry& entry) {
+  ASSIGN_OR_RETURN(const int parent, open_directory(entry));
+  const BackgroundLookup lookup = start_lookup(parent, entry.name.data());
+  const std::atomic<bool> is_cancelled = false;
+  for (Duration time{}; time < kDropTimeout; time += kDropPollInterval) {
+    if (lookup.end.wait_for(kDropPollInterval) == std::future_status::ready ||
+        CallerThread(lookup.thread_id, is_cancelled).wait_until_scheduled().value_or(false)) {
+      return {};
+    }
+  }
+  return make_error(ETIMEDOUT);
+}
+
+// The daemon's `expected` entry is that of its last LOOKUP reply, which moves nothing if it only fails a
+// revalidation. So it is used only for what the kernel cannot show.
+Status drop_entry(uint64_t directory_id, const AgentEntry& expected) {
+  if (expected.directory_inode != 0) return drop_entry_by_path(expected);
+  const Result<std::string> path = enter_directory(directory_id);
+  if (has_no_entry(path)) return {};
+  std::string name = path.ok() ? path->substr(path->rfind('/') + 1) : expected.name.data();
+  Result<int> parent = path.ok() ? open_parent() : path.status();
+  if (!parent.ok()) parent = open_node(expected.directory_id);
+  if (!parent.ok()) return parent.status();
+  const std::future<void> end = start_lookup(*parent, std::move(name)).end;
+  for (Duration time{}; time < kDropTimeout; time += kDropPollInterval) {
+    const bool has_ended = end.wait_for(kDropPollInterval) == std::future_status::ready;
+    const Result<std::string> current_path = enter_directory(directory_id);
+    if (has_no_entry(current_path)) return {};
+    if (current_path.value_or("") != path.value_or("")) break;
+    if (has_ended) return {};
+  }
+  return make_error(ETIMEDOUT);
+}
+
+// removexattr takes the inode lock, and the daemon then refuses the namespace of the name.
+Status wait_for_inode_lock(int node) {
+  const std::string path = absl::StrCat("/proc/self/fd/", node);
+  return removexattr(path.c_str(), "system.gyrefs.lock") == 0 || errno == EOPNOTSUPP ? Status()
+                                                                                     : make_error(errno);
+}
+
+Status execute_command(const AgentCommand& command, AgentResult& result) {
+  if (command.operation == AgentOperation::kDrop)
+    return drop_entry(command.target.directory_id, command.entry);
+  ASSIGN_OR_RETURN(const int node, open_directory(command.entry));
+  const absl::Cleanup close_node = [node] { close(node); };
+  if (command.operation == AgentOperation::kWaitForInodeLock) return wait_for_inode_lock(node);
+  const char* const name = command.entry.name.data();
+  if (command.operation == AgentOperation::kRename) {
+    ASSIGN_OR_RETURN(const int target, open_directory(command.target));
+    const absl::Cleanup close_target = [target] { close(target); };
+    return renameat(node, name, target, command.target.name.data()) == 0 ? Status() : make_error(errno);
+  }
+  struct stat ignored{};
+  if (command.operation == AgentOperation::kStat &&
+      fstatat(node, name, &ignored, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) != 0)
+    return make_error(errno);
+  ASSIGN_OR_RETURN(const struct statx status, get_cached_status(node));
+  result = {.mode = status.stx_mode,
+            .user_id = status.stx_uid,
+            .group_id = status.stx_gid,
+            .size = status.stx_size};
+  return {};
+}
+
+}  // namespace
+
+void run_agent_process(const std::string& mount_path, const std::string& device) {
+  for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
+    AgentResult result;
+    Status status = enter_mount(mount_path, device);
+    if (status.ok()) status = execute_command(command, result);
+    // An idle agent must not keep the mount busy.
+    std::ignore = chdir("/");
+    result.sequence = command.sequence;
+    result.error_number = get_error_number(status);
+    send(STDIN_FILENO, &result, sizeof(result), MSG_NOSIGNAL);
+  }
+}
+
+}  // namespace gyrefs::fuse

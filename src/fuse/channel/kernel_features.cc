@@ -1,0 +1,137 @@
+#include "fuse/channel/kernel_features.h"
+
+#include <linux/io_uring.h>
+#include <linux/mount.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <future>
+
+#include "fuse/channel/device.h"
+#include "runtime/linux/descriptor_table.h"
+#include "runtime/linux/raw_calls.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr Duration kProbePollInterval = 50us;
+constexpr uint64_t kProbeNodeId = FUSE_ROOT_ID + 1;
+
+// The file system has one file under every name. Each READ and WRITE has one byte.
+Reply make_probe_reply(uint32_t opcode) {
+  constexpr fuse_attr kAttributes{.size = kKiB, .mode = S_IFREG | S_IRUSR | S_IWUSR, .nlink = 1};
+  switch (opcode) {
+    case FUSE_INIT:
+      return make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION, .minor = FUSE_KERNEL_MINOR_VERSION});
+    case FUSE_LOOKUP:
+      return make_reply(fuse_entry_out{.nodeid = kProbeNodeId, .attr = kAttributes});
+    case FUSE_GETATTR:
+      return make_reply(fuse_attr_out{.attr = kAttributes});
+    case FUSE_OPEN:
+      return make_reply(fuse_open_out{.open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES});
+    case FUSE_READ:
+      return make_reply(uint8_t{0});
+    case FUSE_WRITE:
+      return make_reply(fuse_write_out{.size = 1});
+    default:
+      return make_error(ENOSYS);
+  }
+}
+
+template <typename... Arguments>
+Result<int> invoke_system_call(int number, Arguments... arguments) {
+  const long result = syscall(number, arguments...);
+  if (const int error = errno; result < 0)
+    return make_error(error, fmt::format("system call {} failed: {}", number, std::strerror(error)));
+  return static_cast<int>(result);
+}
+
+// Returns a descriptor of the root directory.
+Result<int> create_detached_mount(int device) {
+  ASSIGN_OR_RETURN(const int context, invoke_system_call(SYS_fsopen, "fuse", 0));
+  for (const auto& [key, value] : {std::pair<const char*, std::string>{"fd", std::to_string(device)},
+                                   {"rootmode", "40000"},
+                                   {"user_id", std::to_string(getuid())},
+                                   {"group_id", std::to_string(getgid())}}) {
+    RETURN_IF_ERROR(invoke_system_call(SYS_fsconfig, context, FSCONFIG_SET_STRING, key, value.c_str(), 0));
+  }
+  RETURN_IF_ERROR(invoke_system_call(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, nullptr, nullptr, 0));
+  return invoke_system_call(SYS_fsmount, context, 0, 0);
+}
+
+// Transfers one byte at the position of `file`. The index array of a new ring is zeroed, so it selects entry
+// 0.
+Status run_ring_entry(int file, uint8_t opcode) {
+  io_uring_params parameters{};
+  ASSIGN_OR_RETURN(const int ring, invoke_system_call(SYS_io_uring_setup, 1, &parameters));
+  const auto store_value = [ring](off_t mapping_offset, size_t offset, const auto& value) -> Status {
+    const size_t size = offset + sizeof(value);
+    void* const mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, ring, mapping_offset);
+    if (mapping == MAP_FAILED) return make_error(errno, "cannot map an io_uring queue");
+    std::memcpy(static_cast<char*>(mapping) + offset, &value, sizeof(value));
+    munmap(mapping, size);
+    return {};
+  };
+  // Static, because the entry outlives this function if the wait fails.
+  static uint8_t buffer = 0;
+  io_uring_sqe entry{};
+  entry.opcode = opcode;
+  entry.fd = file;
+  entry.off = UINT64_MAX;
+  entry.addr = reinterpret_cast<uintptr_t>(&buffer);
+  entry.len = sizeof(buffer);
+  RETURN_IF_ERROR(store_value(IORING_OFF_SQES, 0, entry));
+  RETURN_IF_ERROR(store_value(IORING_OFF_SQ_RING, parameters.sq_off.tail, uint32_t{1}));
+  RETURN_IF_ERROR(invoke_system_call(SYS_io_uring_enter, ring, 1, 0, 0, nullptr, size_t{0}));
+  while (true) {
+    const Result<int> result =
+        invoke_system_call(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS, nullptr, size_t{0});
+    if (!has_error(result, EINTR)) return result.status();
+  }
+}
+
+Result<bool> probe_ring_offset(int root, int open_flags) {
+  ASSIGN_OR_RETURN(const int file, invoke_system_call(SYS_openat, root, "file", open_flags));
+  RETURN_IF_ERROR(run_ring_entry(file, IORING_OP_READ));
+  RETURN_IF_ERROR(run_ring_entry(file, IORING_OP_WRITE));
+  return syscall(SYS_lseek, file, off_t{0}, SEEK_CUR) == 2;
+}
+
+// The calling thread gets a private descriptor table, whose descriptors and mount end with the thread. That
+// table lacks `device`, so the kernel aborts the thread's request if the daemon is killed.
+Result<KernelFeatures> run_probe_calls(int device) {
+  unshare_descriptor_table({device});
+  ASSIGN_OR_RETURN(const int root, create_detached_mount(device));
+  close_raw(device);
+  KernelFeatures features;
+  ASSIGN_OR_RETURN(features.advances_ring_offset, probe_ring_offset(root, O_RDWR));
+  ASSIGN_OR_RETURN(features.advances_direct_ring_offset, probe_ring_offset(root, O_RDWR | O_DIRECT));
+  return features;
+}
+
+Result<KernelFeatures> serve_probe() {
+  const int device = open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  if (device < 0) return make_error(errno, "cannot open /dev/fuse");
+  std::future<Result<KernelFeatures>> features = std::async(std::launch::async, run_probe_calls, device);
+  std::array<fuse_in_header, FUSE_MIN_READ_BUFFER / sizeof(fuse_in_header) + 1> request{};
+  while (features.wait_for(kProbePollInterval) != std::future_status::ready) {
+    if (read(device, request.data(), sizeof(request)) > 0)
+      write_reply(device, request[0].unique, make_probe_reply(request[0].opcode)).IgnoreError();
+  }
+  // Fails the FLUSH requests of the exiting thread.
+  close(device);
+  return features.get();
+}
+
+}  // namespace
+
+KernelFeatures probe_kernel_features(spdlog::logger& logger) {
+  const Result<KernelFeatures> result = serve_probe();
+  if (!result.ok()) logger.info("cannot probe the kernel: {}", std::string(result.status().message()));
+  const KernelFeatures features = result.value_or(KernelFeatures());
+  logger.info("kernel features: advances_ring_offset={} advances_direct_ring_offset={}",
+              features.advances_ring_offset, features.advances_direct_ring_offset);
+  return features;
+}
+
+}  // namespace gyrefs::fuse

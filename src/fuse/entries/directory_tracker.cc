@@ -1,0 +1,292 @@
+#include "fuse/entries/directory_tracker.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+
+#include "fuse/channel/conversions.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr size_t kScanBatchSize = 4096;
+constexpr Duration kEntryLookupTimeout = 200ms;
+constexpr Duration kRenewalTimeout = 2s;
+
+}  // namespace
+
+DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
+                                   BarrierFunction wait_for_replies, AgentLauncher& launcher)
+    : environment_(environment),
+      node_(node),
+      nodes_(nodes),
+      wait_for_replies_(std::move(wait_for_replies)),
+      agent_(environment, launcher),
+      removal_agent_(environment, launcher),
+      tasks_(environment.tasks) {}
+
+Task<Result<fs::Attributes>> DirectoryTracker::look_up_entry(const Request& request, LookupCheck check) {
+  InodeId directory = 0;
+  absl::Cleanup release_directory = [&] { release_watch(directory); };
+  while (true) {
+    const uint64_t start_sequence = sequence_;
+    CO_ASSIGN_OR_RETURN(
+        fs::Attributes attributes,
+        co_await node_.call(request.deadline, &fs::FileSystem::lookup, request.inode, request.get_string()));
+    if (attributes.inode != directory)
+      release_watch(std::exchange(directory, S_ISDIR(attributes.mode) ? attributes.inode : 0));
+    if (directory != 0 && !watches_.contains(directory)) {
+      CO_RETURN_IF_ERROR(co_await add_watch(directory, request.deadline));
+      continue;
+    }
+    const Status status = co_await check(attributes);
+    if (has_error(status, ClusterError::kConflict)) continue;
+    if (!status.ok()) co_return status;
+    if (directory != 0 && !is_watched_since(directory, start_sequence)) continue;
+    std::move(release_directory).Cancel();
+    co_return attributes;
+  }
+}
+
+Task<Status> DirectoryTracker::add_watch(InodeId inode, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(fs::DirectoryWatch handle,
+                      co_await node_.call(deadline, &fs::FileSystem::watch_directory, inode));
+  watches_.emplace(inode, Watch{std::move(handle), ++sequence_});
+  co_return Status();
+}
+
+bool DirectoryTracker::is_watched_since(InodeId inode, uint64_t sequence) const {
+  const auto watch = watches_.find(inode);
+  return watch != watches_.end() && watch->second.sequence <= sequence;
+}
+
+void DirectoryTracker::release_watch(InodeId inode) {
+  if (nodes_.get_nodes(inode).empty()) watches_.erase(inode);
+}
+
+void DirectoryTracker::renew_watches() {
+  watches_.clear();
+  renewal_ = std::make_shared<Event>();
+  renewal_deadline_.reset();
+  tasks_.spawn(set_event_after(renew_each_watch(nodes_.list_directories()), renewal_));
+}
+
+// The timeout covers a caller that holds a kernel lock which the renewal needs.
+Task<> DirectoryTracker::wait_for_renewal() {
+  const std::shared_ptr<Event> renewal = renewal_;
+  if (renewal == nullptr) co_return;
+  if (!renewal_deadline_) renewal_deadline_ = environment_.runtime.get_time() + kRenewalTimeout;
+  if (environment_.runtime.get_time() < *renewal_deadline_) co_await renewal->wait_until(*renewal_deadline_);
+}
+
+Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {
+  for (const InodeId inode : inodes) {
+    // A failure means another expulsion, after which all watches are renewed again.
+    if (!(co_await add_watch(inode, TimePoint::max())).ok()) co_return;
+    co_await update_entry(inode, {});
+    release_watch(inode);
+  }
+}
+
+std::shared_ptr<Event> DirectoryTracker::start_update(InodeId inode, std::vector<std::string> names) {
+  auto finished = std::make_shared<Event>();
+  const auto watch = watches_.find(inode);
+  // A process can refer to a directory only after a lookup, which starts a watch.
+  if (watch == watches_.end() || tasks_.is_cancelled()) {
+    finished->set();
+    return finished;
+  }
+  watch->second.sequence = ++sequence_;
+  tasks_.spawn(
+      set_event_after(names.empty() ? drop_entry(inode) : update_entry(inode, std::move(names)), finished));
+  return finished;
+}
+
+void DirectoryTracker::start_check() {
+  if (pending_check_count_++ == 0) tasks_.spawn(check_entries());
+}
+
+Task<> DirectoryTracker::check_entries() {
+  while (const size_t count = pending_check_count_) {
+    for (const InodeId inode : nodes_.list_directories()) {
+      if (watches_.contains(inode)) co_await update_entry(inode, {});
+    }
+    pending_check_count_ -= count;
+  }
+}
+
+// A local rmdir or rename can hold the lock of the parent while it waits for the node that waits for this
+// call.
+Task<> DirectoryTracker::drop_entry(InodeId inode) {
+  // The update in progress may belong to an earlier rename, and add the entry again.
+  if (!update_mutex_.is_idle()) tasks_.spawn(update_entry(inode, {}));
+  co_await run_removal_agent(inode);
+}
+
+Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
+  while (const NodeReference node = nodes_.find_current_node(inode)) {
+    node->is_removed = true;
+    co_await wait_for_replies_(*node);
+    const bool used_paths = uses_paths_;
+    const Status status = co_await removal_agent_.drop_entry(make_agent_entry(node->location), node->id);
+    if (switch_to_paths(status, used_paths)) continue;
+    if (has_error(status, ClusterError::kConflict) || has_error(status, ETIMEDOUT)) continue;
+    // Without its parent, the kernel has no entry for the directory.
+    if (!status.ok() && !has_error(status, EBADF)) environment_.count_event("directory_update_failure_count");
+    break;
+  }
+}
+
+Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> names) {
+  const Mutex::Permit lock = co_await update_mutex_.acquire();
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.config.lease_duration;
+  Status status;
+  do {
+    if (nodes_.find_current_node(inode) == nullptr) co_return;
+    status = co_await try_to_update_entry(inode, names);
+  } while (has_error(status, ClusterError::kConflict) && environment_.runtime.get_time() < deadline);
+  if (!status.ok()) environment_.count_event("directory_update_failure_count");
+}
+
+Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<std::string> names) {
+  if (inode == kRootInode) co_return Status();
+  const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::get_attributes, inode);
+  const NodeReference node = nodes_.find_current_node(inode);
+  if (attributes.ok() ? attributes->link_count == 0 : has_error(attributes, ESTALE)) {
+    // The lookup waits for a local rename that adds the entry of the removed directory again.
+    if (node != nullptr) (co_await agent_.stat_entry(make_agent_entry(node->location))).IgnoreError();
+    co_await run_removal_agent(inode);
+    co_return Status();
+  }
+  if (!attributes.ok()) co_return attributes.status();
+  // A LOOKUP reply changes `location` before the kernel moves its entry, so a notice cannot rely on that.
+  const bool is_notice = !names.empty();
+  if (node != nullptr) names.push_back(node->location.name);
+  CO_ASSIGN_OR_RETURN(std::string name, co_await find_name(attributes->parent, inode, std::move(names)));
+  const NodeReference parent = nodes_.find_current_node(attributes->parent);
+  const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
+  if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice) co_return Status();
+
+  // The thread of an earlier LOOKUP would move the entry back.
+  if (node != nullptr) co_await wait_for_replies_(*node);
+  // The lookup of an outdated path would drop the entry of an ancestor.
+  const bool used_paths = uses_paths_;
+  if (used_paths) CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
+  Status status = make_error(EBADF);
+  if (parent != nullptr) status = co_await agent_.stat_entry(make_agent_entry(target));
+  if (switch_to_paths(status, used_paths)) co_return make_error(ClusterError::kConflict);
+  switch (get_error_number(status)) {
+    case 0:
+      co_return node == nullptr ? status : co_await confirm_location(*node, target);
+    case EBADF:
+    case ELOOP:
+      // The kernel lacks the new parent, or has it below the directory.
+      CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
+      break;
+    case ESTALE:
+      // A lookup moves an entry only if the kernel's rename locks are free. A rename call waits for them.
+      if (node == nullptr) break;
+      environment_.count_event("probe_directory_moved_by_rename");
+      move_ = {node, target};
+      (co_await agent_.rename_entry(make_agent_entry(node->location), make_agent_entry(target)))
+          .IgnoreError();
+      move_.reset();
+      break;
+    case ENOENT:
+      break;
+    default:
+      // Without an agent, the next lookup of the new name moves the entry.
+      if (node != nullptr && !has_error(status, ClusterError::kConflict)) {
+        nodes_.set_location(*node, target);
+        node->may_have_moved = false;
+      }
+      co_return status;
+  }
+  co_return make_error(ClusterError::kConflict);
+}
+
+Task<Status> DirectoryTracker::update_path(InodeId inode) {
+  std::vector<InodeId> path;
+  // Concurrent renames can make the parents appear to form a cycle.
+  while (inode != kRootInode && std::ranges::find(path, inode) == path.end()) {
+    path.push_back(inode);
+    const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::get_attributes, inode);
+    if (has_error(attributes, ESTALE)) co_return make_error(ClusterError::kConflict);
+    if (!attributes.ok()) co_return attributes.status();
+    inode = attributes->parent;
+  }
+  for (; !path.empty(); path.pop_back()) CO_RETURN_IF_ERROR(co_await try_to_update_entry(path.back(), {}));
+  co_return Status();
+}
+
+AgentEntry DirectoryTracker::make_agent_entry(const Location& location) const {
+  AgentEntry entry{.directory_id = location.parent};
+  location.name.copy(entry.name.data(), entry.name.size() - 1);
+  NodeReference node = nodes_.find_node(location.parent);
+  if (!uses_paths_ || node == nullptr) return entry;
+  const InodeId inode = node->attributes.inode;
+  // The bound also ends a cycle of outdated locations.
+  std::string path;
+  for (; node != nullptr && node->id != FUSE_ROOT_ID && path.size() < entry.directory_path.size();
+       node = nodes_.find_node(node->location.parent)) {
+    path.insert(0, node->location.name + "/");
+  }
+  entry.directory_inode = inode;
+  path.copy(entry.directory_path.data(), entry.directory_path.size() - 1);
+  return entry;
+}
+
+bool DirectoryTracker::switch_to_paths(const Status& status, bool used_paths) {
+  if (used_paths || !has_error(status, EPERM)) return false;
+  uses_paths_ = true;
+  return true;
+}
+
+// Fails with kConflict if a lookup of the previous location may have made the kernel drop the moved entry.
+Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location location) {
+  nodes_.set_location(node, std::move(location));
+  const std::shared_ptr<EntryLookups> lookups = std::exchange(node.entry_lookups, nullptr);
+  // The kernel follows each drop with another LOOKUP. A thread that found no entry may send no further
+  // request.
+  const TimePoint deadline = environment_.runtime.get_time() + kEntryLookupTimeout;
+  while (lookups.use_count() > 1 && environment_.runtime.get_time() < deadline)
+    co_await environment_.runtime.sleep_for(200us);
+  node.may_have_moved = lookups != nullptr && lookups->has_failure;
+  co_return node.may_have_moved ? make_error(ClusterError::kConflict) : Status();
+}
+
+std::optional<Reply> DirectoryTracker::answer_move_request(const Request& request) {
+  if (request.header.opcode == FUSE_RENAME) {
+    if (!move_) return make_error(EIO);
+    nodes_.set_location(*move_->node, move_->target);
+    move_->node->may_have_moved = true;
+    return make_reply();
+  }
+  if (request.header.opcode != FUSE_LOOKUP || !move_) return std::nullopt;
+  const Location location{request.header.nodeid, request.get_string()};
+  if (location != move_->node->location && location != move_->target && uses_paths_) return std::nullopt;
+  if (location != move_->node->location || move_->node->lookup_count == 0) return make_error(ENOENT);
+  ++move_->node->lookup_count;
+  return make_reply(encode_entry(move_->node->id, move_->node->get_attributes()));
+}
+
+// An inode does not store its name, so without a matching candidate the directory is listed.
+Task<Result<std::string>> DirectoryTracker::find_name(InodeId directory, InodeId inode,
+                                                      std::vector<std::string> candidates) {
+  for (std::string& name : candidates) {
+    const Result<fs::Attributes> attributes = co_await call(&fs::FileSystem::lookup, directory, name);
+    if (attributes.ok() && attributes->inode == inode) co_return std::move(name);
+  }
+  for (uint64_t cookie = 0;;) {
+    const auto entries = co_await call(&fs::FileSystem::read_directory, directory, cookie, kScanBatchSize);
+    if (has_error(entries, EIO)) co_return entries.status();
+    if (!entries.ok() || entries->empty())
+      co_return make_error(ClusterError::kConflict, "the directory has moved again");
+    for (const fs::DirectoryEntry& entry : *entries) {
+      if (entry.inode == inode && entry.name != "." && entry.name != "..") co_return entry.name;
+    }
+    cookie = entries->back().cookie;
+  }
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "fs/node.h"
+#include "fuse/channel/kernel_agent.h"
+
+namespace gyrefs::fuse {
+
+// Keeps the kernel's entry of each cached directory where the directory is.
+//
+// getcwd, ".." and the links in /proc follow cached entries without a request. So the node watches each
+// directory that the kernel has looked up. When another node renames or removes one, the agent looks it up
+// again before that call returns, upon which the kernel moves or drops its entry.
+class DirectoryTracker {
+ public:
+  using LookupCheck = std::function<Task<Status>(const fs::Attributes&)>;
+  // Returns once the kernel has applied the earlier replies that add or move the entry of the node.
+  using BarrierFunction = std::function<Task<>(KernelNode&)>;
+
+  DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
+                   BarrierFunction wait_for_replies, AgentLauncher& launcher);
+
+  // FileSystem::lookup, followed by `check` of its result. If that fails with kConflict, both are repeated.
+  // A directory is watched from before the result was valid, and has had no notice since. The caller adds the
+  // result to the table without a suspension.
+  Task<Result<fs::Attributes>> look_up_entry(const Request& request, LookupCheck check);
+  // Ends the watch of `inode` if the kernel has no id for it.
+  void release_watch(InodeId inode);
+  // For the end of an incarnation, during which notices may have been missed.
+  void renew_watches();
+  // Returns once the entries are up to date again, or a short time after the node has rejoined.
+  Task<> wait_for_renewal();
+
+  // As in fs::KernelCacheListener.
+  std::shared_ptr<Event> start_update(InodeId inode, std::vector<std::string> names);
+  void start_check();
+  bool is_agent_request(const Request& request) const {
+    return agent_.is_sender_of(request) || removal_agent_.is_sender_of(request);
+  }
+  // Returns the reply to a request with which the agent moves an entry, and nullopt for other requests.
+  std::optional<Reply> answer_move_request(const Request& request);
+
+ private:
+  struct Watch {
+    fs::DirectoryWatch handle;
+    // The value of sequence_ after the start of the watch, or its last notice.
+    uint64_t sequence = 0;
+  };
+  struct Move {
+    NodeReference node;
+    Location target;
+  };
+
+  template <typename Method, typename... Arguments>
+  auto call(Method method, Arguments... arguments) {
+    return node_.call(environment_.runtime.get_time() + environment_.config.operation_timeout, method,
+                      arguments...);
+  }
+  Task<Status> add_watch(InodeId inode, TimePoint deadline);
+  bool is_watched_since(InodeId inode, uint64_t sequence) const;
+  Task<> renew_each_watch(std::vector<InodeId> inodes);
+  Task<> check_entries();
+  Task<> drop_entry(InodeId inode);
+  Task<> run_removal_agent(InodeId inode);
+  Task<> update_entry(InodeId inode, std::vector<std::string> names);
+  // Fails with kConflict if it must be repeated.
+  Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
+  // From the root down to `inode`.
+  Task<Status> update_path(InodeId inode);
+  AgentEntry make_agent_entry(const Location& location) const;
+  // Returns true if a command that was made under `used_paths` has failed for lack of a path.
+  bool switch_to_paths(const Status& status, bool used_paths);
+  Task<Status> confirm_location(KernelNode& node, Location location);
+  Task<Result<std::string>> find_name(InodeId directory, InodeId inode, std::vector<std::string> candidates);
+
+  Environment environment_;
+  fs::Node& node_;
+  NodeTable& nodes_;
+  BarrierFunction wait_for_replies_;
+  KernelAgent agent_;
+  // For the notices of rmdir. Unlike agent_, it never waits for a kernel lock.
+  KernelAgent removal_agent_;
+  // The daemon lacks CAP_DAC_READ_SEARCH, so the agents open each directory by its path.
+  bool uses_paths_ = false;
+  absl::flat_hash_map<InodeId, Watch> watches_;
+  uint64_t sequence_ = 0;
+  // Of the last renew_watches call, or null.
+  std::shared_ptr<Event> renewal_;
+  std::optional<TimePoint> renewal_deadline_;
+  // The number of start_check calls that no finished check covers.
+  size_t pending_check_count_ = 0;
+  // Held during an update.
+  Mutex update_mutex_;
+  // The rename call that the agent is making.
+  std::optional<Move> move_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,110 @@
+#include "fuse/requests/file_reopener.h"
+
+#include "runtime/backoff.h"
+
+namespace gyrefs::fuse {
+
+void FileReopener::start_reopening() {
+  const Incarnation incarnation = context_.node.get_incarnation();
+  if (std::exchange(incarnation_, incarnation) == incarnation) return;
+  for (const InodeId inode : context_.files.list_inodes()) {
+    if (!select_files(inode).empty() && jobs_.insert(inode).second) tasks_.spawn(run_job(inode));
+  }
+}
+
+bool FileReopener::is_repeatable(const Request& request) const {
+  static constexpr std::array kOpcodes{FUSE_READ,    FUSE_GETATTR, FUSE_LSEEK,
+                                       FUSE_READDIR, FUSE_FLUSH,   FUSE_FSYNC};
+  return std::ranges::find(kOpcodes, request.header.opcode) != kOpcodes.end() &&
+         context_.runtime.get_time() < request.deadline &&
+         std::ranges::any_of(
+             context_.files.list_files(request.inode),
+             [&](uint64_t number) { return context_.files.find_file(number)->can_be_reopened; });
+}
+
+std::vector<uint64_t> FileReopener::select_files(InodeId inode) {
+  OpenFileTable& files = context_.files;
+  const Incarnation incarnation = context_.node.get_incarnation();
+  std::vector<uint64_t> numbers = files.list_files(inode);
+  for (const uint64_t number : numbers) {
+    OpenFileTable::OpenFile& file = *files.find_file(number);
+    if (file.handle.incarnation == incarnation) continue;
+    file.can_be_reopened = file.can_be_reopened && !files.may_have_locks(number);
+    if (file.is_executed && !file.can_be_reopened)
+      file.read_node->has_unclaimed_program = file.read_node->is_superseded = true;
+  }
+  // Any reply with attributes replaces kSizeMarker, so a file whose reads fail must watch the size too.
+  std::erase_if(numbers, [&](uint64_t number) {
+    const OpenFileTable::OpenFile& file = *files.find_file(number);
+    const bool needs_watch = file.read_node != nullptr;
+    return file.get_newest_handle().incarnation == incarnation || !(file.can_be_reopened || needs_watch);
+  });
+  return numbers;
+}
+
+Task<> FileReopener::run_job(InodeId inode) {
+  Backoff backoff(context_.runtime, kPeerRetry);
+  for (std::vector<uint64_t> numbers; !(numbers = select_files(inode)).empty();) {
+    const Incarnation incarnation = context_.node.get_incarnation();
+    Status status;
+    for (const uint64_t number : numbers) {
+      if (status.ok()) status = co_await reopen_file(number);
+    }
+    if (status.ok()) continue;
+    if (incarnation == kNoIncarnation || incarnation != context_.node.get_incarnation()) {
+      co_await backoff.wait_for_retry();
+      continue;
+    }
+    context_.logger.info("inode {}: cannot reopen it after the expulsion: {}", inode, status.ToString());
+    for (const uint64_t number : select_files(inode))
+      context_.files.find_file(number)->can_be_reopened = false;
+    break;
+  }
+  jobs_.erase(inode);
+  job_finished_.notify_all();
+}
+
+Task<Status> FileReopener::reopen_file(uint64_t number) {
+  const OpenFileTable::OpenFile* const old_file = context_.files.find_file(number);
+  if (old_file == nullptr) co_return Status();
+  const InodeId inode = old_file->handle.inode;
+  const NodeReference node = old_file->read_node;
+  const fs::OpenMode mode = node != nullptr ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
+  fs::Node& cluster_node = context_.node;
+  Result<fs::FileClaim> claim = fs::FileClaim();
+  if (old_file->is_executed && old_file->can_be_reopened) {
+    claim = co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::claim_file, inode,
+                                       fs::FileUse::kExecute);
+    if (!claim.ok() && !has_error(claim, ETXTBSY)) co_return claim.status();
+  }
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle handle,
+                      co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::open, inode, mode));
+  const Result<fs::Attributes> attributes =
+      co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::get_attributes, inode);
+  // The supervisor has dropped the pages, unless it was stopped too.
+  co_await context_.pages.invalidate_pages(inode, kWholeRange);
+  OpenFileTable::OpenFile* const file = context_.files.find_file(number);
+  if (file == nullptr || !attributes.ok()) {
+    (co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::close, handle)).IgnoreError();
+    co_return attributes.status();
+  }
+  // A program does not continue with a file that has been or is being written.
+  if (file->is_executed && (!claim.ok() || attributes->content_time != file->content_time)) {
+    context_.count_event("overwritten_program_count");
+    file->can_be_reopened = false;
+  }
+  if (file->can_be_reopened) {
+    file->claim = *std::move(claim);
+    context_.count_event("reopened_file_count");
+    file->handle = handle;
+  } else {
+    file->watch = handle;
+  }
+  if (node == nullptr) co_return Status();
+  node->record_attributes(*attributes);
+  node->size.is_watched = true;
+  tasks_.spawn(context_.cache.synchronize_size(node));
+  co_return Status();
+}
+
+}  // namespace gyrefs::fuse

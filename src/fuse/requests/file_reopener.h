@@ -1,0 +1,48 @@
+#pragma once
+
+#include "fuse/requests/session_context.h"
+
+namespace gyrefs::fuse {
+
+// Gives the read-only files of an expelled incarnation new handles, so that running programs, mappings and
+// readers continue. Inode ids are never reused, so a file that can still be opened is the same file.
+class FileReopener {
+ public:
+  explicit FileReopener(const SessionContext& context) : context_(context), tasks_(context.tasks) {}
+
+  // Starts to reopen all files if the incarnation has changed.
+  void start_reopening();
+
+  // Returns handle_request(), called once the files of the request's inode are reopened. A request that only
+  // reads such a file is repeated after an expulsion, until its deadline.
+  template <typename Function>
+  Task<Reply> run_request(const Request& request, Function handle_request) {
+    while (true) {
+      for (start_reopening(); jobs_.contains(request.inode); start_reopening()) {
+        if (!co_await job_finished_.wait_until(request.deadline))
+          co_return make_error(EIO, "the file was not reopened in time after an expulsion");
+      }
+      const Incarnation incarnation = incarnation_;
+      Reply reply = co_await handle_request();
+      if (reply.ok() || incarnation == context_.node.get_incarnation() || !is_repeatable(request))
+        co_return reply;
+    }
+  }
+
+ private:
+  bool is_repeatable(const Request& request) const;
+  // Returns the files of `inode` that need a handle of the current incarnation.
+  std::vector<uint64_t> select_files(InodeId inode);
+  Task<> run_job(InodeId inode);
+  Task<Status> reopen_file(uint64_t number);
+
+  SessionContext context_;
+  // Jobs have been started for all files that are not of this incarnation.
+  Incarnation incarnation_ = kNoIncarnation;
+  // The inodes whose files are being reopened.
+  std::set<InodeId> jobs_;
+  Condition job_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,118 @@
+#include "fuse/requests/lock_requests.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/channel/conversions.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// The RELEASE that ends a flock lock is sent after close has returned. A non-blocking flock therefore waits
+// this long before it reports a conflict.
+constexpr Duration kReleaseGracePeriod = 200ms;
+constexpr size_t kMaxUnmatchedInterruptCount = 256;
+
+Task<> set_event_at(Runtime& runtime, TimePoint deadline, std::shared_ptr<Event> event) {
+  co_await runtime.sleep_until(deadline);
+  event->set();
+}
+
+// The timeout of a blocking request starts when its wait for the lock ends or is interrupted.
+void start_timeout(const Environment& environment, Request& request) {
+  request.deadline =
+      std::min(request.deadline, environment.runtime.get_time() + environment.config.operation_timeout);
+}
+
+// An interrupted caller cannot be killed before it has its answer, even if the node has no lease with
+// which to confirm it. LockClient has withdrawn the request by then.
+Task<Status> fail_after_cancellation(const Environment& environment, std::shared_ptr<Event> cancellation,
+                                     Request& request) {
+  co_await cancellation->wait();
+  start_timeout(environment, request);
+  co_await environment.runtime.sleep_for(2 * token::LockClient::kCancellationTimeout);
+  co_return make_error(EIO, "the cancellation of a lock request timed out");
+}
+
+}  // namespace
+
+Task<Reply> LockRequests::test_lock(const Request& request) {
+  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  CO_ASSIGN_OR_RETURN(const std::optional<token::FileLock> conflict,
+                      co_await context_.call(request, &fs::FileSystem::find_conflicting_lock, file,
+                                             decode_lock(file.inode, input)));
+  co_return make_reply(encode_lock(conflict));
+}
+
+Task<Reply> LockRequests::set_lock(Request& request) {
+  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
+  const token::FileLock lock = decode_lock(file.inode, input);
+  Status status;
+  if (request.header.opcode == FUSE_SETLKW && lock.mode != token::TokenMode::kNone) {
+    request.deadline = TimePoint::max();
+    status = co_await wait_for_lock(request, file, lock, TimePoint::max());
+    start_timeout(context_, request);
+  } else {
+    status = co_await context_.call(request, &fs::FileSystem::set_lock, file, lock, nullptr);
+    if (lock.family == token::LockFamily::kFlock && has_error(status, EAGAIN)) {
+      status = co_await wait_for_lock(request, file, lock, context_.runtime.get_time() + kReleaseGracePeriod);
+      if (has_error(status, EINTR)) status = make_error(EAGAIN);
+    }
+  }
+  // Without a pending signal, the kernel would return its internal ERESTARTSYS to the application.
+  if (is_shutting_down_ && has_error(status, EINTR)) status = make_error(ENOTCONN);
+  // A call that fails with EIO may have acquired the lock.
+  if (lock.mode != token::TokenMode::kNone && (status.ok() || has_error(status, EIO))) {
+    context_.files.add_lock_owner(input.fh, {lock.family, lock.owner});
+  }
+  // The position after an append follows from the cached size, which only readers are kept informed of.
+  if (status.ok() && lock.mode != token::TokenMode::kNone && request.node->reader_count == 0) {
+    const Result<fs::Attributes> attributes =
+        co_await context_.call(request, &fs::FileSystem::get_attributes, file.inode);
+    if (attributes.ok()) request.node->record_attributes(*attributes);
+    status = co_await context_.cache.synchronize_size(request.node, request.deadline);
+  }
+  co_return make_empty_reply(status);
+}
+
+Task<Status> LockRequests::wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock,
+                                         TimePoint cancellation_time) {
+  const uint64_t unique = request.header.unique;
+  const auto cancellation = std::make_shared<Event>();
+  if (is_shutting_down_ || std::erase(unmatched_interrupts_, unique) > 0) cancellation->set();
+  lock_waits_[unique] = cancellation;
+  const absl::Cleanup end_wait = [this, unique] { lock_waits_.erase(unique); };
+  TaskGroup timer(context_.runtime);
+  timer.spawn(set_event_at(context_.runtime, cancellation_time, cancellation));
+  const auto request_lock = [=](fs::FileSystem& file_system) {
+    return file_system.set_lock(file, lock, cancellation.get());
+  };
+  co_return co_await run_until_first(context_.runtime, context_.node.run(request_lock, TimePoint::max()),
+                                     fail_after_cancellation(context_, cancellation, request));
+}
+
+Task<Status> LockRequests::release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner,
+                                         TimePoint deadline) {
+  const token::FileLock unlock{.inode = file.inode, .family = owner.first, .owner = owner.second};
+  return context_.node.run(
+      [=](fs::FileSystem& file_system) { return file_system.set_lock(file, unlock, nullptr); }, deadline);
+}
+
+void LockRequests::shut_down() {
+  is_shutting_down_ = true;
+  for (const auto& [unique, cancellation] : lock_waits_) cancellation->set();
+}
+
+// The kernel restarts a lock call after EINTR unless a signal handler ran, so an interrupt without a signal
+// does no harm. Other requests are not interrupted, since their effect would be in doubt.
+void LockRequests::interrupt_request(uint64_t unique) {
+  if (const auto wait = lock_waits_.find(unique); wait != lock_waits_.end()) {
+    wait->second->set();
+    return;
+  }
+  if (unmatched_interrupts_.size() >= kMaxUnmatchedInterruptCount) unmatched_interrupts_.pop_front();
+  unmatched_interrupts_.push_back(unique);
+}
+
+}  // namespace gyrefs::fuse

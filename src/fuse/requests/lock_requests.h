@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "fuse/requests/session_context.h"
+
+namespace gyrefs::fuse {
+
+// Serves the requests for fcntl and flock locks.
+class LockRequests {
+ public:
+  explicit LockRequests(const SessionContext& context) : context_(context) {}
+
+  Task<Reply> test_lock(const Request& request);
+  Task<Reply> set_lock(Request& request);
+  Task<Status> release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner, TimePoint deadline);
+  void interrupt_request(uint64_t unique);
+  // Makes present and future waits fail with ENOTCONN.
+  void shut_down();
+
+ private:
+  // Gives up with EINTR at `cancellation_time`, or after an interrupt, which also starts the timeout of
+  // `request`.
+  Task<Status> wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock,
+                             TimePoint cancellation_time);
+
+  SessionContext context_;
+  // The cancellation event of each lock request that waits.
+  std::map<uint64_t, std::shared_ptr<Event>> lock_waits_;
+  // The latest interrupts that found no waiting lock request. One can overtake its request.
+  std::deque<uint64_t> unmatched_interrupts_;
+  bool is_shutting_down_ = false;
+};
+
+}  // namespace gyrefs::fuse
