@@ -3,7 +3,6 @@
 #include "cli/command.h"
 #include "cli/report_format.h"
 #include "fuse/channel/query.h"
-#include "fuse/requests/inspection_query.h"
 
 namespace gyrefs::cli {
 namespace {

@@ -11,8 +11,8 @@
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
 #include "cluster/settings_check.h"
-#include "fuse/channel/agent_launcher.h"
 #include "fuse/channel/agent_process.h"
+#include "fuse/channel/kernel_agent.h"
 #include "fuse/channel/mount_point.h"
 #include "fuse/mount.h"
 

@@ -1,109 +1,150 @@
 #include "fuse/mount.h"
 
-#include "fuse/cache/kernel_notifier.h"
+#include "base/timeouts.h"
+#include "fuse/cache/linux_kernel.h"
 #include "fuse/channel/request_reader.h"
-#include "fuse/lock_filter/local_lock_filter.h"
-#include "fuse/session.h"
+#include "fuse/requests/request_server.h"
 #include "fuse/supervisor/supervisor.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
-namespace {
 
-// What serves the connection. The kernel aborts the connection when this is destroyed.
-struct Server {
-  Server(const Environment& environment, fs::Node& node, const std::shared_ptr<Device>& device,
-         std::unique_ptr<KernelNotifier> kernel_notifier, RequestLimit limit, const MountPoint& mount_point,
-         const std::string& config_path)
-      : notifier(std::move(kernel_notifier)),
-        pages(environment, std::bind_front(&KernelNotifier::send_notification, notifier.get()),
-              [this](InodeId inode) { return session.get_splice_barrier().wait_for_readers(inode); }),
-        agent_launcher(environment.runtime, mount_point.get_path(), mount_point.get_device()),
-        session(
-            environment, node, device, pages, limit, agent_launcher,
-            [this] {
-              return reader.start_draining(std::bind_front(&Session::may_have_withheld_releases, &session));
-            }),
-        reader(environment, device, std::bind_front(&Session::dispatch_request, &session)),
-        supervisor(environment, node, config_path, device,
-                   std::bind_front(&RequestReader::read_forwarded_requests, &reader),
-                   std::bind_front(&Session::remove_size_markers, &session)) {}
-
-  std::unique_ptr<KernelNotifier> notifier;
-  PageCacheTracker pages;
-  AgentLauncher agent_launcher;
-  Session session;
-  RequestReader reader;
-  Supervisor supervisor;
-};
-
-// Returns null if the kernel refuses the filter.
-std::unique_ptr<LocalLockFilter> refuse_local_locks(spdlog::logger& logger) {
-  auto filter = LocalLockFilter::create();
-  if (filter.ok()) return *std::move(filter);
-  logger.warn("file leases and locks on directories may be local to this node: {}",
-              std::string(filter.status().message()));
-  return nullptr;
-}
-
-class KernelMount : public Mount {
+// Owns the parts that serve a connection. The kernel aborts the connection when this is destroyed.
+class Mount::Session : public fs::KernelCacheListener {
  public:
-  KernelMount(Runtime& runtime, fs::Node& node, std::unique_ptr<MountPoint> mount_point,
-              std::unique_ptr<Server> server, std::unique_ptr<LocalLockFilter> lock_filter)
-      : runtime_(runtime),
+  Session(const Environment& environment, fs::Node& node, const Connection& connection,
+          const std::string& config_path)
+      : environment_(environment),
         node_(node),
-        lock_filter_(std::move(lock_filter)),
-        mount_point_(std::move(mount_point)),
-        server_(std::move(server)) {
-    node_.set_kernel_cache_listener(&server_->session.get_cache_listener());
-    node_.set_lease_listener(&server_->supervisor);
-  }
-  ~KernelMount() override {
+        device_(connection.device),
+        launcher_(environment.runtime, connection.mount_point->get_path(),
+                  connection.mount_point->get_device()),
+        calls_(background_, pool_, connection.limit, probe_kernel_features(environment.logger)),
+        supervisor_(environment, node, config_path, device_,
+                    std::bind_front(&RequestReader::read_forwarded_requests, &reader_),
+                    std::bind_front(&RequestServer::remove_size_markers, &server_)) {}
+
+  ~Session() override {
     node_.set_kernel_cache_listener(nullptr);
     node_.set_lease_listener(nullptr);
   }
 
-  Task<> wait_until_unmounted() override {
-    if (server_ != nullptr) co_await server_->reader.wait_until_disconnected();
+  Status start() {
+    RETURN_IF_ERROR(pool_.start_notification_queue(device_->get_descriptor()));
+    RETURN_IF_ERROR(launcher_.start_process());
+    RETURN_IF_ERROR(supervisor_.start());
+    node_.set_kernel_cache_listener(this);
+    node_.set_lease_listener(&supervisor_);
+    return {};
   }
 
-  Task<> unmount() override {
-    if (server_ == nullptr) co_return;
-    // fusermount3 may access the mount, so the event loop must go on serving it.
-    co_await run_on_worker(runtime_, [mount_point = std::move(mount_point_)]() mutable {
-      mount_point.reset();
-      return true;
-    });
+  Task<> wait_until_disconnected() { return reader_.wait_until_disconnected(); }
+
+  // Ends the requests in progress and closes all files. Later requests fail with ENOTCONN.
+  Task<> shut_down() {
+    constexpr Duration kShutdownStepTimeout = 5s;
+    Runtime& runtime = environment_.runtime;
     node_.set_lease_listener(nullptr);
-    co_await server_->session.shut_down(server_->supervisor);
+    background_tasks_.cancel();
+    cache_.cancel_corrections();
+    server_.refuse_new_requests();
+    co_await run_with_timeout(runtime, kShutdownStepTimeout, server_.wait_for_requests());
+    co_await supervisor_.end_lease();
+    server_.start_release_of_all_files();
+    if (!co_await run_with_timeout(runtime, kShutdownStepTimeout, server_.wait_for_requests())) {
+      // The operation of a cancelled request would run on, and could take effect after its reply (I14).
+      co_await node_.shut_down();
+      co_await run_with_timeout(runtime, LeaseTiming(environment_.config).request,
+                                server_.wait_for_requests());
+    }
+    server_.cancel_requests();
     node_.set_kernel_cache_listener(nullptr);
-    co_await server_->pages.wait_until_idle();
-    co_await server_->supervisor.stop();
-    server_.reset();
+    co_await cache_.wait_for_notifications();
+    co_await supervisor_.stop();
+  }
+
+  Task<> invalidate_pages(InodeId inode, Range range) override {
+    return cache_.invalidate_pages(inode, range);
+  }
+  void end_incarnation() override {
+    cache_.end_incarnation();
+    entries_.get_directories().renew_watches();
+  }
+  std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
+    return entries_.get_directories().start_update(inode, std::move(names));
+  }
+  void start_directory_check() override { entries_.get_directories().start_check(); }
+  Task<> update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) override {
+    return cache_.update_permissions(inode, version, permissions);
+  }
+  void record_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    cache_.record_minimum_size(inode, generation, size);
+  }
+  Task<> update_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    return ignore_status(cache_.update_minimum_size(inode, generation, size, TimePoint::max()));
+  }
+  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    return cache_.update_size(inode, generation, size);
+  }
+  Task<> suspend_size(InodeId inode) override { return cache_.suspend_size(inode); }
+  void resume_size(InodeId inode) override { cache_.resume_size(inode); }
+  std::shared_ptr<Event> start_receiving_closes() override {
+    return reader_.start_draining(std::bind_front(&RequestServer::may_have_withheld_releases, &server_));
   }
 
  private:
-  Runtime& runtime_;
+  Environment environment_;
   fs::Node& node_;
-  std::unique_ptr<LocalLockFilter> lock_filter_;
-  std::unique_ptr<MountPoint> mount_point_;
-  std::unique_ptr<Server> server_;
+  const std::shared_ptr<Device> device_;
+  BlockingThreadPool pool_{environment_};
+  AgentLauncher launcher_;
+  NodeTable nodes_{environment_.metrics};
+  OpenFileTable files_{*device_->get_shared_state()};
+  // The tasks that a shutdown cancels before it waits for the requests.
+  TaskGroup background_tasks_{environment_.tasks};
+  Environment background_ = environment_.with_tasks(background_tasks_);
+  CallTracker calls_;
+  LinuxKernel kernel_{environment_, device_->get_descriptor(), pool_, calls_, files_, launcher_};
+  KernelCache cache_{environment_, nodes_, kernel_};
+  EntryTracker entries_ = EntryTracker(background_, node_, nodes_, calls_, cache_, launcher_,
+                                       [this](fs::FileHandle file) { retain_file(context_, file); });
+  const HandlerContext context_{background_, node_, files_, calls_, cache_, entries_};
+  RequestServer server_{context_, environment_.tasks, device_};
+  RequestReader reader_{environment_, device_, std::bind_front(&RequestServer::dispatch_request, &server_)};
+  Supervisor supervisor_;
 };
-
-}  // namespace
 
 Result<std::unique_ptr<Mount>> Mount::create(const Environment& environment, fs::Node& node,
                                              Connection connection, const std::string& config_path) {
-  auto lock_filter = refuse_local_locks(environment.logger);
-  auto& [kernel_mount, device, limit] = connection;
-  const int descriptor = device->get_descriptor();
-  ASSIGN_OR_RETURN(auto notifier, KernelNotifier::create(environment.runtime, descriptor));
-  auto server = std::make_unique<Server>(environment, node, device, std::move(notifier), limit, *kernel_mount,
-                                         config_path);
-  RETURN_IF_ERROR(server->agent_launcher.start_process());
-  RETURN_IF_ERROR(server->supervisor.start());
-  return std::make_unique<KernelMount>(environment.runtime, node, std::move(kernel_mount), std::move(server),
-                                       std::move(lock_filter));
+  auto mount = std::make_unique<Mount>(environment.runtime);
+  if (auto filter = LocalLockFilter::create(); filter.ok()) {
+    mount->lock_filter_ = *std::move(filter);
+  } else {
+    environment.logger.warn("file leases and locks on directories may be local to this node: {}",
+                            std::string(filter.status().message()));
+  }
+  mount->session_ = std::make_unique<Session>(environment, node, connection, config_path);
+  mount->mount_point_ = std::move(connection.mount_point);
+  RETURN_IF_ERROR(mount->session_->start());
+  return mount;
+}
+
+Mount::Mount(Runtime& runtime) : runtime_(runtime) {}
+Mount::~Mount() = default;
+
+Task<> Mount::wait_until_unmounted() {
+  if (session_ != nullptr) co_await session_->wait_until_disconnected();
+}
+
+Task<> Mount::unmount() {
+  if (session_ == nullptr) co_return;
+  // fusermount3 may access the mount, so the event loop must go on serving it.
+  co_await run_on_worker(runtime_, [mount_point = std::move(mount_point_)]() mutable {
+    mount_point.reset();
+    return true;
+  });
+  co_await session_->shut_down();
+  session_.reset();
 }
 
 }  // namespace gyrefs::fuse

@@ -4,6 +4,7 @@
 
 #include "fs/node.h"
 #include "fuse/channel/connection.h"
+#include "fuse/lock_filter/local_lock_filter.h"
 
 namespace gyrefs::fuse {
 
@@ -17,14 +18,23 @@ class Mount {
   // after the death of this process.
   static Result<std::unique_ptr<Mount>> create(const Environment& environment, fs::Node& node,
                                                Connection connection, const std::string& config_path);
-  virtual ~Mount() = default;
+  explicit Mount(Runtime& runtime);
+  ~Mount();
 
   // Waits until the kernel has ended the connection, as after umount(8).
-  virtual Task<> wait_until_unmounted() = 0;
+  Task<> wait_until_unmounted();
   // Detaches the mount, even a busy one, answers the calls in progress and closes all files. Descriptors that
   // are still open then fail with ENOTCONN. Must be awaited before destruction, also after
   // wait_until_unmounted.
-  virtual Task<> unmount() = 0;
+  Task<> unmount();
+
+ private:
+  class Session;
+
+  Runtime& runtime_;
+  std::unique_ptr<LocalLockFilter> lock_filter_;
+  std::unique_ptr<MountPoint> mount_point_;
+  std::unique_ptr<Session> session_;
 };
 
 }  // namespace gyrefs::fuse

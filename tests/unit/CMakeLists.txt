@@ -13,7 +13,6 @@ foreach(name cluster space token)
 endforeach()
 
 # DirectoryTracker is tested on simulated nodes, which need the switchable copy of the file system library.
-foreach(name channel/agent_launcher channel/child_process channel/conversions channel/kernel_agent
-             entries/directory_tracker node_table)
+foreach(name channel/child_process channel/conversions channel/kernel_agent entries/directory_tracker node_table)
   target_sources(fs_test PRIVATE ${PROJECT_SOURCE_DIR}/src/fuse/${name}.cc)
 endforeach()

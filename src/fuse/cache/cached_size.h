@@ -1,7 +1,5 @@
 #pragma once
 
-#include <linux/fuse.h>
-
 #include <list>
 
 #include "fs/size_version.h"
@@ -15,24 +13,6 @@ constexpr uint64_t kSizeMarker = (uint64_t{1} << 63) - (uint64_t{1} << 50) + 123
 // True for the marker, and for the offsets that appends derive from it.
 constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint64_t{1} << 40); }
 
-enum class SizeEffect : uint8_t { kNone, kRaise, kReplace };
-
-// A reply that its thread applies when it runs next, whatever the kernel has learned meanwhile. For a
-// directory, kReplace means that the reply adds or moves its entry.
-struct UnappliedReply : ListHook {
-  fuse_in_header header{};
-  // kNone once the thread has run.
-  SizeEffect effect = SizeEffect::kNone;
-  // After it has set this size, the thread waits for the page that contains it, and zeroes the rest of that.
-  std::optional<uint64_t> truncated_size;
-  // The thread is known to be in truncate or ftruncate.
-  bool is_truncate_call = false;
-};
-
-inline auto is_reply_to(const fuse_in_header& header) {
-  return [unique = header.unique](const UnappliedReply& reply) { return reply.header.unique == unique; };
-}
-
 // A size that the kernel may have had at `time`, although the file no longer had it, or never has.
 struct ObsoleteSize {
   uint64_t size = 0;
@@ -40,6 +20,7 @@ struct ObsoleteSize {
 };
 
 // The newest known size of a file, and the bounds of the size that the kernel has cached for one node id.
+// Handlers reach it only through KernelCache.
 class CachedSize {
  public:
   uint64_t get_generation() const { return generation_; }
@@ -53,8 +34,8 @@ class CachedSize {
   // Remains true if the file has grown beyond that size again, until the kernel has been told.
   bool may_be_obsolete() const { return predates_truncation_; }
   // True if the kernel's size is known to be at least `size`, from a correction or from a finished write.
-  bool has_reached(uint64_t size) const {
-    return size <= lower_bound_ || (size <= locked_size_ && unapplied_replies.empty());
+  bool has_reached(uint64_t size, bool are_replies_applied) const {
+    return size <= lower_bound_ || (size <= locked_size_ && are_replies_applied);
   }
 
   // The file has had `size` in `generation`. Ignores what is older than the known size.
@@ -111,7 +92,6 @@ class CachedSize {
     predates_truncation_ = upper_bound_ > size_;
   }
 
-  IntrusiveList<UnappliedReply> unapplied_replies;
   // Oldest first. A copy_file_range call that is still in progress may have taken one as its limit.
   std::list<ObsoleteSize> obsolete_sizes;
   // Includes the corrections that were deferred.
@@ -124,7 +104,7 @@ class CachedSize {
   // page READs end at the upper bound, and no correction raises that.
   std::shared_ptr<Event> marker_removal;
   // False while all readers predate an expulsion. They learn of no growth, so kSizeMarker must stay.
-  bool is_watched = true;
+  bool receives_announcements = true;
 
  private:
   void raise_upper_bound(uint64_t size) {

@@ -1,42 +1,51 @@
 #pragma once
 
-#include "fuse/cache/agent_pool.h"
 #include "fuse/cache/page_cache_tracker.h"
-#include "fuse/caller/caller_inspector.h"
-#include "fuse/caller/thread_table.h"
-#include "fuse/entries/directory_tracker.h"
+#include "fuse/channel/agent_process.h"
 
 namespace gyrefs::fuse {
+
+inline Task<> ignore_status(Task<Status> task) { (co_await task).IgnoreError(); }
+
+// All that KernelCache does to the kernel, or finds out from it. A unit test implements it with a model.
+class KernelInterface {
+ public:
+  virtual ~KernelInterface() = default;
+
+  // Blocks on locked pages, without delaying other notifications.
+  virtual Task<> send_notification(Notification notification) = 0;
+  // Runs kStat, kReadCachedAttributes or kWaitForInodeLock. A blocked command delays no other operation.
+  virtual Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId id) = 0;
+  virtual bool is_agent_request(const Request& request) const = 0;
+  // As in run_splice_barrier.
+  virtual Task<> wait_for_readers(InodeId inode) = 0;
+  // Returns once the thread of the answered request `header` has run. Has no timeout.
+  virtual Task<> wait_until_reply_is_applied(fuse_in_header header) = 0;
+  // Returns false if the thread of the answered request `header` has finished its truncation of the pages.
+  virtual Task<Result<bool>> is_blocked_in_truncation(fuse_in_header header, bool is_truncate_call) = 0;
+};
 
 // Keeps the pages, the size and the permissions that the kernel has cached for each node id equal to those of
 // its inode.
 //
 // A correction waits for application threads without a timeout. A method with a `deadline` or a request fails
 // with EIO at that deadline, and leaves the correction to a background task.
-class KernelCache : public fs::KernelCacheListener {
+class KernelCache {
  public:
-  // Implements start_receiving_closes.
-  using CloseReceiver = std::function<std::shared_ptr<Event>()>;
+  KernelCache(const Environment& environment, NodeTable& nodes, KernelInterface& kernel);
 
-  KernelCache(const Environment& environment, NodeTable& nodes, ThreadTable& threads, PageCacheTracker& pages,
-              DirectoryTracker& directories, CallerInspector& callers, AgentLauncher& launcher,
-              CloseReceiver receive_closes);
+  // The first and the last step of a shutdown.
+  void cancel_corrections() { tasks_.cancel(); }
+  Task<> wait_for_notifications() { return pages_.wait_until_idle(); }
 
-  Task<> invalidate_pages(InodeId inode, Range range) override {
-    return pages_.invalidate_pages(inode, range);
-  }
-  void end_incarnation() override;
-  std::shared_ptr<Event> start_directory_update(InodeId inode, std::vector<std::string> names) override {
-    return directories_.start_update(inode, std::move(names));
-  }
-  void start_directory_check() override { directories_.start_check(); }
-  Task<> update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) override;
-  void record_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override;
-  Task<> update_minimum_size(InodeId inode, uint64_t generation, uint64_t size) override;
-  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override;
-  Task<> suspend_size(InodeId inode) override;
-  void resume_size(InodeId inode) override;
-  std::shared_ptr<Event> start_receiving_closes() override { return receive_closes_(); }
+  // As in fs::KernelCacheListener.
+  Task<> invalidate_pages(InodeId inode, Range range) { return pages_.invalidate_pages(inode, range); }
+  void end_incarnation();
+  Task<> update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions);
+  void record_minimum_size(InodeId inode, uint64_t generation, uint64_t size);
+  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size);
+  Task<> suspend_size(InodeId inode);
+  void resume_size(InodeId inode);
 
   // Like update_size, without informing the kernel.
   void record_size(InodeId inode, uint64_t generation, uint64_t size);
@@ -46,11 +55,28 @@ class KernelCache : public fs::KernelCacheListener {
   Task<Status> wait_for_resumption(const Request& request);
   // Returns once the kernel's size of `node` is the newest known one.
   Task<Status> synchronize_size(NodeReference node, TimePoint deadline);
-  Task<> synchronize_size(NodeReference node);
   // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
   void start_size_correction(NodeReference node);
   // Starts the correction of a cached size that may be kSizeMarker.
-  void remove_size_marker(NodeReference node);
+  // The marker stays if `receives_announcements` is false: see CachedSize.
+  void remove_size_marker(NodeReference node, bool receives_announcements);
+  // A reader of `node` has been opened again after an expulsion.
+  void resume_announcements(NodeReference node);
+  // Gives the kernel the size of `attributes`, for a WRITE, whose thread holds the inode lock.
+  Task<Status> synchronize_locked_size(const Request& request, fs::Attributes attributes);
+  // Precedes a truncation, fallocate or copy_file_range. See CachedSize::may_be_unstable.
+  void mark_size_unstable(KernelNode& node) { node.size.may_be_unstable = true; }
+  // Returns a lower bound of the kernel's size.
+  uint64_t get_minimum_size(const KernelNode& node) const { return node.size.get_lower_bound(); }
+  // Returns the highest size of the file that the kernel may show.
+  fs::SizeVersion get_visible_size(const KernelNode& node) const {
+    return {node.get_generation(), std::min(node.size.get_size(), node.size.get_upper_bound())};
+  }
+  // True if the kernel may have chosen `offset` for an append. `opening_size` is get_minimum_size at OPEN.
+  bool may_be_append_offset(const KernelNode& node, uint64_t opening_size, uint64_t offset) const;
+  // Returns once each thread has run whose reply has at least `minimum_effect` on `node`, because that reply
+  // would undo an earlier correction. Has no timeout.
+  Task<> wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect);
   // Returns once the kernel's mode and owner of `node` are the newest known ones.
   Task<Status> synchronize_permissions(NodeReference node, TimePoint deadline);
   // Calls synchronize_size for each id of `inode` that is open for reading, except `excluded_id`. A size that
@@ -64,8 +90,15 @@ class KernelCache : public fs::KernelCacheListener {
   // Precedes a reply with `size` that the kernel applies unconditionally: that to SETATTR, or to a request
   // that adds an entry. The caller replies without a suspension.
   void begin_unconditional_reply(const Request& request, KernelNode& node, uint64_t size);
-  // Returns the size for the reply to an agent's GETATTR. The caller replies without a suspension.
-  uint64_t begin_agent_reply(const Request& request, KernelNode& node);
+  // The caller of each of the next three methods replies without a suspension.
+  // Returns the size for the reply to a GETATTR, which is `size` unless an agent has sent it.
+  uint64_t begin_getattr_reply(const Request& request, uint64_t size);
+  // Corrects the other ids of the inode after a SETATTR with the result `attributes`, and returns its reply.
+  Task<Result<fs::Attributes>> prepare_setattr_reply(const Request& request, fs::Attributes attributes,
+                                                     bool changes_owner);
+  // Returns the reply that adds an entry for `node`. A failure undoes its lookup. `link_count` is that of the
+  // request's own result, because a concurrent lookup may record an older one in `node`.
+  Task<Reply> make_entry_reply(const Request& request, NodeReference node, uint32_t link_count);
   // Returns the attributes for any other reply, with a size that does not raise the kernel's size of a node
   // that is open for reading. Such a raise would expose or create zeros in place of appended bytes. The
   // caller replies without a suspension.
@@ -75,16 +108,28 @@ class KernelCache : public fs::KernelCacheListener {
   bool has_had_obsolete_size(const KernelNode& node, uint64_t size) const;
 
   // The agent's GETATTR requests are answered from the node table, so that it never waits for the cluster.
-  bool is_agent_request(const Request& request) const {
-    return agents_.is_sender_of(request) || lock_agent_.is_sender_of(request);
-  }
+  bool is_agent_request(const Request& request) const { return kernel_.is_agent_request(request); }
 
   // Serves a READ that fills the pages of `range`. If the file ends in it, the kernel's size is corrected
   // first, because the kernel would take the missing bytes for zeros. Fails with EIO if that is not possible.
   Task<Result<BufferList>> read_pages(const Request& request, Range range,
                                       PageCacheTracker::ReadFunction read);
+  // Returns the offset at which `read` must end during the removal of kSizeMarker.
+  std::optional<uint64_t> get_page_read_limit(const KernelNode& node) const {
+    return node.size.marker_removal != nullptr ? std::optional(node.size.get_upper_bound()) : std::nullopt;
+  }
+  // True if `read`, which has ended at `end`, must record the current size of the file.
+  bool may_reach_obsolete_size(const KernelNode& node, uint64_t end) const {
+    return node.size.may_be_obsolete() && end >= node.size.get_lower_bound();
+  }
+  // For the last close of `inode`.
+  void forget_pages(InodeId inode) { pages_.forget_pages(inode); }
 
  private:
+  static constexpr Duration kRefreshTimeout = 4s;
+  // A correction that takes longer may be blocked by the page of a pending READ.
+  static constexpr Duration kBlockedCorrectionDelay = 1ms;
+
   struct PendingStat {
     Result<AgentResult> result;
     Event finished;
@@ -93,6 +138,8 @@ class KernelCache : public fs::KernelCacheListener {
   // Runs under update_mutex. Returns false if the kernel's size is unstable, which prevents the correction.
   using Attempt = Task<bool> (KernelCache::*)(NodeReference);
 
+  static bool has_applied_reply(const AgentResult& cached, const KernelNode& node,
+                                uint64_t permission_version);
   bool must_keep_marker(const KernelNode& node) const;
   bool needs_lower_size(const KernelNode& node) const;
   Task<bool> try_to_synchronize_size(NodeReference node);
@@ -123,14 +170,8 @@ class KernelCache : public fs::KernelCacheListener {
 
   Environment environment_;
   NodeTable& nodes_;
-  ThreadTable& threads_;
-  PageCacheTracker& pages_;
-  DirectoryTracker& directories_;
-  CallerInspector& callers_;
-  CloseReceiver receive_closes_;
-  // Not the agent of directories_, which waits for inode locks.
-  AgentPool agents_;
-  KernelAgent lock_agent_;
+  KernelInterface& kernel_;
+  PageCacheTracker pages_;
   // Their ids keep kSizeMarker.
   std::set<InodeId> suspended_inodes_;
   Condition size_resumed_;

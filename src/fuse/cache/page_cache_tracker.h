@@ -7,18 +7,11 @@
 
 #include "base/range_set.h"
 #include "fs/file_system.h"
+#include "fuse/channel/device.h"
 #include "fuse/node_table.h"
 #include "runtime/environment.h"
 
 namespace gyrefs::fuse {
-
-// Changes to the kernel's cache of one node id.
-struct Notification {
-  NodeId node_id = 0;
-  std::vector<Range> outdated_ranges;
-  // The cached size is raised to this value.
-  uint64_t minimum_size = 0;
-};
 
 // Keeps the kernel's page cache coherent. Only sendfile, splice, private mappings and exec fill it.
 //
@@ -38,7 +31,6 @@ class PageCacheTracker {
 
   // As in KernelCacheListener, for every node id of `inode`. The size may rise into `range` afterwards.
   Task<> invalidate_pages(InodeId inode, Range range);
-  Task<> wait_for_readers(InodeId inode) const { return wait_for_readers_(inode); }
   bool may_have_pages(InodeId inode, Range range) const;
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension.

@@ -23,7 +23,7 @@ constexpr std::array<std::string_view, 2> kSizeReadingFunctions{"splice_read", "
 // of a direct I/O file from Linux 6.5 on.
 std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<InodeId>& inodes) {
   // A worker of io_uring can splice from a registered file, which needs no descriptor.
-  if (thread.read_file("comm").value_or("").starts_with("iou-wrk-")) return inodes;
+  if (thread.read_name().starts_with("iou-wrk-")) return inodes;
   const auto descriptors = list_numbered_entries(absl::StrCat("/proc/", thread.get_id(), "/fdinfo"));
   if (!descriptors.ok()) return has_error(descriptors, ENOENT) ? std::set<InodeId>() : inodes;
   std::set<InodeId> open_inodes;
@@ -47,21 +47,17 @@ std::set<int> list_child_processes(const CallerThread& thread) {
   return {std::istream_iterator<int>(children), std::istream_iterator<int>()};
 }
 
-bool has_thread_name(const CallerThread& thread, const std::string& name) {
-  return thread.read_file("comm").value_or("") == name + "\n";
-}
-
 // Omits the kernel's threads and those of GyreFS, which splice from no file and are the majority on a node.
 Result<std::vector<int>> list_application_threads(const CallerThread& observer) {
   ASSIGN_OR_RETURN(const std::vector<int> process_ids, list_numbered_entries("/proc"));
   // In a PID namespace, process 2 is not the parent of the kernel's threads.
   const CallerThread parent = observer.get_other_thread(2);
   const std::set<int> kernel_thread_ids =
-      has_thread_name(parent, "kthreadd") ? list_child_processes(parent) : std::set<int>();
+      parent.read_name() == "kthreadd\n" ? list_child_processes(parent) : std::set<int>();
   std::vector<int> thread_ids;
   for (const int process_id : process_ids) {
     if (kernel_thread_ids.contains(process_id) || process_id == getpid() ||
-        has_thread_name(observer.get_other_thread(process_id), "gyrefs")) {
+        observer.get_other_thread(process_id).read_name() == "gyrefs\n") {
       continue;
     }
     std::ranges::copy(list_process_threads(process_id), std::back_inserter(thread_ids));
@@ -112,6 +108,40 @@ Result<std::optional<SpliceReaders>> search_descendants(const std::set<InodeId>&
   return std::ranges::all_of(users, has_file) ? std::optional(std::move(readers)) : std::nullopt;
 }
 
+std::set<uint32_t> list_known_users(OpenFileTable& files, InodeId inode) {
+  std::set<uint32_t> users;
+  for (const uint64_t number : files.list_files(inode)) {
+    const std::set<uint32_t>& thread_ids = files.find_file(number)->thread_ids;
+    users.insert(thread_ids.begin(), thread_ids.end());
+  }
+  return users;
+}
+
+Task<Result<SpliceReaders>> find_readers(Environment environment, OpenFileTable& files, CallTracker& calls,
+                                         InodeId inode) {
+  const auto run_search = [&calls](auto search) {
+    return calls.inspect_thread(BlockingThreadPool::kSpliceBarrierQueue, getpid(), TimePoint::max(),
+                                std::move(search));
+  };
+  const std::set<InodeId> inodes{inode};
+  const bool has_recent_full_search = std::ranges::any_of(files.list_files(inode), [&](uint64_t number) {
+    return environment.runtime.get_time() < files.find_file(number)->full_search_time + kFullSearchInterval;
+  });
+  if (has_recent_full_search) {
+    const std::set<uint32_t> users = list_known_users(files, inode);
+    std::optional<SpliceReaders> readers =
+        (co_await run_search(std::bind_front(search_descendants, inodes, users))).value_or(std::nullopt);
+    // A process that has ended during the search has sent a FLUSH.
+    if (readers && std::ranges::includes(users, list_known_users(files, inode)))
+      co_return *std::move(readers);
+  }
+  environment.count_event("full_splice_barrier_count");
+  Result<SpliceReaders> readers = co_await run_search(std::bind_front(find_splice_readers, inodes));
+  for (const uint64_t number : files.list_files(inode))
+    files.find_file(number)->full_search_time = environment.runtime.get_time();
+  co_return readers;
+}
+
 }  // namespace
 
 Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer) {
@@ -119,49 +149,19 @@ Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const
   return select_splice_readers(inodes, thread_ids, observer);
 }
 
-Task<> SpliceBarrier::wait_for_readers(InodeId inode) {
-  environment_.count_event("splice_barrier_count");
-  Backoff backoff(environment_.runtime, kPeerRetry);
+Task<> run_splice_barrier(Environment environment, OpenFileTable& files, CallTracker& calls, InodeId inode) {
+  environment.count_event("splice_barrier_count");
+  Backoff backoff(environment.runtime, kPeerRetry);
   while (true) {
-    const Result<SpliceReaders> readers = co_await find_readers(inode);
+    const Result<SpliceReaders> readers = co_await find_readers(environment, files, calls, inode);
     if (readers.ok()) {
       std::vector<RunnableThread> threads;
       for (const auto& [open_inode, thread] : *readers) threads.push_back(thread);
-      co_return co_await wait_for_runnable_threads(inspector_, environment_.runtime, 0, std::move(threads));
+      co_return co_await calls.wait_for_runnable_threads(BlockingThreadPool::kSpliceBarrierQueue,
+                                                         std::move(threads));
     }
     co_await backoff.wait_for_retry();
   }
-}
-
-Task<Result<SpliceReaders>> SpliceBarrier::find_readers(InodeId inode) {
-  const auto run_search = [this](auto search) {
-    return inspector_.inspect_thread(0, getpid(), TimePoint::max(), std::move(search));
-  };
-  const std::set<InodeId> inodes{inode};
-  const bool has_recent_full_search = std::ranges::any_of(files_.list_files(inode), [&](uint64_t number) {
-    return environment_.runtime.get_time() < files_.find_file(number)->full_search_time + kFullSearchInterval;
-  });
-  if (has_recent_full_search) {
-    const std::set<uint32_t> users = list_known_users(inode);
-    std::optional<SpliceReaders> readers =
-        (co_await run_search(std::bind_front(search_descendants, inodes, users))).value_or(std::nullopt);
-    // A process that has ended during the search has sent a FLUSH.
-    if (readers && std::ranges::includes(users, list_known_users(inode))) co_return *std::move(readers);
-  }
-  environment_.count_event("full_splice_barrier_count");
-  Result<SpliceReaders> readers = co_await run_search(std::bind_front(find_splice_readers, inodes));
-  for (const uint64_t number : files_.list_files(inode))
-    files_.find_file(number)->full_search_time = environment_.runtime.get_time();
-  co_return readers;
-}
-
-std::set<uint32_t> SpliceBarrier::list_known_users(InodeId inode) {
-  std::set<uint32_t> users;
-  for (const uint64_t number : files_.list_files(inode)) {
-    const std::set<uint32_t>& thread_ids = files_.find_file(number)->thread_ids;
-    users.insert(thread_ids.begin(), thread_ids.end());
-  }
-  return users;
 }
 
 }  // namespace gyrefs::fuse

@@ -18,26 +18,24 @@ constexpr int kMaxLateFirstRequestCount = 2;
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
-constexpr OpcodeSet make_opcode_set(uint32_t opcode) { return opcode < 64 ? OpcodeSet{1} << opcode : 0; }
+constexpr OpcodeSet make_opcode_set(auto... opcodes) {
+  return ((opcodes < 64 ? OpcodeSet{1} << opcodes : 0) | ...);
+}
 
 constexpr OpcodeSet kAllOpcodes = ~OpcodeSet{0};
-constexpr OpcodeSet kPathOpcodes = make_opcode_set(FUSE_GETATTR) | make_opcode_set(FUSE_LOOKUP);
+constexpr OpcodeSet kPathOpcodes = make_opcode_set(FUSE_GETATTR, FUSE_LOOKUP);
 // execve opens and reads the program and its interpreters, and closes descriptors.
-constexpr OpcodeSet kExecutionOpcodes = kPathOpcodes | make_opcode_set(FUSE_READLINK) |
-                                        make_opcode_set(FUSE_OPEN) | make_opcode_set(FUSE_READ) |
-                                        make_opcode_set(FUSE_FLUSH);
+constexpr OpcodeSet kExecutionOpcodes =
+    kPathOpcodes | make_opcode_set(FUSE_READLINK, FUSE_OPEN, FUSE_READ, FUSE_FLUSH);
 // The callers of these hold no inode lock.
-constexpr OpcodeSet kUnlockedOpcodes = make_opcode_set(FUSE_READ) | make_opcode_set(FUSE_OPEN) |
-                                       make_opcode_set(FUSE_OPENDIR) | make_opcode_set(FUSE_FLUSH) |
-                                       make_opcode_set(FUSE_RELEASE) | make_opcode_set(FUSE_RELEASEDIR) |
-                                       make_opcode_set(FUSE_GETLK) | make_opcode_set(FUSE_SETLK) |
-                                       make_opcode_set(FUSE_SETLKW) | make_opcode_set(FUSE_STATFS);
+constexpr OpcodeSet kUnlockedOpcodes =
+    make_opcode_set(FUSE_READ, FUSE_OPEN, FUSE_OPENDIR, FUSE_FLUSH, FUSE_RELEASE, FUSE_RELEASEDIR, FUSE_GETLK,
+                    FUSE_SETLK, FUSE_SETLKW, FUSE_STATFS);
 
 // Requests of the kernel itself have no thread. The check of security.capability is answered at once, and
 // belongs to the call of the next request.
 bool is_timed_with_call(const Request& request) {
-  return request.header.pid != 0 && !(request.header.opcode == FUSE_GETXATTR &&
-                                      request.get_string(sizeof(fuse_getxattr_in)) == "security.capability");
+  return request.header.pid != 0 && !request.is_capability_check();
 }
 
 // Path resolution begins with such a request, before it takes any lock.
@@ -47,8 +45,7 @@ bool is_permission_check(const Request& request) {
 }
 
 InodeId get_kernel_lock(const Request& request) {
-  const bool is_rename = request.header.opcode == FUSE_RENAME || request.header.opcode == FUSE_RENAME2;
-  return is_rename ? kRenameLock : request.inode;
+  return request.has_opcode(FUSE_RENAME, FUSE_RENAME2) ? kRenameLock : request.inode;
 }
 
 // Returns the node id that execve has opened last, if the successful `request` can be part of that call.
@@ -98,7 +95,8 @@ OpcodeSet get_continuing_opcodes(const Request& request, int error_number, const
 }
 
 // Returns false if the requests since the start or the last stall of `call`, with `request`, look like
-// several calls. Without a stall there is little time to lose, so one possible first request suffices.
+// several calls. A call without a stall has used little of its timeout, so one possible first request ends
+// it.
 bool add_boundaries(CallState& call, const Request& request, Duration idle_time, bool is_late) {
   CallBoundaries& boundaries = call.boundaries;
   const uint32_t opcode = request.header.opcode;
@@ -122,7 +120,7 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
 void start_call(CallState& call, TimePoint time) {
   call.start_time = time;
   call.boundaries = {};
-  call.watch.reset();
+  call.sendfile_call.reset();
 }
 
 void end_stall(CallState& call, TimePoint time) {
@@ -138,7 +136,7 @@ CallTimer::CallTimer(Duration timeout)
 TimePoint CallTimer::begin_request(const Request& request, CallState& call, TimePoint now) {
   if (!is_timed_with_call(request)) return now + timeout_;
   const bool continues_call =
-      call.watch || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
+      call.sendfile_call || (call.continuing_opcodes & make_opcode_set(request.header.opcode)) != 0;
   if (!continues_call) {
     call.stall_end = TimePoint::min();
     call.ambiguous_calls.clear();
@@ -149,7 +147,7 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
   // The time outside this file system does not count, such as that in which sendfile waits for a socket.
   const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
   for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;
-  if (call.watch) {
+  if (call.sendfile_call) {
     call.start_time += idle_time;
   } else {
     const bool is_same_call =
@@ -195,7 +193,7 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
     return;
   }
   end_stall(call, now);
-  // A stall that ended earlier and started later tells nothing more.
+  // find_lock_holder_start never needs a stall that started later and ended earlier than this one.
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return stall.call_start >= call.start_time; });
   recent_stalls_.push_back({call.start_time, now});
 }

@@ -13,8 +13,8 @@ namespace gyrefs::fuse {
 using OpcodeSet = uint64_t;
 
 // Identifies one sendfile call of a thread.
-struct CallWatch {
-  bool operator==(const CallWatch&) const = default;
+struct SendfileCall {
+  bool operator==(const SendfileCall&) const = default;
 
   SystemCall registers;
   // The thread's count of finished reading calls, which includes sendfile.
@@ -40,8 +40,8 @@ struct CallBoundaries {
 // What CallTimer knows about the latest system call of one thread.
 struct CallState {
   // The thread's next request is the first of a call.
-  void end_watched_call() {
-    watch.reset();
+  void end_sendfile_call() {
+    sendfile_call.reset();
     continuing_opcodes = 0;
   }
 
@@ -62,8 +62,8 @@ struct CallState {
   uint64_t executed_node_id = 0;
   // The earlier calls that may still be in progress, oldest first.
   std::vector<AmbiguousCall> ambiguous_calls;
-  // Set by CallWatcher. Every request then belongs to this call.
-  std::optional<CallWatch> watch;
+  // Set by CallTracker for a stalled sendfile. Every request then belongs to this call.
+  std::optional<SendfileCall> sendfile_call;
 };
 
 // A request in progress, whose caller may hold a kernel lock.
@@ -80,12 +80,13 @@ struct PendingRequest : ListHook {
 // Gives each system call one timeout, however many requests it makes (journal/system-call-deadline.md).
 //
 // The kernel does not say which requests form a call, or how long a caller has waited for one of its locks.
-// So a request shares the timeout of its thread's earlier requests if their call has a watch, or else if each
-// can have been followed by the next and they are too few for a loop of calls. It also shares that of another
-// thread's stall that has just ended, for the time in which its own thread was silent.
+// So a request shares the timeout of its thread's earlier requests if CallState::sendfile_call is set, or if
+// their opcodes can follow each other in one call and they are too few for a loop of calls. If the stall of
+// another thread has just ended, the request may have waited for that thread's kernel lock. Its timeout then
+// counts from the start of that call, or from the last reply to its own thread if that is later.
 //
-// A path with many ".." has the requests of a loop. After a stall, such a request gets the rest of the
-// stalled call's timeout, but always the grace period, so that only another stall can fail.
+// A path with many ".." causes the same requests as a loop of calls. After a stall, such a request gets the
+// rest of the stalled call's timeout, and at least the grace period, so it fails only if it stalls too.
 class CallTimer {
  public:
   // A wait of at least this duration is a stall, and two stalls with at most this time between them are

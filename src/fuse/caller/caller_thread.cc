@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -15,7 +16,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "fuse/caller/i386_calls.h"
+#include "runtime/linux/clocks.h"
 #include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::fuse {
@@ -38,6 +39,12 @@ Result<std::string> read_proc_file(int descriptor, size_t offset) {
   if (size < 0) return make_error(errno);
   return std::string(text.data(), size);
 }
+
+// The reported processor time of a running thread lags by up to one clock tick of 10 ms.
+constexpr Duration kSectionCpuTime = 20ms;
+// Reading the stack blocks while the thread is in execve, unlike reading its status and schedstat files. So
+// it is read only for a thread that is short of processor time.
+constexpr Duration kStackCheckDelay = 50ms;
 
 }  // namespace
 
@@ -91,6 +98,11 @@ Result<std::string> CallerThread::read_file(std::string_view name) const {
     if (text.size() > kMaxProcFileSize) return make_error(EFBIG);
   }
   return make_error(ECANCELED);
+}
+
+Result<uint64_t> CallerThread::count_finished_calls(std::string_view label) const {
+  ASSIGN_OR_RETURN(const std::string text, read_file(absl::StrCat("task/", thread_id_, "/io")));
+  return find_labelled_number(text, label).value_or(0);
 }
 
 // The fdinfo file has this number only from Linux 5.14 on.
@@ -182,6 +194,41 @@ Result<std::string> CallerThread::read_system_call_file() const {
   if (descriptor < 0) return make_error(errno);
   descriptors[thread_id_] = descriptor;
   return read_proc_file(descriptor, 0);
+}
+
+Result<bool> is_runnable(const CallerThread& thread) {
+  const Result<std::string> status = thread.read_file("status");
+  if (status.ok()) return absl::StrContains(*status, "\nState:\tR");
+  for (const int error : {ENOENT, ESRCH, EACCES, EPERM}) {
+    if (has_error(status, error)) return false;
+  }
+  return status.status();
+}
+
+bool RunnableThread::has_left_section(const CallerThread& observer) {
+  const CallerThread thread = observer.get_other_thread(thread_id_);
+  if (!is_runnable(thread).value_or(true)) return true;
+  const std::optional<uint64_t> nanoseconds =
+      find_labelled_number(thread.read_file("schedstat").value_or(""), "");
+  if (!nanoseconds) return false;
+  const Duration cpu_time(*nanoseconds);
+  if (!first_cpu_time_) {
+    first_cpu_time_ = cpu_time;
+    first_poll_time_ = get_boot_time();
+  }
+  if (cpu_time >= *first_cpu_time_ + kSectionCpuTime) return true;
+  return get_boot_time() >= first_poll_time_ + kStackCheckDelay && is_preempted_elsewhere(thread);
+}
+
+// The stack of a running thread is empty, and that of a thread that starts to run during the read is
+// incomplete. So two consecutive reads must agree.
+bool RunnableThread::is_preempted_elsewhere(const CallerThread& thread) {
+  const std::string stack = thread.read_file("stack").value_or("");
+  const bool is_elsewhere =
+      !stack.empty() && std::ranges::none_of(function_names_, [&](std::string_view name) {
+        return stack.find(name) != std::string::npos;
+      });
+  return std::exchange(was_preempted_elsewhere_, is_elsewhere) && is_elsewhere;
 }
 
 }  // namespace gyrefs::fuse

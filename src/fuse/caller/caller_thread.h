@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/types.h"
 
 namespace gyrefs::fuse {
 
@@ -37,7 +38,7 @@ std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_
 std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size);
 
 // Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
-// process likes, so only a function that CallerInspector runs has access to this class.
+// process likes, so only a function that CallTracker runs has access to this class.
 //
 // Once `is_cancelled` is set, the request may have been answered and `thread_id` may name another program.
 // All methods then fail with ECANCELED.
@@ -50,6 +51,10 @@ class CallerThread {
   CallerThread get_other_thread(uint32_t thread_id) const { return {thread_id, is_cancelled_}; }
   // Returns the content of /proc/TID/`name`.
   Result<std::string> read_file(std::string_view name) const;
+  // Returns the content of /proc/TID/comm, which ends with a newline, or an empty string.
+  std::string read_name() const { return read_file("comm").value_or(""); }
+  // Returns the counter `label` of the thread's finished system calls: "syscr:" or "syscw:".
+  Result<uint64_t> count_finished_calls(std::string_view label) const;
   // Returns the inode number of the thread's `descriptor`. Sends no request to its file system.
   Result<uint64_t> get_inode_number(int descriptor) const;
   // Waits until the thread, which a reply has woken, has blocked again, has ended or has used two clock
@@ -90,6 +95,35 @@ class CallerThread {
 
   const uint32_t thread_id_;
   const std::atomic<bool>& is_cancelled_;
+};
+
+// If `thread` has made `call` through the 32-bit interface of x86, returns it with the number and the
+// arguments of the 64-bit interface. Otherwise returns `call`. Blocks like CallerThread.
+SystemCall translate_i386_call(const CallerThread& thread, SystemCall call);
+
+// Fails only for a transient reason. A thread that has ended, or that /proc hides, is not runnable.
+Result<bool> is_runnable(const CallerThread& thread);
+
+// An application thread that may have been preempted in a section of kernel code that does not sleep.
+class RunnableThread {
+ public:
+  // Within the section, the kernel stack has a function whose name contains one of `function_names`, which
+  // must be static.
+  RunnableThread(uint32_t thread_id, std::span<const std::string_view> function_names)
+      : thread_id_(thread_id), function_names_(function_names) {}
+
+  // Returns true if the thread has blocked or ended, has used enough processor time since the first call, or
+  // is preempted in other code. The last test needs CAP_SYS_ADMIN.
+  bool has_left_section(const CallerThread& observer);
+
+ private:
+  bool is_preempted_elsewhere(const CallerThread& thread);
+
+  uint32_t thread_id_;
+  std::span<const std::string_view> function_names_;
+  std::optional<Duration> first_cpu_time_;
+  TimePoint first_poll_time_;
+  bool was_preempted_elsewhere_ = false;
 };
 
 }  // namespace gyrefs::fuse

@@ -34,7 +34,7 @@ void ContinuationTracker::record_result(uint32_t thread_id, const Transfer& tran
     prepend_element(short_calls_, {.thread_id = thread_id,
                                    .offsets = {begin, transfer.offset + (result_size > 0 ? 1 : 0)},
                                    .sizes = {missing_size, may_be_longer ? kInfinity : missing_size + 1},
-                                   .seems_synchronous = call.size.has_value(),
+                                   .has_matching_system_call = call.size.has_value(),
                                    .ends_at_next_request = call.size || call.is_ring_worker});
   }
 }
@@ -50,7 +50,7 @@ bool ContinuationTracker::take_continuation(uint32_t thread_id, const Transfer& 
   for (auto other = short_calls_.begin(); other != short_calls_.end(); ++other) {
     // io_uring may pass the remainder of a write to another thread.
     if (other->thread_id != thread_id && transfer.direction == Direction::kRead) continue;
-    if (other->seems_synchronous && call.is_identified) continue;
+    if (other->has_matching_system_call && call.is_identified) continue;
     const bool has_size = transfer.size < other->sizes.end &&
                           (transfer.size >= other->sizes.begin || may_be_full(transfer, call));
     if (!has_size || !other->offsets.contains(Range{transfer.offset, transfer.offset + 1})) continue;

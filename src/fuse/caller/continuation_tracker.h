@@ -12,7 +12,7 @@ namespace gyrefs::fuse {
 //
 // That request has the remaining size and the original offset, so it would transfer the wrong bytes. It is
 // answered with an error, upon which io_uring reports the short count. A new call that is mistaken for it
-// fails cleanly, so every doubt is resolved that way.
+// fails cleanly, so an ambiguous request counts as a continuation.
 class ContinuationTracker {
  public:
   // `transfer`, which is not part of a SplitCall, has been answered with `result_size` bytes.
@@ -37,7 +37,7 @@ class ContinuationTracker {
     Range offsets;
     Range sizes{1, kInfinity};
     // The registers showed a call, which can also be one that was returning while io_uring worked.
-    bool seems_synchronous = false;
+    bool has_matching_system_call = false;
     // Only the next request of the thread can continue it.
     bool ends_at_next_request = false;
     // The number of matches that may have been new calls.

@@ -1,8 +1,8 @@
-#include "fuse/caller/i386_calls.h"
-
 #include <sys/syscall.h>
 
 #include <algorithm>
+
+#include "fuse/caller/caller_thread.h"
 
 namespace gyrefs::fuse {
 

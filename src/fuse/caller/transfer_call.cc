@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kSampleSize = 4 * kKiB;
 
 // How well a submission explains a transfer, in ascending order.
-enum class Fit : uint8_t {
+enum class MatchLevel : uint8_t {
   // Its buffers are unreadable, too small, or hold other data.
   kUnconfirmed,
   // It is longer, and the request is not full: the kernel has met a bad address or RLIMIT_FSIZE.
@@ -24,9 +24,8 @@ enum class Fit : uint8_t {
   kExact,
 };
 
-struct Candidate {
-  Submission submission;
-  Fit fit = Fit::kUnconfirmed;
+struct Candidate : Submission {
+  MatchLevel match = MatchLevel::kUnconfirmed;
   std::vector<iovec> buffers;
   uint64_t size = 0;
 };
@@ -50,15 +49,16 @@ bool begins_earlier(const Submission& submission, const Transfer& transfer) {
 }
 
 // True if `transfer` may be the first request of `submission`.
-bool is_plausible(const Submission& submission, const Transfer& transfer) {
+bool may_begin_with(const Submission& submission, const Transfer& transfer) {
   return (submission.is_vector || submission.length >= transfer.size) &&
          (submission.offset == transfer.offset || submission.offset == Submission::kFilePosition ||
           is_appending(submission, transfer));
 }
 
-std::vector<Submission> filter_plausible(std::vector<Submission> submissions, const Transfer& transfer) {
+std::vector<Submission> filter_by_first_request(std::vector<Submission> submissions,
+                                                const Transfer& transfer) {
   std::erase_if(submissions,
-                [&](const Submission& submission) { return !is_plausible(submission, transfer); });
+                [&](const Submission& submission) { return !may_begin_with(submission, transfer); });
   return submissions;
 }
 
@@ -90,8 +90,8 @@ std::optional<bool> has_same_file(const CallerThread& thread, const Submission& 
 
 Candidate examine_submission(const CallerThread& thread, const Submission& submission,
                              const Transfer& transfer, size_t compared_size) {
-  Candidate candidate{.submission = submission,
-                      .buffers = read_buffer_list(thread, submission).value_or(std::vector<iovec>())};
+  Candidate candidate{submission, MatchLevel::kUnconfirmed,
+                      read_buffer_list(thread, submission).value_or(std::vector<iovec>())};
   if (begins_earlier(submission, transfer))
     candidate.buffers = skip_bytes(candidate.buffers, transfer.offset - submission.offset);
   for (const iovec& buffer : candidate.buffers) candidate.size += buffer.iov_len;
@@ -102,11 +102,11 @@ Candidate examine_submission(const CallerThread& thread, const Submission& submi
   }
   const bool is_exact =
       candidate.size == transfer.size || transfer.limit.is_filled_by(transfer.size, candidate.buffers);
-  candidate.fit = is_exact ? Fit::kExact : Fit::kShortened;
+  candidate.match = is_exact ? MatchLevel::kExact : MatchLevel::kShortened;
   return candidate;
 }
 
-// Returns those of the plausible `submissions` that fit best.
+// Returns those of `submissions` that have the highest MatchLevel.
 std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector<Submission> submissions,
                                          const Transfer& transfer) {
   std::ranges::sort(submissions);
@@ -118,8 +118,9 @@ std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector
   for (const Submission& submission : submissions) {
     Candidate candidate =
         examine_submission(thread, submission, transfer, submissions.size() > 1 ? SIZE_MAX : kSampleSize);
-    if (!candidates.empty() && candidate.fit > candidates[0].fit) candidates.clear();
-    if (candidates.empty() || candidate.fit == candidates[0].fit) candidates.push_back(std::move(candidate));
+    if (!candidates.empty() && candidate.match > candidates[0].match) candidates.clear();
+    if (candidates.empty() || candidate.match == candidates[0].match)
+      candidates.push_back(std::move(candidate));
   }
   return candidates;
 }
@@ -130,8 +131,8 @@ Result<uint64_t> read_file_size_limit(const CallerThread& thread) {
 }
 
 // Sets the size and the buffers of `call`, whose submission is that of `candidate`.
-Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
-                     TransferCall& call) {
+Status set_call_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
+                        TransferCall& call) {
   uint64_t size =
       transfer.limit.is_filled_by(transfer.size, candidate.buffers) ? candidate.size : transfer.size;
   if (transfer.direction == Direction::kWrite && size > transfer.size) {
@@ -144,10 +145,8 @@ Status adopt_buffers(const CallerThread& thread, Candidate candidate, const Tran
   return {};
 }
 
-// Returns how many system calls of `thread` have transferred data in `direction`.
-Result<uint64_t> count_finished_calls(const CallerThread& thread, Direction direction) {
-  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("task/", thread.get_id(), "/io")));
-  return find_labelled_number(text, direction == Direction::kRead ? "syscr:" : "syscw:").value_or(0);
+std::string_view get_call_counter(const Transfer& transfer) {
+  return transfer.direction == Direction::kRead ? "syscr:" : "syscw:";
 }
 
 // Returns nullopt if the registers are those of another call: io_uring also works when a call returns.
@@ -156,7 +155,7 @@ Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thr
                                                          const Transfer& transfer) {
   TransferCall call{
       .is_identified = true, .size = transfer.size, .is_append = is_appending(submission, transfer)};
-  if (!is_plausible(submission, transfer)) return std::nullopt;
+  if (!may_begin_with(submission, transfer)) return std::nullopt;
   if (is_single_request(submission, transfer)) return call;
 
   Candidate candidate = examine_submission(thread, submission, transfer, kSampleSize);
@@ -164,12 +163,12 @@ Result<std::optional<TransferCall>> identify_system_call(const CallerThread& thr
   // Equal data also identifies a single request through a stacked file system, whose descriptor has another
   // inode.
   const bool is_confirmed =
-      candidate.size == transfer.size && candidate.fit == Fit::kExact && !lacks_data(transfer);
+      candidate.size == transfer.size && candidate.match == MatchLevel::kExact && !lacks_data(transfer);
   if (!is_confirmed && !has_same_file(thread, submission, transfer).value_or(true)) return std::nullopt;
-  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidate), transfer, call));
+  RETURN_IF_ERROR(set_call_buffers(thread, std::move(candidate), transfer, call));
   if (call.size > transfer.size) {
     call.submissions = {submission};
-    if (const auto count = count_finished_calls(thread, transfer.direction); count.ok()) {
+    if (const auto count = thread.count_finished_calls(get_call_counter(transfer)); count.ok()) {
       call.finished_call_count = *count;
     }
   }
@@ -185,16 +184,9 @@ std::optional<Value> find_common_value(const std::vector<Element>& elements, Fun
   return get_value(elements[0]);
 }
 
-std::optional<bool> find_common_append_flag(const std::vector<Submission>& submissions,
-                                            const Transfer& transfer) {
+std::optional<bool> find_common_append_flag(const auto& submissions, const Transfer& transfer) {
   return find_common_value(submissions,
                            [&](const Submission& submission) { return is_appending(submission, transfer); });
-}
-
-std::optional<bool> find_common_append_flag(const std::vector<Candidate>& candidates,
-                                            const Transfer& transfer) {
-  return find_common_value(
-      candidates, [&](const Candidate& candidate) { return is_appending(candidate.submission, transfer); });
 }
 
 bool are_single_requests(const std::vector<Submission>& submissions, const Transfer& transfer) {
@@ -206,7 +198,7 @@ bool are_single_requests(const std::vector<Submission>& submissions, const Trans
 Result<TransferCall> identify_libaio_call(const CallerThread& thread,
                                           const std::vector<Submission>& all_submissions,
                                           const Transfer& transfer) {
-  const std::vector<Submission> submissions = filter_plausible(all_submissions, transfer);
+  const std::vector<Submission> submissions = filter_by_first_request(all_submissions, transfer);
   TransferCall call{
       .is_identified = true, .is_libaio = true, .is_append = find_common_append_flag(submissions, transfer)};
   if (call.is_append && are_single_requests(submissions, transfer)) {
@@ -216,16 +208,15 @@ Result<TransferCall> identify_libaio_call(const CallerThread& thread,
 
   std::vector<Candidate> candidates = select_candidates(thread, submissions, transfer);
   for (const Candidate& candidate : candidates)
-    call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+    call.max_buffer_count = std::max(call.max_buffer_count, candidate.get_buffer_count());
   call.is_append = find_common_append_flag(candidates, transfer);
   const std::optional<uint64_t> size = find_common_value(candidates, std::mem_fn(&Candidate::size));
   if (size < transfer.size) return call;
   // Writes that have the same first request can differ in the rest.
   const bool needs_buffers =
       transfer.direction == Direction::kWrite && (size > transfer.size || lacks_data(transfer));
-  const auto get_address = [](const Candidate& candidate) { return candidate.submission.address; };
-  if (needs_buffers && !find_common_value(candidates, get_address)) return call;
-  RETURN_IF_ERROR(adopt_buffers(thread, std::move(candidates[0]), transfer, call));
+  if (needs_buffers && !find_common_value(candidates, std::mem_fn(&Submission::address))) return call;
+  RETURN_IF_ERROR(set_call_buffers(thread, std::move(candidates[0]), transfer, call));
   if (call.size > transfer.size) call.submissions = all_submissions;
   return call;
 }
@@ -243,44 +234,45 @@ bool has_descriptor_at_offset(const CallerThread& thread, const Transfer& transf
 
 // Before Linux 5.12, the workers of io_uring are threads of the kernel, and /proc does not show their queues.
 bool is_ring_kernel_thread(const CallerThread& thread) {
-  const std::string name = thread.read_file("comm").value_or("");
+  const std::string name = thread.read_name();
   return name.starts_with("io_wq") || name.starts_with("io_uring") || absl::StrContains(name, "io_ring");
 }
 
 // Derives the flags of the request from those `entries` that may have caused it.
 TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submission> entries,
                                 const Transfer& transfer) {
-  const std::vector<Submission> plausible = filter_plausible(entries, transfer);
-  // They may all be finished entries, so they decide without an examination only what an unknown call gets.
-  if (find_common_append_flag(plausible, transfer) == transfer.has_append_descriptor &&
+  const std::vector<Submission> matching_entries = filter_by_first_request(entries, transfer);
+  // These may all be finished entries, so only the treatment of an unknown call needs no check of their
+  // buffers.
+  if (find_common_append_flag(matching_entries, transfer) == transfer.has_append_descriptor &&
       (transfer.has_append_descriptor || !transfer.may_be_append) &&
-      are_single_requests(plausible, transfer)) {
+      are_single_requests(matching_entries, transfer)) {
     return {.is_identified = true};
   }
 
   TransferCall call;
-  std::vector<Candidate> candidates = select_candidates(thread, plausible, transfer);
+  std::vector<Candidate> candidates = select_candidates(thread, matching_entries, transfer);
   // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
   const bool has_offset = std::ranges::any_of(
-      candidates, [&](const Candidate& candidate) { return !uses_position(candidate.submission, transfer); });
+      candidates, [&](const Candidate& candidate) { return !uses_position(candidate, transfer); });
   for (const Candidate& candidate : candidates) {
-    call.uses_ring_position |= transfer.has_offset_defect && uses_position(candidate.submission, transfer) &&
-                               has_same_file(thread, candidate.submission, transfer)
-                                   .value_or(candidate.fit == Fit::kExact && !has_offset);
+    call.uses_ring_position |= transfer.has_offset_defect && uses_position(candidate, transfer) &&
+                               has_same_file(thread, candidate, transfer)
+                                   .value_or(candidate.match == MatchLevel::kExact && !has_offset);
   }
   if (candidates.empty()) {
     std::erase_if(entries, [&](const Submission& entry) { return !begins_earlier(entry, transfer); });
     candidates = select_candidates(thread, std::move(entries), transfer);
   }
   for (const Candidate& candidate : candidates) {
-    if (candidate.fit == Fit::kUnconfirmed || candidate.size > transfer.size)
-      call.max_buffer_count = std::max(call.max_buffer_count, candidate.submission.get_buffer_count());
+    if (candidate.match == MatchLevel::kUnconfirmed || candidate.size > transfer.size)
+      call.max_buffer_count = std::max(call.max_buffer_count, candidate.get_buffer_count());
   }
-  call.is_identified = !candidates.empty() && candidates[0].fit != Fit::kUnconfirmed;
+  call.is_identified = !candidates.empty() && candidates[0].match != MatchLevel::kUnconfirmed;
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
   // A read that is longer may be the one that this request continues.
   if (call.is_identified && transfer.direction == Direction::kRead)
-    call.is_identified = candidates[0].fit == Fit::kExact;
+    call.is_identified = candidates[0].match == MatchLevel::kExact;
   return call;
 }
 
@@ -300,13 +292,13 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
     call.ends_at_size_limit = transfer.offset + transfer.size == file_size_limit;
   } else if (system_call.has_no_user_code) {
     // The polling thread of a ring has no user code either.
-    call.is_ring_worker = thread.read_file("comm").value_or("").starts_with("iou-wrk");
+    call.is_ring_worker = thread.read_name().starts_with("iou-wrk");
   }
   const auto may_be_waiting = [&](const Submission& entry) {
     return (rings.is_submitting || entry.is_deferred) &&
            (begins_earlier(entry, transfer) ||
-            (is_plausible(entry, transfer) && (entry.is_vector || entry.length == transfer.size ||
-                                               transfer.limit.can_be_filled_by(transfer.size, 1))));
+            (may_begin_with(entry, transfer) && (entry.is_vector || entry.length == transfer.size ||
+                                                 transfer.limit.can_be_filled_by(transfer.size, 1))));
   };
   if (!call.is_ring_worker)
     call.waiting_entry_count = std::ranges::count_if(rings.submissions, may_be_waiting);
@@ -325,7 +317,7 @@ TransferCall make_kernel_call(const Transfer& transfer) {
   return {.is_identified = true, .size = transfer.size, .is_append = transfer.has_append_descriptor};
 }
 
-Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer) {
+Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
   if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {
     ASSIGN_OR_RETURN(std::optional<TransferCall> call, identify_system_call(thread, *submission, transfer));
@@ -333,7 +325,7 @@ Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& t
   } else if (system_call.number == SYS_io_submit) {
     ASSIGN_OR_RETURN(const auto submissions,
                      read_libaio_submissions(thread, system_call, transfer.direction));
-    if (!filter_plausible(submissions, transfer).empty()) {
+    if (!filter_by_first_request(submissions, transfer).empty()) {
       return identify_libaio_call(thread, submissions, transfer);
     }
   } else if (is_kernel_transfer(system_call)) {
@@ -349,17 +341,18 @@ Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, 
   if (!call.is_libaio) {
     if (decode_system_call(system_call, transfer.direction) != call.submissions.at(0)) return false;
     return !call.finished_call_count ||
-           count_finished_calls(thread, transfer.direction).value_or(UINT64_MAX) == call.finished_call_count;
+           thread.count_finished_calls(get_call_counter(transfer)).value_or(UINT64_MAX) ==
+               call.finished_call_count;
   }
   // An asynchronous call has ended if a submission that is newer than its first request explains this one.
   if (system_call.number != SYS_io_submit) return false;
   ASSIGN_OR_RETURN(auto submissions, read_libaio_submissions(thread, system_call, transfer.direction));
-  submissions = filter_plausible(std::move(submissions), transfer);
+  submissions = filter_by_first_request(std::move(submissions), transfer);
   std::erase_if(submissions, [&](const Submission& submission) {
     return std::ranges::find(call.submissions, submission) != call.submissions.end();
   });
   const std::vector<Candidate> candidates = select_candidates(thread, std::move(submissions), transfer);
-  return candidates.empty() || candidates[0].fit == Fit::kUnconfirmed;
+  return candidates.empty() || candidates[0].match == MatchLevel::kUnconfirmed;
 }
 
 }  // namespace gyrefs::fuse

@@ -2,7 +2,7 @@
 
 #include "base/buffer.h"
 #include "fuse/caller/submissions.h"
-#include "fuse/channel/kernel_limits.h"
+#include "fuse/channel/kernel_features.h"
 
 // Finds the call that has caused a READ or WRITE. These functions block like CallerThread.
 namespace gyrefs::fuse {
@@ -69,7 +69,7 @@ struct TransferCall {
 // For sendfile, splice, exec and threads of the kernel, whose requests are independent of each other.
 TransferCall make_kernel_call(const Transfer& transfer);
 
-Result<TransferCall> identify_call(const CallerThread& thread, const Transfer& transfer);
+Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer& transfer);
 
 // `transfer` has the file and the offset of the next request of the split `call`. Returns false if that call
 // has ended early, and `transfer` belongs to a later one.

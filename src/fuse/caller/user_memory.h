@@ -10,7 +10,7 @@ namespace gyrefs::fuse {
 // Bounds the data of the reads and writes of each user that the daemon holds.
 class UserMemory {
  public:
-  // The largest call of 2 GiB leaves room for others.
+  // Exceeds the largest call, of 2 GiB, so that other calls can run beside it.
   static constexpr uint64_t kCapacity = 2560 * kMiB;
   // Smaller requests are not counted. Each needs a blocked thread, which costs its user about as much.
   static constexpr uint64_t kMinCountedSize = 64 * kKiB;

@@ -19,14 +19,25 @@ struct AgentEntry {
   std::array<char, PATH_MAX> directory_path{};
 };
 
-enum class AgentOperation : uint8_t { kStat, kReadCachedAttributes, kRename, kDrop, kWaitForInodeLock };
+enum class AgentOperation : uint8_t {
+  // Causes a LOOKUP of `entry`. Without a name it causes a GETATTR, and takes no inode lock.
+  kStat,
+  // Causes no request for the node, and waits for no page.
+  kReadCachedAttributes,
+  // Causes a LOOKUP of `entry` and of `target`, and a RENAME.
+  kRename,
+  // Makes the kernel drop `entry`, that of the removed directory target.directory_id, without waiting for an
+  // inode lock. Fails with ETIMEDOUT if the entry may still exist. is_sender_of does not match its LOOKUP.
+  kDrop,
+  // Takes and releases the inode lock, and causes a REMOVEXATTR that has no effect.
+  kWaitForInodeLock,
+};
 
 struct AgentCommand {
-  uint64_t sequence = 0;
   AgentOperation operation = AgentOperation::kStat;
   AgentEntry entry;
-  // For kRename, the new entry. For kDrop, the id is that of the removed directory.
   AgentEntry target;
+  uint64_t sequence = 0;
 };
 
 struct AgentResult {

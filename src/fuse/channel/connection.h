@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fuse/channel/device.h"
-#include "fuse/channel/kernel_limits.h"
+#include "fuse/channel/kernel_features.h"
 #include "fuse/channel/mount_point.h"
 #include "runtime/environment.h"
 

@@ -1,45 +1,127 @@
 #include "fuse/channel/kernel_agent.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "fuse/channel/child_process.h"
+#include "runtime/linux/descriptor_table.h"
 
 namespace gyrefs::fuse {
+namespace {
 
-Task<Result<AgentResult>> KernelAgent::stat_node(NodeId id) {
-  return execute_command({.entry = {.directory_id = id}});
+// One byte, with the socket of the new agent as SCM_RIGHTS. The reply is the first packet on that socket: the
+// agent's process id, or the negated errno value of fork.
+struct LaunchRequest {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+bool send_agent_socket(int launcher_socket, int agent_socket) {
+  LaunchRequest request;
+  cmsghdr* const header = CMSG_FIRSTHDR(&request.message);
+  header->cmsg_len = CMSG_LEN(sizeof(int));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), &agent_socket, sizeof(int));
+  return sendmsg(launcher_socket, &request.message, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
 }
 
-Task<Result<AgentResult>> KernelAgent::read_cached_attributes(NodeId id) {
-  return execute_command({.operation = AgentOperation::kReadCachedAttributes, .entry = {.directory_id = id}});
+// Returns nullopt if the daemon has closed its socket.
+std::optional<int> receive_agent_socket() {
+  LaunchRequest request;
+  if (recvmsg(STDIN_FILENO, &request.message, 0) <= 0) return {};
+  const cmsghdr* const header = CMSG_FIRSTHDR(&request.message);
+  if (header == nullptr) return {};
+  int socket = -1;
+  std::memcpy(&socket, CMSG_DATA(header), sizeof(int));
+  return socket;
 }
 
-Task<Status> KernelAgent::wait_for_inode_lock(NodeId id) {
-  const AgentCommand command{.operation = AgentOperation::kWaitForInodeLock, .entry = {.directory_id = id}};
-  co_return (co_await execute_command(command)).status();
+// Returns one socket of a new pair. The other is closed after the call of `pass_peer`.
+Result<Descriptor> create_socket_pair(Runtime& runtime, const std::function<Status(int)>& pass_peer) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) return make_error(errno);
+  Descriptor socket(get_io_context(runtime), sockets[0]);
+  const absl::Cleanup close_peer = [&] { close(sockets[1]); };
+  RETURN_IF_ERROR(pass_peer(sockets[1]));
+  return socket;
 }
 
-Task<Status> KernelAgent::stat_entry(AgentEntry entry) {
-  const AgentCommand command{.entry = entry};
-  co_return (co_await execute_command(command)).status();
+Status make_launcher_exit_error() {
+  return make_error(ClusterError::kConflict, "the agent launcher has ended");
 }
 
-Task<Status> KernelAgent::rename_entry(AgentEntry source, AgentEntry target) {
-  const AgentCommand command{.operation = AgentOperation::kRename, .entry = source, .target = target};
-  co_return (co_await execute_command(command)).status();
+// Receives one packet into `target`. Returns false if the peer has closed `socket`.
+Task<bool> receive_packet(Descriptor& socket, void* target, size_t size) {
+  ssize_t received_size = 0;
+  while ((received_size = recv(socket.native_handle(), target, size, MSG_DONTWAIT)) < 0 && errno == EAGAIN)
+    co_await wait_until_ready(socket, Descriptor::wait_read);
+  co_return received_size > 0;
 }
 
-Task<Status> KernelAgent::drop_entry(AgentEntry entry, NodeId directory) {
-  const AgentCommand command{
-      .operation = AgentOperation::kDrop, .entry = entry, .target = {.directory_id = directory}};
-  co_return (co_await execute_command(command)).status();
+}  // namespace
+
+Status AgentLauncher::start_process() {
+  const auto spawn_launcher = [this](int peer) -> Status {
+    ASSIGN_OR_RETURN(process_id_, spawn_child_process({"gyrefs", kAgentCommandName, mount_path_, device_},
+                                                      {{STDIN_FILENO, peer}}));
+    return {};
+  };
+  ASSIGN_OR_RETURN(socket_, create_socket_pair(runtime_, spawn_launcher));
+  return {};
 }
 
-Task<Result<AgentResult>> KernelAgent::execute_command(AgentCommand command) {
+Task<Result<AgentLauncher::Agent>> AgentLauncher::launch_agent() {
+  if (!socket_) CO_RETURN_IF_ERROR(start_process());
+  CO_ASSIGN_OR_RETURN(Descriptor socket, send_launch_request());
+  pid_t process_id = 0;
+  if (!co_await receive_packet(socket, &process_id, sizeof(process_id))) co_return make_launcher_exit_error();
+  if (process_id < 0) co_return make_system_error(-process_id, "cannot fork an agent");
+  co_return Agent{std::move(socket), static_cast<uint32_t>(process_id)};
+}
+
+Result<Descriptor> AgentLauncher::send_launch_request() {
+  return create_socket_pair(runtime_, [this](int peer) -> Status {
+    if (send_agent_socket(socket_->native_handle(), peer)) return {};
+    if (errno != EPIPE && errno != ECONNRESET) return make_error(errno);
+    socket_.reset();
+    runtime_.post_to_worker([process_id = process_id_] { waitpid(process_id, nullptr, 0); });
+    return make_launcher_exit_error();
+  });
+}
+
+void run_agent_launcher(const std::function<void()>& run_agent) {
+  // The launcher must not keep the daemon's connections open after its death.
+  close_other_descriptors({});
+  std::ignore = chdir("/");
+  // The kernel then reaps the agents.
+  std::ignore = std::signal(SIGCHLD, SIG_IGN);
+  while (const std::optional<int> socket = receive_agent_socket()) {
+    const pid_t process_id = fork();
+    if (process_id == 0) {
+      dup2(*socket, STDIN_FILENO);
+      return run_agent();
+    }
+    const pid_t reply = process_id < 0 ? -errno : process_id;
+    send(*socket, &reply, sizeof(reply), MSG_NOSIGNAL);
+    close(*socket);
+  }
+}
+
+Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, AgentEntry entry,
+                                                   AgentEntry target) {
   const Mutex::Permit lock = co_await mutex_.acquire();
   if (!process_) {
     CO_ASSIGN_OR_RETURN(process_, co_await launcher_.launch_agent());
   }
   environment_.count_event("agent_command_count");
-  command.sequence = ++last_sequence_;
+  const AgentCommand command{operation, entry, target, ++last_sequence_};
   bool is_running =
       send(process_->socket.native_handle(), &command, sizeof(command), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
   // The results of cancelled commands come first.

@@ -1,13 +1,49 @@
 #pragma once
 
-#include "fuse/channel/agent_launcher.h"
 #include "fuse/channel/agent_process.h"
 #include "fuse/channel/request.h"
-#include "fuse/node_table.h"
 #include "runtime/environment.h"
 #include "runtime/linux/event_loop.h"
+#include "runtime/synchronization.h"
 
 namespace gyrefs::fuse {
+
+// The hidden subcommand that calls run_agent_launcher.
+constexpr const char* kAgentCommandName = "kernel-agent";
+
+// A child process that starts with the mount, and forks its agents. A later execve would load the libraries
+// again, which a package upgrade may have removed.
+class AgentLauncher {
+ public:
+  struct Agent {
+    // The process ends when this is closed.
+    Descriptor socket;
+    uint32_t process_id = 0;
+  };
+
+  // The parameters are those of run_agent_process.
+  AgentLauncher(Runtime& runtime, std::string mount_path, std::string device)
+      : runtime_(runtime), mount_path_(std::move(mount_path)), device_(std::move(device)) {}
+
+  Status start_process();
+  // Fails with ClusterError::kConflict if the launcher has been killed. The next call starts it again.
+  Task<Result<Agent>> launch_agent();
+
+ private:
+  // Returns the daemon's socket for the new agent.
+  Result<Descriptor> send_launch_request();
+
+  Runtime& runtime_;
+  const std::string mount_path_;
+  const std::string device_;
+  // The process ends when this is closed.
+  std::optional<Descriptor> socket_;
+  pid_t process_id_ = 0;
+};
+
+// Forks a process with `run_agent` for each socket that arrives on the standard input, until that is
+// closed.
+void run_agent_launcher(const std::function<void()>& run_agent);
 
 // A process that makes system calls on the daemon's own mount, one at a time. It starts on first use.
 //
@@ -25,23 +61,10 @@ class KernelAgent {
   bool is_sender_of(const Request& request) const {
     return process_ && request.header.pid == process_->process_id;
   }
-  // Causes a GETATTR, and returns the attributes that the kernel has afterwards. Takes no inode lock.
-  Task<Result<AgentResult>> stat_node(NodeId id);
-  // Returns the attributes that the kernel has. Causes no request for `id`, and waits for no page.
-  Task<Result<AgentResult>> read_cached_attributes(NodeId id);
-  // Takes and releases the inode lock of `id`, and causes a REMOVEXATTR that has no effect.
-  Task<Status> wait_for_inode_lock(NodeId id);
-  // Causes a LOOKUP.
-  Task<Status> stat_entry(AgentEntry entry);
-  // Causes a LOOKUP of each location, and a RENAME.
-  Task<Status> rename_entry(AgentEntry source, AgentEntry target);
-  // Makes the kernel drop the entry of the removed `directory`, without waiting for an inode lock. Fails with
-  // ETIMEDOUT if the entry may still exist. Its LOOKUP comes from a thread that is_sender_of does not know.
-  Task<Status> drop_entry(AgentEntry entry, NodeId directory);
+  // After kStat and kReadCachedAttributes, the result has the kernel's attributes of entry.directory_id.
+  Task<Result<AgentResult>> run_command(AgentOperation operation, AgentEntry entry, AgentEntry target = {});
 
  private:
-  Task<Result<AgentResult>> execute_command(AgentCommand command);
-
   Environment environment_;
   AgentLauncher& launcher_;
   Mutex mutex_;

@@ -1,8 +1,35 @@
 #pragma once
 
 #include <spdlog/logger.h>
+#include <sys/uio.h>
+
+#include <span>
+#include <string>
 
 namespace gyrefs::fuse {
+
+inline const std::string kMaxPagesLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+
+// The event loop reads and compares a WRITE of at most this size itself, if the kernel sends no larger ones.
+// The requests of a split call are serial, so each wake-up of a worker would add to its duration.
+constexpr size_t kMaxInlineRequestSize = 1024 * 1024;
+
+// The kernel splits a call into requests of `page_count` pages. A page counts once for each buffer in it.
+struct RequestLimit {
+  // The max_write and max_read of the mount.
+  uint32_t get_size() const;
+  // True if `size` bytes in `buffer_count` buffers can fill a request, so that the call may go on.
+  bool can_be_filled_by(uint64_t size, uint64_t buffer_count) const;
+  // True if the first `size` bytes of `buffers` fill a request.
+  bool is_filled_by(uint64_t size, std::span<const iovec> buffers) const;
+
+  uint16_t page_count = 0;
+};
+
+// Returns the largest limit of at most `request_size` bytes that the kernel allows to mounts made from now
+// on. Raises the number in the file `limit_path` if it can, and never lowers it.
+RequestLimit choose_request_limit(uint64_t request_size, spdlog::logger& logger,
+                                  const std::string& limit_path = kMaxPagesLimitPath);
 
 // The behaviour of the running kernel that neither its version nor INIT shows.
 struct KernelFeatures {

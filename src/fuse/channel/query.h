@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "fs/file_inspection.h"
 
 // Queries to the daemon of a mount, sent through the mount itself. A query reads an extended attribute that
 // is not listed. The kernel checks no permission for the "system." namespace, so a query on the mount point
@@ -20,5 +21,11 @@ std::string format_statistics(const Metrics& metrics);
 // Returns the answer to the query `attribute` from the daemon that serves `path`. Blocks, and must not be
 // called by that daemon. A failure has the errno value of getxattr(2).
 Result<std::string> query_mount(const std::string& path, std::string_view attribute);
+
+// The prefix of the query of `gyrefs inspect`. A decimal file offset follows.
+constexpr std::string_view kInspectionAttributePrefix = "system.gyrefs.inspection.";
+
+// Returns the JSON object that docs/commands.md describes.
+std::string format_inspection(InodeId inode, const fs::FileInspection& inspection);
 
 }  // namespace gyrefs

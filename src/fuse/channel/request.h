@@ -15,6 +15,7 @@ namespace gyrefs::fuse {
 
 struct KernelNode;
 class RequestSlot;
+struct ThreadState;
 
 // __FMODE_EXEC, which execve adds to the flags of an OPEN.
 constexpr uint32_t kExecutionOpenFlag = 0x20;
@@ -34,6 +35,12 @@ struct Request {
     return {arguments.c_str() + std::min(offset, arguments.size())};
   }
 
+  bool has_opcode(auto... opcodes) const { return ((header.opcode == opcodes) || ...); }
+  // The kernel sends this GETXATTR before a write or a truncation.
+  bool is_capability_check() const {
+    return has_opcode(FUSE_GETXATTR) && get_string(sizeof(fuse_getxattr_in)) == "security.capability";
+  }
+
   fuse_in_header header{};
   // What follows the header, except for the data of a WRITE.
   std::string arguments;
@@ -47,6 +54,10 @@ struct Request {
   // The node of header.nodeid, and its inode.
   std::shared_ptr<KernelNode> node;
   InodeId inode = 0;
+  // The state of the thread header.pid.
+  std::shared_ptr<ThreadState> thread;
+  // That thread belongs to a KernelAgent.
+  bool is_from_agent = false;
   // The request fails with EIO at this time.
   TimePoint deadline = TimePoint::max();
   // The previous request of the same thread read security.capability of the same node id.

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "fuse/channel/kernel_limits.h"
+#include "fuse/channel/kernel_features.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {

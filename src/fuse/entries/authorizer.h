@@ -1,12 +1,35 @@
 #pragma once
 
+#include "fs/credentials.h"
 #include "fs/node.h"
-#include "fuse/caller/caller_inspector.h"
-#include "fuse/channel/request.h"
-#include "fuse/entries/credential_reader.h"
+#include "fuse/caller/call_tracker.h"
 #include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
+
+// Parses the content of /proc/TID/status. Returns the file system ids, the groups and the capabilities.
+Result<fs::Credentials> parse_thread_status(const std::string& text);
+// Parses the content of /proc/TID/uid_map or gid_map of a thread in another user namespace, and returns the
+// mapped ids of this one.
+std::vector<Range> parse_id_map(const std::string& text);
+
+// Supplies the members of Credentials that a request lacks. Copied freely.
+class CredentialReader {
+ public:
+  // Reads the sysctl settings, and the user namespace of this process.
+  CredentialReader();
+
+  // Returns the credentials of `thread` itself. The kernel may have overridden them for the request.
+  Result<fs::Credentials> read_credentials(const CallerThread& thread) const;
+  // For a caller that /proc does not describe: no supplementary group, and capabilities only for root.
+  fs::Credentials assume_credentials(uint32_t user_id, uint32_t group_id) const;
+
+ private:
+  void apply_settings(fs::Privileges& privileges) const;
+
+  fs::Privileges settings_;
+  std::string own_user_id_map_;
+};
 
 // What the permission for a request depends on, besides its caller and its node.
 struct AuthorizationScope {
@@ -19,8 +42,8 @@ struct AuthorizationScope {
 // Supplies the Credentials of requests. docs/internals/authorization.md explains the method. Event loop only.
 class Authorizer {
  public:
-  Authorizer(const Environment& environment, fs::Node& node, NodeTable& nodes, CallerInspector& callers)
-      : environment_(environment), node_(node), nodes_(nodes), callers_(callers) {}
+  Authorizer(const Environment& environment, fs::Node& node, NodeTable& nodes, CallTracker& calls)
+      : environment_(environment), node_(node), nodes_(nodes), calls_(calls) {}
 
   // Returns the result of attempt(Credentials), a Task of a Status or a Result. The first attempt gets only
   // what is known without /proc, and a second one follows if that is not enough.
@@ -34,6 +57,14 @@ class Authorizer {
     result = co_await attempt(caller);
     if (!is_exact && needs_kernel_retry(request, get_status(result))) co_return make_error(ESTALE);
     co_return result;
+  }
+
+  // Node::call within the deadline of `request`, for a method whose last parameter is the caller's
+  // Credentials.
+  auto call_as_caller(const Request& request, AuthorizationScope scope, auto method, auto... arguments) {
+    return authorize(request, std::move(scope), [=, this, &request](const fs::Credentials& caller) {
+      return node_.call(request.deadline, method, arguments..., caller);
+    });
   }
 
   // Repeats the kernel's check of `mask` (R_OK, W_OK, X_OK) on the node of `request`, unless that was up to
@@ -60,7 +91,7 @@ class Authorizer {
   Environment environment_;
   fs::Node& node_;
   NodeTable& nodes_;
-  CallerInspector& callers_;
+  CallTracker& calls_;
   CredentialReader credential_reader_;
 };
 

@@ -128,7 +128,9 @@ Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
     node->is_removed = true;
     co_await wait_for_replies_(*node);
     const bool used_paths = uses_paths_;
-    const Status status = co_await removal_agent_.drop_entry(make_agent_entry(node->location), node->id);
+    const Status status = (co_await removal_agent_.run_command(AgentOperation::kDrop,
+                                                               make_agent_entry(node->location), {node->id}))
+                              .status();
     if (switch_to_paths(status, used_paths)) continue;
     if (has_error(status, ClusterError::kConflict) || has_error(status, ETIMEDOUT)) continue;
     // Without its parent, the kernel has no entry for the directory.
@@ -154,7 +156,8 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const NodeReference node = nodes_.find_current_node(inode);
   if (attributes.ok() ? attributes->link_count == 0 : has_error(attributes, ESTALE)) {
     // The lookup waits for a local rename that adds the entry of the removed directory again.
-    if (node != nullptr) (co_await agent_.stat_entry(make_agent_entry(node->location))).IgnoreError();
+    if (node != nullptr)
+      (co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(node->location))).IgnoreError();
     co_await run_removal_agent(inode);
     co_return Status();
   }
@@ -173,7 +176,8 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const bool used_paths = uses_paths_;
   if (used_paths) CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
   Status status = make_error(EBADF);
-  if (parent != nullptr) status = co_await agent_.stat_entry(make_agent_entry(target));
+  if (parent != nullptr)
+    status = (co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(target))).status();
   if (switch_to_paths(status, used_paths)) co_return make_error(ClusterError::kConflict);
   switch (get_error_number(status)) {
     case 0:
@@ -188,7 +192,8 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       if (node == nullptr) break;
       environment_.count_event("probe_directory_moved_by_rename");
       move_ = {node, target};
-      (co_await agent_.rename_entry(make_agent_entry(node->location), make_agent_entry(target)))
+      (co_await agent_.run_command(AgentOperation::kRename, make_agent_entry(node->location),
+                                   make_agent_entry(target)))
           .IgnoreError();
       move_.reset();
       break;
@@ -256,6 +261,7 @@ Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location locat
 }
 
 std::optional<Reply> DirectoryTracker::answer_move_request(const Request& request) {
+  if (!is_agent_request(request)) return std::nullopt;
   if (request.header.opcode == FUSE_RENAME) {
     if (!move_) return make_error(EIO);
     nodes_.set_location(*move_->node, move_->target);

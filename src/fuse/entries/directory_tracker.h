@@ -2,6 +2,7 @@
 
 #include "fs/node.h"
 #include "fuse/channel/kernel_agent.h"
+#include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
 

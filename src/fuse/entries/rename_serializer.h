@@ -1,6 +1,7 @@
 #pragma once
 
-#include "fuse/requests/session_context.h"
+#include "fs/node.h"
+#include "fuse/caller/call_tracker.h"
 
 namespace gyrefs::fuse {
 
@@ -17,7 +18,8 @@ class RenameSerializer {
   // Attempts the change. Its parameter is the value for fs::Credentials::movable_directories.
   using Attempt = std::function<Task<Status>(fs::MovableDirectories)>;
 
-  explicit RenameSerializer(const SessionContext& context) : context_(context), tasks_(context.tasks) {}
+  RenameSerializer(const Environment& environment, fs::Node& node, NodeTable& nodes, CallTracker& calls)
+      : environment_(environment), node_(node), nodes_(nodes), calls_(calls), tasks_(environment.tasks) {}
 
   // Returns the result of `attempt`, under a permit for the directories that it moves or removes. `entries`
   // are the source and the target of a RENAME, or the entry of an RMDIR.
@@ -34,10 +36,11 @@ class RenameSerializer {
   // Returns true if the thread of `request` waits for a reply or for a kernel lock.
   Task<bool> is_blocked(const Request& request);
   Task<> wait_for_directory_update(const Request& request, std::shared_ptr<Event> update);
-  // The reference is valid until the caller suspends.
-  CallRetry& get_retry(const Request& request) { return context_.threads.get_state(request).retry; }
 
-  SessionContext context_;
+  Environment environment_;
+  fs::Node& node_;
+  NodeTable& nodes_;
+  CallTracker& calls_;
   TaskGroup tasks_;
 };
 

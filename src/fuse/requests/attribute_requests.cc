@@ -1,5 +1,3 @@
-#include "fuse/requests/attribute_requests.h"
-
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <sys/stat.h>
@@ -9,7 +7,7 @@
 
 #include "fuse/channel/conversions.h"
 #include "fuse/channel/query.h"
-#include "fuse/requests/inspection_query.h"
+#include "fuse/requests/handlers.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -40,143 +38,19 @@ Task<Status> check_handle(fs::FileSystem& file_system, fs::FileHandle file) {
   co_return (co_await file_system.read(file, 0, 0)).status();
 }
 
-}  // namespace
-
-Task<Reply> AttributeRequests::get_attributes(const Request& request) {
-  const auto input = request.get_argument<fuse_getattr_in>();
-  std::optional<fs::FileHandle> file;
-  if ((input.getattr_flags & FUSE_GETATTR_FH) != 0) {
-    CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
-  }
-  const auto fetch_attributes =
-      [file, inode = request.inode](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
-    if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
-    co_return co_await file_system.get_attributes(inode);
-  };
-  KernelNode& node = *request.node;
-  fs::Attributes attributes = node.get_attributes();
-  // The kernel must not get attributes that precede a change of which it has been told, or that replace the
-  // marker of a suspended size.
-  for (bool is_current = context_.is_agent_request(request); !is_current;) {
-    CO_RETURN_IF_ERROR(co_await context_.cache.wait_for_resumption(request));
-    CO_ASSIGN_OR_RETURN(attributes, co_await context_.run(request, fetch_attributes));
-    CO_RETURN_IF_ERROR(co_await context_.wait_for_link_removal(request, request.node));
-    node.record_attributes(attributes);
-    // This request precedes the resolution of "..".
-    if (S_ISDIR(attributes.mode)) co_await context_.directories.wait_for_renewal();
-    CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_permissions(request.node, request.deadline));
-    // The reply does not reach the other ids of the inode.
-    CO_RETURN_IF_ERROR(co_await context_.cache.update_minimum_size(request.inode, attributes.generation,
-                                                                   attributes.size, request.deadline));
-    // lseek(SEEK_END) uses the cached size, and the kernel drops this reply if another one overlaps it.
-    if (file) {
-      CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_size(request.node, request.deadline));
-      Mutex::Permit lock;
-      const std::optional<Status> status = co_await run_with_timeout(
-          context_.runtime, kSeekPublicationTimeout,
-          publish_cached_size(request, {attributes.generation, attributes.size}, lock));
-      if (!status) continue;
-      if (!status->ok()) co_return *status;
-    } else {
-      CO_RETURN_IF_ERROR(
-          (co_await context_.cache.prepare_size_reply(request.node, request.deadline)).status());
-    }
-    is_current = !node.is_newer_than(attributes) && !context_.cache.is_size_suspended(request.inode);
-  }
-  // The next raise of the cached size waits until the thread in lseek has read this one.
-  if (file && node.reader_count > 0)
-    context_.threads.get_state(request).add_unapplied_reply(request, node, SizeEffect::kReplace);
-  if (context_.is_agent_request(request)) attributes.size = context_.cache.begin_agent_reply(request, node);
-  node.size.record_reply(attributes.size);
-  co_return make_reply(encode_attributes(attributes));
-}
-
 // An announcement may have raised the cached size beyond `published`, and not yet that of every other
 // watcher. `lock` defers further raises, which a growing file would otherwise make without end.
-Task<Status> AttributeRequests::publish_cached_size(const Request& request, fs::SizeVersion published,
-                                                    Mutex::Permit& lock) {
+Task<Status> publish_cached_size(const HandlerContext& context, const Request& request,
+                                 fs::SizeVersion published, Mutex::Permit& lock) {
   lock = co_await request.node->update_mutex.acquire();
-  const CachedSize& size = request.node->size;
-  const fs::SizeVersion cached{size.get_generation(), std::min(size.get_size(), size.get_upper_bound())};
+  const fs::SizeVersion cached = context.cache.get_visible_size(*request.node);
   if (cached <= published) co_return Status();
-  co_return co_await context_.call(request, &fs::FileSystem::publish_size, request.inode, cached.generation,
-                                   cached.size);
-}
-
-Task<Reply> AttributeRequests::set_attributes(const Request& request) {
-  const auto input = request.get_argument<fuse_setattr_in>();
-  const InodeId inode = request.inode;
-  const fs::AttributeChanges changes = co_await get_requested_changes(request);
-  std::optional<fs::FileHandle> file;
-  if (changes.size && (input.valid & FATTR_FH) != 0) {
-    CO_ASSIGN_OR_RETURN(file, context_.files.find_handle(input.fh));
-    if (!co_await is_requested_truncation(request, input.size)) {
-      context_.count_event("refused_truncation_count");
-      co_return make_error(EPERM);
-    }
-  }
-  fs::FileClaim claim;
-  if (changes.size) {
-    CO_ASSIGN_OR_RETURN(
-        claim, co_await context_.call(request, &fs::FileSystem::claim_file, inode, fs::FileUse::kWrite));
-  }
-  KernelNode& node = *request.node;
-  ++node.pending_change_count;
-  node.size.may_be_unstable |= changes.size.has_value();
-  // The kernel sends one SETATTR for a node at a time.
-  node.has_pending_permission_change = changes_permissions(changes, node.attributes);
-  const bool had_current_permissions =
-      !node.has_outdated_permissions && node.approval_time <= context_.runtime.get_time();
-  const uint64_t expected_version =
-      node.attributes.permission_version + (node.has_pending_permission_change ? 1 : 0);
-  absl::Cleanup end_change = [&] {
-    --node.pending_change_count;
-    node.has_pending_permission_change = false;
-    context_.cache.start_size_correction(request.node);
-  };
-  const auto change_attributes = [&](fs::Credentials caller) {
-    // The kernel has approved only the mode of the request.
-    if (changes.mode && *changes.mode != (input.mode & ALLPERMS)) caller.approvals.clear();
-    return context_.run(request, [=](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
-      if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
-      co_return co_await file_system.set_attributes(inode, changes, caller);
-    });
-  };
-  Result<fs::Attributes> result = co_await context_.authorizer.authorize(request, {}, change_attributes);
-  // Corrections have relied on this reply, but a refusal carries no attributes.
-  if ((has_error(result, EPERM) || has_error(result, EACCES)) && !changes.size) {
-    std::move(end_change).Invoke();
-    CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_permissions(request.node, request.deadline));
-    co_return result.status();
-  }
-  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, std::move(result));
-  node.record_attributes(attributes);
-  context_.cache.record_size(inode, attributes.generation, attributes.size);
-  CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_readers(inode, request.deadline, node.id));
-  // The kernel checks fchmod and fchown against the owner that it has cached for the id of the descriptor.
-  if (changes.user_id || changes.group_id) {
-    for (const NodeReference& other : context_.nodes.get_nodes(inode)) {
-      if (other == request.node) continue;
-      other->record_attributes(attributes);
-      CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_permissions(other, request.deadline));
-    }
-  }
-  CO_ASSIGN_OR_RETURN(const fs::Attributes reply_attributes,
-                      co_await context_.cache.prepare_size_reply(request.node, request.deadline));
-  context_.cache.begin_unconditional_reply(request, node, reply_attributes.size);
-  // The kernel holds the inode lock, so no earlier write can still raise the size.
-  node.size.record_cached_size(reply_attributes.size);
-  // Until the kernel applies this reply, it checks against the old permissions. That is right only if this
-  // call, which has not returned yet, is what changes them.
-  if (had_current_permissions && node.attributes.permission_version <= expected_version) {
-    node.has_outdated_permissions = false;
-    node.approval_time = TimePoint::min();
-  }
-  co_return make_reply(encode_attributes(reply_attributes));
+  co_return co_await context.call(request, &fs::FileSystem::publish_size, request.inode, cached.generation,
+                                  cached.size);
 }
 
 // Restores from the system call what the kernel has removed from the request.
-Task<fs::AttributeChanges> AttributeRequests::get_requested_changes(const Request& request) {
+Task<fs::AttributeChanges> get_requested_changes(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
   fs::AttributeChanges changes = decode_attribute_changes(input);
   // chown with two ids of -1 sends an empty request, and so does fallocate if the cached mode has a set-id
@@ -189,8 +63,7 @@ Task<fs::AttributeChanges> AttributeRequests::get_requested_changes(const Reques
       changes.mode && (*changes.mode & S_ISGID) == 0 && request.header.uid != 0 &&
       (node.has_outdated_permissions || node.attributes.group_id != request.header.gid);
   if (!is_empty && !may_lack_set_group_id) co_return changes;
-  const Result<SystemCall> call =
-      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+  const Result<SystemCall> call = co_await context.calls.get_system_call(request);
   if (!call.ok()) co_return changes;
   changes.is_chown = is_chown_call(call->number);
   if (changes.mode && call->number == SYS_fchmod) *changes.mode |= call->arguments[1] & S_ISGID;
@@ -199,45 +72,153 @@ Task<fs::AttributeChanges> AttributeRequests::get_requested_changes(const Reques
 
 // After a failed asynchronous write, the kernel truncates the file to its cached size, with a request that
 // equals that of ftruncate. That would destroy what other nodes have written since.
-Task<bool> AttributeRequests::is_requested_truncation(const Request& request, uint64_t size) {
-  const Result<SystemCall> call =
-      co_await context_.callers.inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+Task<bool> is_requested_truncation(const HandlerContext& context, const Request& request, uint64_t size) {
+  const Result<SystemCall> call = co_await context.calls.get_system_call(request);
   if (call.ok() && call->number == SYS_ftruncate) co_return call->arguments[1] == size;
   if (call.ok() && call->number == SYS_io_submit) co_return false;
   co_return request.follows_capability_check;
 }
 
-Task<Reply> AttributeRequests::get_extended_attribute(const Request& request) {
+}  // namespace
+
+Task<Reply> handle_getattr(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_getattr_in>();
+  std::optional<fs::FileHandle> file;
+  if ((input.getattr_flags & FUSE_GETATTR_FH) != 0) {
+    CO_ASSIGN_OR_RETURN(file, context.files.find_handle(input.fh));
+  }
+  const auto fetch_attributes =
+      [file, inode = request.inode](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
+    if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
+    co_return co_await file_system.get_attributes(inode);
+  };
+  KernelNode& node = *request.node;
+  fs::Attributes attributes = node.get_attributes();
+  // The kernel must not get attributes that precede a change of which it has been told, or that replace the
+  // marker of a suspended size.
+  for (bool is_current = request.is_from_agent; !is_current;) {
+    CO_RETURN_IF_ERROR(co_await context.cache.wait_for_resumption(request));
+    CO_ASSIGN_OR_RETURN(attributes, co_await context.run(request, fetch_attributes));
+    CO_RETURN_IF_ERROR(co_await context.entries.wait_for_link_removal(request, request.node));
+    node.record_attributes(attributes);
+    // This request precedes the resolution of "..".
+    if (S_ISDIR(attributes.mode)) co_await context.entries.get_directories().wait_for_renewal();
+    CO_RETURN_IF_ERROR(co_await context.cache.synchronize_permissions(request.node, request.deadline));
+    // The reply does not reach the other ids of the inode.
+    CO_RETURN_IF_ERROR(co_await context.cache.update_minimum_size(request.inode, attributes.generation,
+                                                                  attributes.size, request.deadline));
+    // lseek(SEEK_END) uses the cached size, and the kernel drops this reply if another one overlaps it.
+    if (file) {
+      CO_RETURN_IF_ERROR(co_await context.cache.synchronize_size(request.node, request.deadline));
+      Mutex::Permit lock;
+      const std::optional<Status> status = co_await run_with_timeout(
+          context.runtime, kSeekPublicationTimeout,
+          publish_cached_size(context, request, {attributes.generation, attributes.size}, lock));
+      if (!status) continue;
+      if (!status->ok()) co_return *status;
+    } else {
+      CO_RETURN_IF_ERROR(
+          (co_await context.cache.prepare_size_reply(request.node, request.deadline)).status());
+    }
+    is_current = !node.is_newer_than(attributes) && !context.cache.is_size_suspended(request.inode);
+  }
+  // The next raise of the cached size waits until the thread in lseek has read this one.
+  if (file && node.reader_count > 0) request.thread->add_unapplied_reply(request, node, SizeEffect::kReplace);
+  attributes.size = context.cache.begin_getattr_reply(request, attributes.size);
+  co_return make_reply(encode_attributes(attributes));
+}
+
+Task<Reply> handle_setattr(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_setattr_in>();
+  const InodeId inode = request.inode;
+  const fs::AttributeChanges changes = co_await get_requested_changes(context, request);
+  std::optional<fs::FileHandle> file;
+  if (changes.size && (input.valid & FATTR_FH) != 0) {
+    CO_ASSIGN_OR_RETURN(file, context.files.find_handle(input.fh));
+    if (!co_await is_requested_truncation(context, request, input.size)) {
+      context.count_event("refused_truncation_count");
+      co_return make_error(EPERM);
+    }
+  }
+  fs::FileClaim claim;
+  if (changes.size) {
+    CO_ASSIGN_OR_RETURN(
+        claim, co_await context.call(request, &fs::FileSystem::claim_file, inode, fs::FileUse::kWrite));
+  }
+  KernelNode& node = *request.node;
+  ++node.pending_change_count;
+  if (changes.size) context.cache.mark_size_unstable(node);
+  // The kernel sends one SETATTR for a node at a time.
+  node.has_pending_permission_change = changes_permissions(changes, node.attributes);
+  const bool had_current_permissions =
+      !node.has_outdated_permissions && node.approval_time <= context.runtime.get_time();
+  const uint64_t expected_version =
+      node.attributes.permission_version + (node.has_pending_permission_change ? 1 : 0);
+  absl::Cleanup end_change = [&] {
+    --node.pending_change_count;
+    node.has_pending_permission_change = false;
+    context.cache.start_size_correction(request.node);
+  };
+  const auto change_attributes = [&](fs::Credentials caller) {
+    // The kernel has approved only the mode of the request.
+    if (changes.mode && *changes.mode != (input.mode & ALLPERMS)) caller.approvals.clear();
+    return context.run(request, [=](fs::FileSystem& file_system) -> Task<Result<fs::Attributes>> {
+      if (file) CO_RETURN_IF_ERROR(co_await check_handle(file_system, *file));
+      co_return co_await file_system.set_attributes(inode, changes, caller);
+    });
+  };
+  Result<fs::Attributes> result =
+      co_await context.entries.get_authorizer().authorize(request, {}, change_attributes);
+  // Corrections were skipped while this SETATTR was pending, and an error reply carries no attributes.
+  if ((has_error(result, EPERM) || has_error(result, EACCES)) && !changes.size) {
+    std::move(end_change).Invoke();
+    CO_RETURN_IF_ERROR(co_await context.cache.synchronize_permissions(request.node, request.deadline));
+    co_return result.status();
+  }
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, std::move(result));
+  CO_ASSIGN_OR_RETURN(
+      const fs::Attributes reply_attributes,
+      co_await context.cache.prepare_setattr_reply(request, attributes, changes.user_id || changes.group_id));
+  // Until the kernel applies this reply, it checks against the old permissions. That is right only if this
+  // call, which has not returned yet, is what changes them.
+  if (had_current_permissions && node.attributes.permission_version <= expected_version) {
+    node.has_outdated_permissions = false;
+    node.approval_time = TimePoint::min();
+  }
+  co_return make_reply(encode_attributes(reply_attributes));
+}
+
+Task<Reply> handle_getxattr(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_getxattr_in>();
   const std::string name = request.get_string(sizeof(input));
   if (name == kStatisticsAttribute) {
-    co_return make_sized_reply(format_statistics(context_.metrics), input.size);
+    co_return make_sized_reply(format_statistics(context.metrics), input.size);
   }
   if (uint64_t offset = 0; name.starts_with(kInspectionAttributePrefix) &&
                            absl::SimpleAtoi(name.substr(kInspectionAttributePrefix.size()), &offset)) {
     const InodeId inode = request.inode;
     CO_ASSIGN_OR_RETURN(const auto inspection,
-                        co_await context_.call(request, &fs::FileSystem::inspect_file, inode, offset));
+                        co_await context.call(request, &fs::FileSystem::inspect_file, inode, offset));
     co_return make_sized_reply(format_inspection(inode, inspection), input.size);
   }
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
-  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_access(request, R_OK));
+  CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_access(request, R_OK));
   CO_ASSIGN_OR_RETURN(
       const std::string value,
-      co_await context_.call(request, &fs::FileSystem::get_extended_attribute, request.inode, name));
+      co_await context.call(request, &fs::FileSystem::get_extended_attribute, request.inode, name));
   co_return make_sized_reply(value, input.size);
 }
 
-Task<Reply> AttributeRequests::list_extended_attributes(const Request& request) {
+Task<Reply> handle_listxattr(const HandlerContext& context, const Request& request) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> names,
-      co_await context_.call(request, &fs::FileSystem::list_extended_attributes, request.inode));
+      co_await context.call(request, &fs::FileSystem::list_extended_attributes, request.inode));
   std::string list;
   for (const std::string& name : names) list.append(name).push_back('\0');
   co_return make_sized_reply(list, request.get_argument<fuse_getxattr_in>().size);
 }
 
-Task<Reply> AttributeRequests::set_extended_attribute(const Request& request) {
+Task<Reply> handle_setxattr(const HandlerContext& context, const Request& request) {
   const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;
   const std::string name = request.get_string(is_removal ? 0 : FUSE_COMPAT_SETXATTR_IN_SIZE);
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
@@ -249,13 +230,13 @@ Task<Reply> AttributeRequests::set_extended_attribute(const Request& request) {
     if ((flags & XATTR_REPLACE) == 0) mode = fs::ExtendedAttributeMode::kCreateOrReplace;
     if ((flags & XATTR_CREATE) != 0) mode = fs::ExtendedAttributeMode::kCreate;
   }
-  co_return make_empty_reply(co_await context_.call_as_caller(
+  co_return make_empty_reply(co_await context.call_as_caller(
       request, {}, &fs::FileSystem::set_extended_attribute, request.inode, name, value, mode));
 }
 
-Task<Reply> AttributeRequests::get_space_usage(const Request& request) {
+Task<Reply> handle_statfs(const HandlerContext& context, const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileSystemUsage usage,
-                      co_await context_.call(request, &fs::FileSystem::get_space_usage));
+                      co_await context.call(request, &fs::FileSystem::get_space_usage));
   co_return make_reply(fuse_statfs_out{.st = {.blocks = usage.total_bytes / kSectorSize,
                                               .bfree = usage.free_bytes / kSectorSize,
                                               .bavail = usage.free_bytes / kSectorSize,

@@ -13,9 +13,7 @@ void FileReopener::start_reopening() {
 }
 
 bool FileReopener::is_repeatable(const Request& request) const {
-  static constexpr std::array kOpcodes{FUSE_READ,    FUSE_GETATTR, FUSE_LSEEK,
-                                       FUSE_READDIR, FUSE_FLUSH,   FUSE_FSYNC};
-  return std::ranges::find(kOpcodes, request.header.opcode) != kOpcodes.end() &&
+  return request.has_opcode(FUSE_READ, FUSE_GETATTR, FUSE_LSEEK, FUSE_READDIR, FUSE_FLUSH, FUSE_FSYNC) &&
          context_.runtime.get_time() < request.deadline &&
          std::ranges::any_of(
              context_.files.list_files(request.inode),
@@ -36,8 +34,9 @@ std::vector<uint64_t> FileReopener::select_files(InodeId inode) {
   // Any reply with attributes replaces kSizeMarker, so a file whose reads fail must watch the size too.
   std::erase_if(numbers, [&](uint64_t number) {
     const OpenFileTable::OpenFile& file = *files.find_file(number);
-    const bool needs_watch = file.read_node != nullptr;
-    return file.get_newest_handle().incarnation == incarnation || !(file.can_be_reopened || needs_watch);
+    const bool needs_announcements = file.read_node != nullptr;
+    return file.get_newest_handle().incarnation == incarnation ||
+           !(file.can_be_reopened || needs_announcements);
   });
   return numbers;
 }
@@ -82,7 +81,7 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
   const Result<fs::Attributes> attributes =
       co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::get_attributes, inode);
   // The supervisor has dropped the pages, unless it was stopped too.
-  co_await context_.pages.invalidate_pages(inode, kWholeRange);
+  co_await context_.cache.invalidate_pages(inode, kWholeRange);
   OpenFileTable::OpenFile* const file = context_.files.find_file(number);
   if (file == nullptr || !attributes.ok()) {
     (co_await cluster_node.call(TimePoint::max(), &fs::FileSystem::close, handle)).IgnoreError();
@@ -98,12 +97,11 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
     context_.count_event("reopened_file_count");
     file->handle = handle;
   } else {
-    file->watch = handle;
+    file->announcement_handle = handle;
   }
   if (node == nullptr) co_return Status();
   node->record_attributes(*attributes);
-  node->size.is_watched = true;
-  tasks_.spawn(context_.cache.synchronize_size(node));
+  context_.cache.resume_announcements(node);
   co_return Status();
 }
 

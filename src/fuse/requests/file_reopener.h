@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/requests/session_context.h"
+#include "fuse/requests/handlers.h"
 
 namespace gyrefs::fuse {
 
@@ -8,7 +8,7 @@ namespace gyrefs::fuse {
 // readers continue. Inode ids are never reused, so a file that can still be opened is the same file.
 class FileReopener {
  public:
-  explicit FileReopener(const SessionContext& context) : context_(context), tasks_(context.tasks) {}
+  explicit FileReopener(const HandlerContext& context) : context_(context), tasks_(context.tasks) {}
 
   // Starts to reopen all files if the incarnation has changed.
   void start_reopening();
@@ -36,7 +36,7 @@ class FileReopener {
   Task<> run_job(InodeId inode);
   Task<Status> reopen_file(uint64_t number);
 
-  SessionContext context_;
+  const HandlerContext& context_;
   // Jobs have been started for all files that are not of this incarnation.
   Incarnation incarnation_ = kNoIncarnation;
   // The inodes whose files are being reopened.

@@ -92,13 +92,6 @@ Task<Status> LockRequests::wait_for_lock(Request& request, fs::FileHandle file, 
                                      fail_after_cancellation(context_, cancellation, request));
 }
 
-Task<Status> LockRequests::release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner,
-                                         TimePoint deadline) {
-  const token::FileLock unlock{.inode = file.inode, .family = owner.first, .owner = owner.second};
-  return context_.node.run(
-      [=](fs::FileSystem& file_system) { return file_system.set_lock(file, unlock, nullptr); }, deadline);
-}
-
 void LockRequests::shut_down() {
   is_shutting_down_ = true;
   for (const auto& [unique, cancellation] : lock_waits_) cancellation->set();

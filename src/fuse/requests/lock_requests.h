@@ -2,18 +2,17 @@
 
 #include <deque>
 
-#include "fuse/requests/session_context.h"
+#include "fuse/requests/handlers.h"
 
 namespace gyrefs::fuse {
 
 // Serves the requests for fcntl and flock locks.
 class LockRequests {
  public:
-  explicit LockRequests(const SessionContext& context) : context_(context) {}
+  explicit LockRequests(const HandlerContext& context) : context_(context) {}
 
   Task<Reply> test_lock(const Request& request);
   Task<Reply> set_lock(Request& request);
-  Task<Status> release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner, TimePoint deadline);
   void interrupt_request(uint64_t unique);
   // Makes present and future waits fail with ENOTCONN.
   void shut_down();
@@ -24,7 +23,7 @@ class LockRequests {
   Task<Status> wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock,
                              TimePoint cancellation_time);
 
-  SessionContext context_;
+  const HandlerContext& context_;
   // The cancellation event of each lock request that waits.
   std::map<uint64_t, std::shared_ptr<Event>> lock_waits_;
   // The latest interrupts that found no waiting lock request. One can overtake its request.

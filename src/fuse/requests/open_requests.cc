@@ -1,7 +1,7 @@
-#include "fuse/requests/open_requests.h"
-
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+
+#include "fuse/requests/handlers.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -14,24 +14,35 @@ std::optional<fs::FileUse> get_file_use(uint32_t flags) {
   return std::nullopt;
 }
 
+Task<Status> release_locks(const HandlerContext& context, fs::FileHandle file, OpenFileTable::LockOwner owner,
+                           TimePoint deadline) {
+  const token::FileLock unlock{.inode = file.inode, .family = owner.first, .owner = owner.second};
+  return context.node.call(deadline, &fs::FileSystem::set_lock, file, unlock, nullptr);
+}
+
+Task<> release_after_delay(const HandlerContext& context, uint64_t number) {
+  co_await context.runtime.sleep_for(kRetentionDuration);
+  co_await release_file(context, number);
+}
+
 }  // namespace
 
-Task<Reply> OpenRequests::open_existing_file(const Request& request) {
+Task<Reply> handle_open(const HandlerContext& context, const Request& request) {
   const uint32_t flags = request.get_argument<fuse_open_in>().flags;
   // The retry gets another node id.
   if (request.node->has_unclaimed_program) co_return make_error(ESTALE);
-  CO_RETURN_IF_ERROR(co_await context_.authorizer.verify_open(request, flags));
-  CO_ASSIGN_OR_RETURN(const fuse_open_out output, co_await open_file(request, request.node, flags));
+  CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_open(request, flags));
+  CO_ASSIGN_OR_RETURN(const fuse_open_out output, co_await open_file(context, request, request.node, flags));
   co_return make_reply(output);
 }
 
-Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, NodeReference node,
-                                                    uint32_t flags) {
+Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Request& request,
+                                      NodeReference node, uint32_t flags) {
   const InodeId inode = node->attributes.inode;
-  // DirectWriter refuses the overwrites of such a caller at a stale cached size, so that size is watched.
+  // handle_write refuses the overwrites of such a caller at a stale cached size, so that size is watched.
   bool is_unknown_writer = false;
   if (get_file_use(flags) == fs::FileUse::kWrite) {
-    const Result<SystemCall> call = co_await context_.get_system_call(request);
+    const Result<SystemCall> call = co_await context.calls.get_path_system_call(request);
     is_unknown_writer = !call.ok() && !has_error(call, ETIMEDOUT);
   }
   const bool is_readable = (flags & O_ACCMODE) != O_WRONLY || is_unknown_writer;
@@ -39,91 +50,92 @@ Task<Result<fuse_open_out>> OpenRequests::open_file(const Request& request, Node
   const std::optional<fs::FileUse> use = get_file_use(flags);
   fs::FileClaim claim;
   if (use) {
-    CO_ASSIGN_OR_RETURN(claim, co_await context_.call(request, &fs::FileSystem::claim_file, inode, *use));
+    CO_ASSIGN_OR_RETURN(claim, co_await context.call(request, &fs::FileSystem::claim_file, inode, *use));
   }
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
-                      co_await context_.call(request, &fs::FileSystem::open, inode, mode));
-  const uint64_t number = context_.files.add_file({.handle = file,
-                                                   .read_node = is_readable ? node : nullptr,
-                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY,
-                                                   .is_executed = use == fs::FileUse::kExecute,
-                                                   .claim = std::move(claim)});
+                      co_await context.call(request, &fs::FileSystem::open, inode, mode));
+  const uint64_t number = context.files.add_file({.handle = file,
+                                                  .read_node = is_readable ? node : nullptr,
+                                                  .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY,
+                                                  .is_executed = use == fs::FileUse::kExecute,
+                                                  .claim = std::move(claim)});
   node->has_unknown_writer |= is_unknown_writer;
   if (is_readable) {
-    absl::Cleanup release_on_failure = [&] { tasks_.spawn(release_file(number)); };
+    absl::Cleanup release_on_failure = [&] { context.tasks->spawn(release_file(context, number)); };
     // Copies and asynchronous reads stop at the cached size, and the kernel may have dropped the lookup's.
     CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                        co_await context_.call(request, &fs::FileSystem::get_attributes, inode));
+                        co_await context.call(request, &fs::FileSystem::get_attributes, inode));
     node->record_attributes(attributes);
-    if (OpenFileTable::OpenFile* const open_file = context_.files.find_file(number))
-      open_file->content_time = attributes.content_time;
+    if (OpenFileTable::OpenFile* const entry = context.files.find_file(number))
+      entry->content_time = attributes.content_time;
     // The reply to CREATE carries the attributes.
     if (request.header.opcode == FUSE_OPEN) {
-      CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_size(node, request.deadline));
-      CO_RETURN_IF_ERROR(co_await context_.cache.synchronize_permissions(node, request.deadline));
+      CO_RETURN_IF_ERROR(co_await context.cache.synchronize_size(node, request.deadline));
+      CO_RETURN_IF_ERROR(co_await context.cache.synchronize_permissions(node, request.deadline));
     }
     std::move(release_on_failure).Cancel();
   }
-  context_.files.record_thread(number, request.header.pid);
-  context_.files.set_minimum_cached_size(number, node->size.get_lower_bound());
+  context.files.record_thread(number, request.header.pid);
+  if (OpenFileTable::OpenFile* const entry = context.files.find_file(number))
+    entry->minimum_cached_size = context.cache.get_minimum_size(*node);
   // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.
   co_return fuse_open_out{.fh = number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
 }
 
 // The handle only keeps the inode alive after its removal.
-Task<Reply> OpenRequests::open_directory(const Request& request) {
-  CO_RETURN_IF_ERROR(
-      co_await context_.authorizer.verify_open(request, request.get_argument<fuse_open_in>().flags));
+Task<Reply> handle_opendir(const HandlerContext& context, const Request& request) {
+  CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_open(
+      request, request.get_argument<fuse_open_in>().flags));
   CO_ASSIGN_OR_RETURN(
       const fs::FileHandle directory,
-      co_await context_.call(request, &fs::FileSystem::open, request.inode, fs::OpenMode::kUnreadable));
+      co_await context.call(request, &fs::FileSystem::open, request.inode, fs::OpenMode::kUnreadable));
   co_return make_reply(
-      fuse_open_out{.fh = context_.files.add_file({.handle = directory, .can_be_reopened = true})});
+      fuse_open_out{.fh = context.files.add_file({.handle = directory, .can_be_reopened = true})});
 }
 
-Task<Reply> OpenRequests::flush_file(const Request& request) {
+Task<Reply> handle_flush(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_flush_in>();
-  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
-  context_.files.record_thread(input.fh, request.header.pid);
-  Status status = co_await context_.call(request, &fs::FileSystem::flush, file);
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  context.files.record_thread(input.fh, request.header.pid);
+  Status status = co_await context.call(request, &fs::FileSystem::flush, file);
   const OpenFileTable::LockOwner owner{token::LockFamily::kFcntl, input.lock_owner};
-  if (context_.files.remove_lock_owner(input.fh, owner)) {
-    if (status.ok()) status = co_await locks_.release_locks(file, owner, request.deadline);
-    if (!status.ok()) tasks_.spawn(release_locks(file, owner));
+  if (context.files.remove_lock_owner(input.fh, owner)) {
+    if (status.ok()) status = co_await release_locks(context, file, owner, request.deadline);
+    if (!status.ok())
+      context.tasks->spawn(ignore_status(release_locks(context, file, owner, TimePoint::max())));
   }
   co_return make_empty_reply(status);
 }
 
-Task<Reply> OpenRequests::synchronize_file(const Request& request) {
+Task<Reply> handle_fsync(const HandlerContext& context, const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
-                      context_.files.find_handle(request.get_argument<fuse_fsync_in>().fh));
-  co_return make_empty_reply(co_await context_.call(request, &fs::FileSystem::flush, file));
+                      context.files.find_handle(request.get_argument<fuse_fsync_in>().fh));
+  co_return make_empty_reply(co_await context.call(request, &fs::FileSystem::flush, file));
 }
 
 // No caller waits for RELEASE, so it has no deadline, and the kernel discards its error.
-Task<> OpenRequests::release_file(uint64_t number) {
-  const Result<fs::FileHandle> file = context_.files.find_handle(number);
+Task<> release_file(const HandlerContext& context, uint64_t number) {
+  const Result<fs::FileHandle> file = context.files.find_handle(number);
   if (!file.ok()) co_return;
-  const fs::FileHandle newest = context_.files.find_file(number)->get_newest_handle();
+  const fs::FileHandle newest = context.files.find_file(number)->get_newest_handle();
   // These owners are the open file description itself: the kernel sends no unlock for OFD and flock locks.
-  const std::vector<OpenFileTable::LockOwner> owners = context_.files.remove_file(number);
-  if (!context_.files.is_open(file->inode)) context_.pages.forget_pages(file->inode);
-  for (const OpenFileTable::LockOwner& owner : owners) co_await release_locks(*file, owner);
+  const std::vector<OpenFileTable::LockOwner> owners = context.files.remove_file(number);
+  if (!context.files.is_open(file->inode)) context.cache.forget_pages(file->inode);
+  for (const OpenFileTable::LockOwner& owner : owners)
+    co_await ignore_status(release_locks(context, *file, owner, TimePoint::max()));
   const auto close = [newest](fs::FileSystem& file_system) { return file_system.close(newest); };
-  (co_await context_.node.run(close, TimePoint::max())).IgnoreError();
+  (co_await context.node.run(close, TimePoint::max())).IgnoreError();
 }
 
-Task<> OpenRequests::release_locks(fs::FileHandle file, OpenFileTable::LockOwner owner) {
-  (co_await locks_.release_locks(file, owner, TimePoint::max())).IgnoreError();
+Task<Reply> handle_release(const HandlerContext& context, const Request& request) {
+  const uint64_t number = request.get_argument<fuse_release_in>().fh;
+  context.calls.forget_file(number);
+  co_await release_file(context, number);
+  co_return make_reply();
 }
 
-void OpenRequests::retain_file(fs::FileHandle file) {
-  tasks_.spawn(release_after_delay(context_.files.add_file({.handle = file})));
-}
-
-Task<> OpenRequests::release_after_delay(uint64_t number) {
-  co_await context_.runtime.sleep_for(kRetentionDuration);
-  co_await release_file(number);
+void retain_file(const HandlerContext& context, fs::FileHandle file) {
+  context.tasks->spawn(release_after_delay(context, context.files.add_file({.handle = file})));
 }
 
 }  // namespace gyrefs::fuse

@@ -4,6 +4,7 @@
 
 #include "base/timeouts.h"
 #include "fuse/channel/connection.h"
+#include "fuse/channel/conversions.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -13,31 +14,62 @@ constexpr size_t kLargeReplySize = 256 * kKiB;
 constexpr Duration kSplitWritePollInterval = 1ms;
 constexpr Duration kSeekRetryInterval = 20ms;
 
-bool is_change(uint32_t opcode) {
-  static constexpr std::array kOpcodes{
-      FUSE_WRITE,       FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE, FUSE_SETATTR, FUSE_SETXATTR,
-      FUSE_REMOVEXATTR, FUSE_CREATE,    FUSE_MKNOD,           FUSE_MKDIR,   FUSE_SYMLINK,
-      FUSE_LINK,        FUSE_UNLINK,    FUSE_RMDIR,           FUSE_RENAME,  FUSE_RENAME2};
-  return std::ranges::find(kOpcodes, opcode) != kOpcodes.end();
+bool is_change(const Request& request) {
+  return request.has_opcode(FUSE_WRITE, FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE, FUSE_SETATTR, FUSE_SETXATTR,
+                            FUSE_REMOVEXATTR, FUSE_CREATE, FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK, FUSE_LINK,
+                            FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2);
 }
+
+struct Route {
+  uint32_t opcode = 0;
+  Task<Reply> (*handler)(const HandlerContext&, const Request&) = nullptr;
+};
+
+constexpr auto kRoutes = std::to_array<Route>({{FUSE_GETATTR, handle_getattr},
+                                               {FUSE_READ, handle_read},
+                                               {FUSE_LSEEK, handle_lseek},
+                                               {FUSE_FALLOCATE, handle_fallocate},
+                                               {FUSE_COPY_FILE_RANGE, handle_copy_file_range},
+                                               {FUSE_OPEN, handle_open},
+                                               {FUSE_OPENDIR, handle_opendir},
+                                               {FUSE_FLUSH, handle_flush},
+                                               {FUSE_FSYNC, handle_fsync},
+                                               {FUSE_RELEASE, handle_release},
+                                               {FUSE_RELEASEDIR, handle_release},
+                                               {FUSE_SETATTR, handle_setattr},
+                                               {FUSE_GETXATTR, handle_getxattr},
+                                               {FUSE_LISTXATTR, handle_listxattr},
+                                               {FUSE_SETXATTR, handle_setxattr},
+                                               {FUSE_REMOVEXATTR, handle_setxattr},
+                                               {FUSE_STATFS, handle_statfs},
+                                               {FUSE_MKNOD, handle_mknod},
+                                               {FUSE_MKDIR, handle_mknod},
+                                               {FUSE_SYMLINK, handle_mknod},
+                                               {FUSE_CREATE, handle_create},
+                                               {FUSE_LINK, handle_link},
+                                               {FUSE_READDIR, handle_readdir},
+                                               {FUSE_READLINK, handle_readlink}});
 
 }  // namespace
 
 void RequestServer::dispatch_request(Request request) {
   const fuse_in_header& header = request.header;
-  if (router_.handle_one_way_request(request)) return;
+  if (handle_one_way_request(request)) return;
   // Not left to the handler, because start_receiving_closes waits only for the dispatch.
   if (header.opcode == FUSE_RELEASE) context_.files.drop_claim(request.get_argument<fuse_release_in>().fh);
   // A request that concerns no inode has the node id 0.
-  request.node = context_.nodes.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
+  request.node = context_.entries.find_node(std::max<NodeId>(header.nodeid, FUSE_ROOT_ID));
   // After an error, a split write would return a short count although it has taken effect as a whole.
-  if ((is_shutting_down_ && !router_.get_data().continues_write(request)) || request.node == nullptr) {
+  const bool is_refused = is_shutting_down_ && !(header.opcode == FUSE_WRITE &&
+                                                 context_.calls.list_writing_threads().contains(header.pid));
+  if (is_refused || request.node == nullptr) {
     return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
         .IgnoreError();
   }
-  const TimePoint now = context_.runtime.get_time();
   request.inode = request.node->attributes.inode;
-  context_.threads.begin_request(request, now);
+  request.is_from_agent = context_.cache.is_agent_request(request) ||
+                          context_.entries.get_directories().is_agent_request(request);
+  context_.calls.begin_request(request);
   request_tasks_.spawn(serve_request(std::move(request)));
 }
 
@@ -46,14 +78,19 @@ bool RequestServer::may_have_withheld_releases() const {
   return pending_release_count_ >= kMaxBackgroundCount / 2;
 }
 
+void RequestServer::refuse_new_requests() {
+  is_shutting_down_ = true;
+  locks_.shut_down();
+}
+
 void RequestServer::start_release_of_all_files() {
   for (const auto& [number, file] : context_.files.get_files())
-    request_tasks_.spawn(router_.get_opens().release_file(number));
+    request_tasks_.spawn(release_file(context_, number));
 }
 
 Task<bool> RequestServer::wait_for_requests() {
   co_await request_tasks_.join();
-  while (router_.get_data().has_split_write()) {
+  while (!context_.calls.list_writing_threads().empty()) {
     co_await context_.runtime.sleep_for(kSplitWritePollInterval);
     co_await request_tasks_.join();
   }
@@ -67,29 +104,22 @@ Task<> RequestServer::serve_request(Request request) {
   absl::Cleanup fail_request = [&] {
     device_->send_reply(header.unique, make_error(ENOTCONN)).IgnoreError();
   };
-  const int release_count = header.opcode == FUSE_RELEASE || header.opcode == FUSE_RELEASEDIR ? 1 : 0;
+  const int release_count = request.has_opcode(FUSE_RELEASE, FUSE_RELEASEDIR) ? 1 : 0;
   pending_release_count_ += release_count;
-  const bool is_counted =
-      release_count == 0 && header.opcode != FUSE_READ && !context_.is_agent_request(request);
+  const bool is_counted = release_count == 0 && header.opcode != FUSE_READ && !request.is_from_agent;
   if (is_counted) ++request.node->request_count;
-  SharedState::RequestEntry entry(*device_->get_shared_state(), header.unique);
+  SharedState::RequestEntry entry(state_, header.unique);
   Reply reply = co_await handle_timed_request(request, entry);
   std::move(fail_request).Cancel();
   pending_release_count_ -= release_count;
   if (is_counted) --request.node->request_count;
   // A shutdown closes the files of the requests that outlast its first timeout.
   if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
-  call_timer_.end_request(request, reply, context_.threads.get_state(request).call, start_time,
-                          context_.runtime.get_time());
+  context_.calls.end_request(request, reply, start_time);
 
   if (reply.ok() && header.opcode == FUSE_READ) read_bytes_ += get_total_size(*reply);
   if (reply.ok() && header.opcode == FUSE_WRITE) write_bytes_ += request.get_argument<fuse_write_in>().size;
-  if (!reply.ok() && (header.opcode == FUSE_WRITE || (header.opcode == FUSE_READ && request.slot == nullptr)))
-    router_.get_data().record_failure(request);
-  if (!reply.ok() && has_error(reply, EIO)) ++io_error_count_;
-  context_.threads.get_state(request).retry.end_request();
-  if (has_error(reply, ESTALE))
-    context_.threads.get_state(request).record_stale_reply(request, context_.runtime.get_time());
+  if (has_error(reply, EIO)) ++io_error_count_;
   if (reply.ok() && get_total_size(*reply) >= kLargeReplySize) {
     context_.runtime.post_to_worker(
         [device = device_, unique = header.unique, slot = request.slot, reply = std::move(reply)] {
@@ -110,27 +140,23 @@ Task<> RequestServer::serve_request(Request request) {
 // if the reply could replace that marker with a size that no lease covers.
 bool RequestServer::try_begin_reply(const Request& request) {
   if (request.header.opcode != FUSE_GETATTR) return true;
-  SharedState& state = *device_->get_shared_state();
   if ((request.get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0)
-    return state.try_begin_seek_reply(request.header.unique, LeaseTiming(context_.config).cache_margin);
-  return request.node->reader_count == 0 || context_.runtime.get_time() < state.get_lease_end();
+    return state_.try_begin_seek_reply(request.header.unique, LeaseTiming(context_.config).cache_margin);
+  return request.node->reader_count == 0 || context_.runtime.get_time() < state_.get_lease_end();
 }
 
 Task<Reply> RequestServer::handle_timed_request(Request& request, SharedState::RequestEntry& entry) {
-  if (context_.threads.get_state(request).call.watch) co_await call_watcher_.confirm_call(request);
-  request.deadline = call_timer_.begin_request(request, context_.threads.get_state(request).call,
-                                               context_.runtime.get_time());
-  if (is_change(request.header.opcode)) entry.set_change_deadline(request.deadline);
   TaskGroup inspection(context_.runtime);
-  if (call_watcher_.can_start_watch(request)) inspection.spawn(call_watcher_.watch_stalled_call(request));
-  co_await router_.prepare_request(request);
+  co_await context_.calls.set_deadline(request, inspection);
+  if (is_change(request)) entry.set_change_deadline(request.deadline);
+  if (request.has_opcode(FUSE_GETATTR)) co_await context_.entries.wait_before_retry(request);
   PendingRequest pending;
-  call_timer_.add_pending_request(request, pending);
+  context_.calls.get_timer().add_pending_request(request, pending);
   // A lock holder may have appeared since an earlier request of the call has stalled.
-  const CallState& call = context_.threads.get_state(request).call;
+  const CallState& call = request.thread->call;
   for (TimePoint begin = call.stall_end > call.start_time ? call.start_time : context_.runtime.get_time();;
        begin = context_.runtime.get_time()) {
-    Reply reply = co_await router_.handle_request(request);
+    Reply reply = co_await handle_request(request);
     if (reply.ok() && !try_begin_reply(request)) {
       context_.count_event("probe_seek_waits_for_lease");
       if (context_.runtime.get_time() >= request.deadline) co_return make_error(EIO, "the call timed out");
@@ -138,15 +164,74 @@ Task<Reply> RequestServer::handle_timed_request(Request& request, SharedState::R
       continue;
     }
     const auto lock_holders =
-        call_timer_.find_later_lock_holders(request, begin, context_.runtime.get_time());
-    if (lock_holders.empty() || context_.is_agent_request(request)) co_return reply;
+        context_.calls.get_timer().find_later_lock_holders(request, begin, context_.runtime.get_time());
+    if (lock_holders.empty() || request.is_from_agent) co_return reply;
     // The reply would be outdated after the wait, so the request is handled again.
-    router_.discard_reply(request, reply);
+    if (request.has_opcode(FUSE_LOOKUP) && reply.ok())
+      context_.entries.forget_node(decode_entry_node_id(*reply), 1);
     context_.count_event("probe_wait_for_later_lock_holder");
     for (const std::shared_ptr<Event>& finished : lock_holders) {
       if (!co_await finished->wait_until(request.deadline)) co_return make_error(EIO, "the call timed out");
     }
   }
+}
+
+bool RequestServer::handle_one_way_request(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_FORGET:
+      context_.entries.forget_node(request.header.nodeid, request.get_argument<fuse_forget_in>().nlookup);
+      return true;
+    case FUSE_BATCH_FORGET:
+      for (size_t index = 0; index < request.get_argument<fuse_batch_forget_in>().count; ++index) {
+        const auto entry = request.get_argument<fuse_forget_one>(sizeof(fuse_batch_forget_in) +
+                                                                 index * sizeof(fuse_forget_one));
+        context_.entries.forget_node(entry.nodeid, entry.nlookup);
+      }
+      return true;
+    case FUSE_INTERRUPT:
+      locks_.interrupt_request(request.get_argument<fuse_interrupt_in>().unique);
+      return true;
+    default:
+      return false;
+  }
+}
+
+Task<Reply> RequestServer::handle_request(Request& request) {
+  if (request.slot != nullptr) return handle_page_read(context_, request, state_, reopener_);
+  // No caller waits for a RELEASE, and the reopening of a file may wait for an agent.
+  if (request.has_opcode(FUSE_RELEASE, FUSE_RELEASEDIR) || request.is_from_agent)
+    return route_request(request);
+  const auto route = [this, &request] { return route_request(request); };
+  const bool may_change_size =
+      request.has_opcode(FUSE_WRITE, FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE) ||
+      (request.has_opcode(FUSE_SETATTR) && (request.get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0);
+  if (!may_change_size) return reopener_.run_request(request, route);
+  return reopener_.run_request(request,
+                               [this, &request, route] { return run_size_change(context_, request, route); });
+}
+
+Task<Reply> RequestServer::route_request(Request& request) {
+  EntryTracker& entries = context_.entries;
+  if (std::optional<Reply> reply = entries.get_directories().answer_move_request(request))
+    co_return *std::move(reply);
+  if (request.has_opcode(FUSE_WRITE)) co_return co_await handle_write(context_, request);
+  if (request.has_opcode(FUSE_LOOKUP)) co_return co_await entries.look_up_entry(request);
+  if (request.has_opcode(FUSE_UNLINK, FUSE_RMDIR)) co_return co_await entries.remove_entry(request);
+  if (request.has_opcode(FUSE_RENAME, FUSE_RENAME2)) co_return co_await entries.rename_entry(request);
+  if (request.has_opcode(FUSE_GETLK)) co_return co_await locks_.test_lock(request);
+  if (request.has_opcode(FUSE_SETLK, FUSE_SETLKW)) co_return co_await locks_.set_lock(request);
+  // Namespace operations are durable on return.
+  if (request.has_opcode(FUSE_FSYNCDIR, FUSE_DESTROY)) co_return make_reply();
+  const auto* const route = std::ranges::find(kRoutes, request.header.opcode, &Route::opcode);
+  if (route == kRoutes.end()) co_return make_error(request.has_opcode(FUSE_IOCTL) ? ENOTTY : ENOSYS);
+  Reply reply = co_await route->handler(context_, request);
+  // An open inode is deleted only if its handles predate an expulsion. So a request that accesses it without
+  // a handle gets the EIO of those handles.
+  const bool lacks_handle = request.has_opcode(FUSE_READDIR, FUSE_GETATTR, FUSE_SETATTR, FUSE_GETXATTR,
+                                               FUSE_LISTXATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR);
+  if (lacks_handle && has_error(reply, ESTALE) && context_.files.is_open(request.inode))
+    co_return make_error(EIO);
+  co_return reply;
 }
 
 }  // namespace gyrefs::fuse

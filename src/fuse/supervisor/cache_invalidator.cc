@@ -8,7 +8,6 @@
 #include "fuse/cache/cached_size.h"
 #include "fuse/cache/splice_barrier.h"
 #include "fuse/channel/device.h"
-#include "fuse/channel/notifications.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -29,9 +28,12 @@ struct CacheInvalidator::Pass {
     return std::exchange(cpu_time, total) != total;
   }
 
+  RangeSet get_omitted_ranges(uint64_t node_id) const {
+    return omitted_ranges.contains(node_id) ? omitted_ranges.at(node_id) : RangeSet();
+  }
   void write_marker(int descriptor, SharedState& state, uint64_t node_id) const {
     if (is_cancelled || !state.try_begin_marker_write()) return;
-    write_minimum_size(descriptor, node_id, kSizeMarker);
+    write_notification(descriptor, {.node_id = node_id, .minimum_size = kSizeMarker}, is_cancelled);
     state.count_marker_step();
   }
   void mark_nodes_with_short_pages(int descriptor, SharedState& state) const;
@@ -105,21 +107,17 @@ void CacheInvalidator::start_pass(std::vector<RegisteredNode> nodes, size_t inva
 
 void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& state,
                                 const std::shared_ptr<Pass>& pass) {
-  // A thread that has no clone must invalidate all the same.
-  const int descriptor = isolate_thread(device).value_or(device);
+  isolate_thread(device);
   pass->has_cpu_clock = pthread_getcpuclockid(pthread_self(), &pass->cpu_clock) == 0;
   for (const auto& [node_id, short_page_inode] :
        std::span(pass->nodes).subspan(pass->invalidated_node_count)) {
-    const auto omitted = pass->omitted_ranges.find(node_id);
-    const bool is_whole = omitted == pass->omitted_ranges.end();
-    for (const Range range : is_whole ? std::vector{kWholeRange} : omitted->second.get_gaps(kWholeRange)) {
-      if (!pass->is_cancelled) write_invalidation(descriptor, node_id, range);
-    }
+    const std::vector<Range> ranges = pass->get_omitted_ranges(node_id).get_gaps(kWholeRange);
+    write_notification(device, {.node_id = node_id, .outdated_ranges = ranges}, pass->is_cancelled);
     if (pass->is_cancelled) break;
-    if (short_page_inode == 0) pass->write_marker(descriptor, *state, node_id);
+    if (short_page_inode == 0) pass->write_marker(device, *state, node_id);
     ++pass->invalidated_node_count;
   }
-  pass->mark_nodes_with_short_pages(descriptor, *state);
+  pass->mark_nodes_with_short_pages(device, *state);
   pass->has_ended = true;
 }
 
@@ -147,14 +145,14 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
   if (index == pass_->nodes.size() || pass_->has_used_cpu_time()) return Progress::kRunning;
 
   const uint64_t node_id = pass_->nodes[index].id;
-  const auto omitted = pass_->omitted_ranges.find(node_id);
+  const RangeSet omitted = pass_->get_omitted_ranges(node_id);
   const bool is_late = --guaranteed_omission_count_ < 0 && now >= failure_time_;
   const bool may_omit_reads = !is_late && cancelled_passes_.size() < kMaxBlockedThreadCount;
   bool has_new_read = false;
   for (const PageRead& read : state_->list_page_reads()) {
     if (read.node_id != node_id) continue;
     if (may_omit_reads && read.awaits_lease_check) {
-      has_new_read |= omitted == pass_->omitted_ranges.end() || !omitted->second.contains(read.range);
+      has_new_read |= !omitted.contains(read.range);
     } else {
       write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
     }

@@ -65,8 +65,8 @@ Status Supervisor::start() {
   if (timer < 0) return make_system_error(errno, "cannot create the supervisor's timer");
   timer_.assign(timer);
   RETURN_IF_ERROR(spawn_process());
-  tasks_.spawn(watch_process());
-  tasks_.spawn(watch_lease());
+  tasks_.spawn(monitor_process());
+  tasks_.spawn(monitor_lease());
   return {};
 }
 
@@ -121,7 +121,7 @@ Status Supervisor::spawn_process() {
   return {};
 }
 
-Task<> Supervisor::watch_process() {
+Task<> Supervisor::monitor_process() {
   Runtime& runtime = environment_.runtime;
   while (true) {
     const TimePoint start_time = runtime.get_time();
@@ -163,7 +163,7 @@ Task<> Supervisor::reap_process() {
   process_id_ = 0;
 }
 
-Task<> Supervisor::watch_lease() {
+Task<> Supervisor::monitor_lease() {
   Runtime& runtime = environment_.runtime;
   const auto has_lease = [&] { return runtime.get_time() < state_->get_lease_end(); };
   while (true) {

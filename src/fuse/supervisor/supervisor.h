@@ -31,9 +31,9 @@ class Supervisor : public cluster::LeaseListener {
 
  private:
   Status spawn_process();
-  Task<> watch_process();
+  Task<> monitor_process();
   Task<> reap_process();
-  Task<> watch_lease();
+  Task<> monitor_lease();
 
   Environment environment_;
   const fs::Node& node_;

@@ -29,7 +29,7 @@ struct SupervisorArguments {
   int socket = -1;
   // The parent of the supervisor until the last thread of the daemon has ended.
   pid_t daemon_process_id = 0;
-  // The kernel refuses a read of `device` that offers less room.
+  // The kernel refuses a read of `device` into a smaller buffer.
   size_t max_request_size = 0;
   // Config::lease_duration.
   int64_t lease_nanoseconds = 0;

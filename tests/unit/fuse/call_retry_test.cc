@@ -1,7 +1,7 @@
-#include "fuse/caller/call_retry.h"
-
 #include <gtest/gtest.h>
 #include <linux/fuse.h>
+
+#include "fuse/caller/thread_state.h"
 
 namespace gyrefs::fuse {
 namespace {

@@ -139,7 +139,7 @@ TEST_F(CallTimerTest, ExecutionSharesOneTimeoutWithItsInterpreterButNotWithThePr
 
 TEST_F(CallTimerTest, RequestsOfOneSendfileShareOneTimeout) {
   ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
-  calls_[1].watch = CallWatch();
+  calls_[1].sendfile_call = SendfileCall();
   for (int count = 0; count < 100; ++count)
     ASSERT_TRUE(serve_call(1, {{FUSE_READ, kFile + 1, 10ms}, {FUSE_WRITE, kFile, 10ms}}));
   EXPECT_FALSE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
@@ -157,7 +157,7 @@ TEST_F(CallTimerTest, PathSharesOneTimeoutAcrossAnyNumberOfParentComponents) {
 
 TEST_F(CallTimerTest, CallAfterAWatchedCallGetsAFullTimeout) {
   ASSERT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
-  calls_[1].end_watched_call();
+  calls_[1].end_sendfile_call();
   EXPECT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
 }
 

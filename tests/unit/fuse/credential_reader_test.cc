@@ -1,7 +1,7 @@
-#include "fuse/entries/credential_reader.h"
-
 #include <gmock/gmock.h>
 #include <unistd.h>
+
+#include "fuse/entries/authorizer.h"
 
 namespace gyrefs::fuse {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 #include "fuse/caller/caller_thread.h"
-#include "fuse/channel/kernel_limits.h"
+#include "fuse/channel/kernel_features.h"
 #include "fuse/channel/mount_point.h"
 
 namespace gyrefs::fuse {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "fuse/caller/thread_table.h"
+#include "fuse/caller/thread_state.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -125,37 +125,35 @@ TEST(CachedSizeTest, AppliesMinimumSizeToTheLaterAnnouncementOfItsGeneration) {
   EXPECT_EQ(size.get_size(), 0);
 }
 
-TEST(ThreadTableTest, RetryOfRenameWaitsForPermitIfItsSourceDirectoryWasRemoved) {
+TEST(ThreadStateTest, RetryOfRenameWaitsForPermitIfItsSourceDirectoryWasRemoved) {
   for (const bool is_rename : {false, true}) {
-    ThreadTable threads;
     Request request{.header = {.opcode = FUSE_GETATTR, .nodeid = 2, .pid = 5}};
     request.node = std::make_shared<KernelNode>();
     request.node->attributes.mode = S_IFDIR;
-    ThreadState& thread = threads.get_state(request);
+    ThreadState thread;
     thread.record_lookup({{FUSE_ROOT_ID, "source"}, 2});
     if (is_rename) thread.record_lookup({{3, "target"}, 0});
-    threads.begin_request(request, TimePoint());
+    thread.begin_request(request, TimePoint());
     thread.record_stale_reply(request, TimePoint());
-    threads.begin_request(request, TimePoint());
+    thread.begin_request(request, TimePoint());
     EXPECT_EQ(thread.retry.take_move_permit_request(), is_rename);
   }
 }
 
-TEST(ThreadTableTest, RecognizesRenameByAdjacentLookupsOfTwoNames) {
-  ThreadTable threads;
+TEST(ThreadStateTest, RecognizesRenameByAdjacentLookupsOfTwoNames) {
   const Location target{FUSE_ROOT_ID, "target"};
   Request request{.header = {.opcode = FUSE_LOOKUP, .pid = 5}};
-  ThreadState& thread = threads.get_state(request);
+  ThreadState thread;
   thread.record_lookup({kFileLocation, 2});
   EXPECT_EQ(thread.find_rename_source(kFileLocation), nullptr);
   // The kernel repeats a lookup whose result differs from its cached entry.
   for (int count = 0; count < 2; ++count) {
-    threads.begin_request(request, TimePoint());
+    thread.begin_request(request, TimePoint());
     EXPECT_EQ(thread.find_rename_source(target)->result, 2);
     thread.record_lookup({target, 3});
   }
   request.header.opcode = FUSE_GETATTR;
-  threads.begin_request(request, TimePoint());
+  thread.begin_request(request, TimePoint());
   EXPECT_EQ(thread.find_rename_source(kFileLocation), nullptr);
 }
 

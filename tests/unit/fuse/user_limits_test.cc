@@ -3,7 +3,8 @@
 #include <latch>
 
 #include "fuse/caller/user_memory.h"
-#include "fuse/channel/user_thread_pool.h"
+#include "fuse/channel/blocking_thread_pool.h"
+#include "runtime/combinators.h"
 #include "runtime/linux/linux_runtime.h"
 #include "simulator/assertions.h"
 
@@ -28,10 +29,10 @@ class UserLimitsTest : public testing::Test {
 
 TEST_F(UserLimitsTest, BlockedFunctionsDelayOnlyTheirUser) {
   constexpr size_t kThreadCount = 2;
-  UserThreadPool pool(environment_, kThreadCount);
+  BlockingThreadPool pool(environment_, kThreadCount);
   const auto release = std::make_shared<std::latch>(1);
   const auto blocked_count = std::make_shared<std::atomic<size_t>>(0);
-  const UserThreadPool::Function block_thread = [release, blocked_count](const std::atomic<bool>&) {
+  const BlockingThreadPool::Function block_thread = [release, blocked_count](const std::atomic<bool>&) {
     ++*blocked_count;
     release->wait();
   };
@@ -52,6 +53,22 @@ TEST_F(UserLimitsTest, BlockedFunctionsDelayOnlyTheirUser) {
   release->count_down();
   EXPECT_TRUE(runtime_.run(pool.run_function(kUserId, count_run, TimePoint::max())));
   EXPECT_EQ(*run_count, 2) << "the function that timed out in the queue has run";
+}
+
+TEST_F(UserLimitsTest, NotificationRunsWhileEveryQueueIsBlocked) {
+  constexpr BlockingThreadPool::QueueId kNotifications = BlockingThreadPool::kNotificationQueue;
+  BlockingThreadPool pool(environment_, 1);
+  ASSERT_TRUE(pool.start_notification_queue(STDERR_FILENO).ok());
+  const auto release = std::make_shared<std::latch>(1);
+  const BlockingThreadPool::Function block_thread = [release](const std::atomic<bool>&) { release->wait(); };
+  std::vector<Task<bool>> functions;
+  for (const BlockingThreadPool::QueueId queue_id :
+       {BlockingThreadPool::QueueId{0}, BlockingThreadPool::kSpliceBarrierQueue, kNotifications,
+        kNotifications, kNotifications})
+    functions.push_back(pool.run_function(queue_id, block_thread, TimePoint::max()));
+  functions.push_back(pool.run_function(
+      kNotifications, [release](const std::atomic<bool>&) { release->count_down(); }, TimePoint::max()));
+  EXPECT_EQ(runtime_.run(collect_all(runtime_, std::move(functions))), std::vector(6, true));
 }
 
 TEST_F(UserLimitsTest, MemoryIsBoundedForEachUser) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/result.h"
 #include "fs/move_permit.h"
+#include "fuse/caller/call_timer.h"
 #include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
@@ -57,6 +57,41 @@ class CallRetry {
   std::shared_ptr<Event> directory_update_;
   bool needs_move_permit_ = false;
   std::shared_ptr<fs::MovePermit> move_permit_;
+};
+
+struct CompletedLookup {
+  Location location;
+  // 0 after a failure.
+  NodeId result = 0;
+};
+
+// What the previous requests of one application thread say about its next one.
+struct ThreadState {
+  // Precedes the other methods for each request, and sets request.follows_capability_check.
+  void begin_request(Request& request, TimePoint now);
+  // Records that the reply to the current request changes the cached size or the entry of `node`.
+  UnappliedReply& add_unapplied_reply(const Request& request, KernelNode& node, SizeEffect effect);
+  // Precedes a reply with ESTALE.
+  void record_stale_reply(const Request& request, TimePoint now);
+  // Returns the preceding LOOKUP of a name other than `target` if no other request lies between, or null.
+  // Only rename looks up two names without a permission check between them.
+  const CompletedLookup* find_rename_source(const Location& target) const;
+  void record_lookup(CompletedLookup lookup);
+
+  CallState call;
+  CallRetry retry;
+  // The last request read security.capability of this node id.
+  NodeId capability_check = 0;
+  CompletedLookup last_lookup;
+  CompletedLookup previous_lookup;
+  // How many of these two have been followed by lookups only.
+  int adjacent_lookup_count = 0;
+  // These two were the lookups of one rename.
+  bool was_rename_target = false;
+  // Held after a failed lookup of a directory's entry.
+  std::shared_ptr<EntryLookups> entry_lookups;
+  // Only a rename uses the second, for the directory that it has found at its target.
+  std::array<UnappliedReply, 2> unapplied_replies;
 };
 
 }  // namespace gyrefs::fuse

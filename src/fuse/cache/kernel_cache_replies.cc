@@ -1,0 +1,231 @@
+// The methods of KernelCache that prepare a reply. kernel_cache.cc has the corrections that they use.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/timeouts.h"
+#include "fuse/cache/kernel_cache.h"
+#include "fuse/caller/thread_state.h"
+#include "fuse/channel/conversions.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+
+Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect) {
+  IntrusiveList<UnappliedReply>& replies = node.unapplied_replies;
+  std::vector<fuse_in_header> headers;
+  for (const UnappliedReply& reply : replies) {
+    if (reply.effect >= minimum_effect) headers.push_back(reply.header);
+  }
+  for (const fuse_in_header& header : headers) {
+    if (std::ranges::none_of(replies, is_reply_to(header))) continue;
+    co_await kernel_.wait_until_reply_is_applied(header);
+    const auto reply = std::ranges::find_if(replies, is_reply_to(header));
+    if (reply == replies.end()) continue;
+    reply->effect = SizeEffect::kNone;
+    if (!reply->truncated_size) reply->unlink();
+  }
+}
+
+uint64_t KernelCache::begin_getattr_reply(const Request& request, uint64_t size) {
+  KernelNode& node = *request.node;
+  if (request.is_from_agent && must_keep_marker(node) && is_size_marker(node.size.get_upper_bound())) {
+    size = kSizeMarker;
+  } else if (request.is_from_agent) {
+    size = node.size.get_size();
+    // stat_through_agent observes the effect on the size.
+    if (node.size.may_be_too_high() || node.size.may_be_too_low())
+      request.thread->add_unapplied_reply(request, node, SizeEffect::kNone).truncated_size = size;
+  }
+  node.size.record_reply(size);
+  return size;
+}
+
+Task<Result<fs::Attributes>> KernelCache::prepare_setattr_reply(const Request& request,
+                                                                fs::Attributes attributes,
+                                                                bool changes_owner) {
+  KernelNode& node = *request.node;
+  node.record_attributes(attributes);
+  record_size(request.inode, attributes.generation, attributes.size);
+  CO_RETURN_IF_ERROR(co_await synchronize_readers(request.inode, request.deadline, node.id));
+  // The kernel checks fchmod and fchown against the owner that it has cached for the id of the descriptor.
+  for (const NodeReference& other : nodes_.get_nodes(request.inode)) {
+    if (!changes_owner || other == request.node) continue;
+    other->record_attributes(attributes);
+    CO_RETURN_IF_ERROR(co_await synchronize_permissions(other, request.deadline));
+  }
+  CO_ASSIGN_OR_RETURN(attributes, co_await prepare_size_reply(request.node, request.deadline));
+  begin_unconditional_reply(request, node, attributes.size);
+  // The kernel holds the inode lock, so no earlier write can still raise the size.
+  node.size.record_cached_size(attributes.size);
+  co_return attributes;
+}
+
+Task<Reply> KernelCache::make_entry_reply(const Request& request, NodeReference node, uint32_t link_count) {
+  Result<fs::Attributes> attributes = co_await prepare_size_reply(node, request.deadline);
+  if (!attributes.ok()) {
+    nodes_.forget_lookups(node->id, 1);
+    co_return attributes.status();
+  }
+  attributes->link_count = link_count;
+  if (request.has_opcode(FUSE_LOOKUP)) {
+    // The kernel drops the attributes if its size is raised further meanwhile.
+    node->size.record_reply(attributes->size);
+    if (S_ISDIR(attributes->mode) && !request.is_from_agent)
+      request.thread->add_unapplied_reply(request, *node, SizeEffect::kReplace);
+  } else {
+    begin_unconditional_reply(request, *node, attributes->size);
+  }
+  co_return make_reply(encode_entry(node->id, *attributes));
+}
+
+Task<Status> KernelCache::synchronize_locked_size(const Request& request, fs::Attributes attributes) {
+  request.node->record_size(attributes);
+  CO_RETURN_IF_ERROR(co_await synchronize_size(request.node, request.deadline));
+  request.node->size.record_locked_size(attributes.generation, get_minimum_size(*request.node));
+  co_return Status();
+}
+
+bool KernelCache::may_be_append_offset(const KernelNode& node, uint64_t opening_size, uint64_t offset) const {
+  // The current lower bound may have risen after the kernel chose the offset.
+  const uint64_t lower_bound =
+      std::max(node.size.get_locked_size(), std::min(opening_size, node.size.get_lower_bound()));
+  return is_size_marker(offset) || (offset >= lower_bound && offset <= node.size.get_upper_bound());
+}
+
+Task<Result<fs::Attributes>> KernelCache::prepare_size_reply(NodeReference node, TimePoint deadline) {
+  while (node->reader_count > 0) {
+    const uint64_t generation = node->size.get_generation();
+    CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, deadline));
+    if (node->size.may_be_too_low() && generation != node->size.get_generation()) continue;
+    // Growth during the synchronization is left to its own announcement.
+    fs::Attributes attributes = node->get_attributes();
+    attributes.size = std::min(attributes.size, node->size.get_lower_bound());
+    co_return attributes;
+  }
+  co_return node->get_attributes();
+}
+
+void KernelCache::begin_unconditional_reply(const Request& request, KernelNode& node, uint64_t size) {
+  UnappliedReply& reply = request.thread->add_unapplied_reply(request, node, SizeEffect::kReplace);
+  if (request.header.opcode == FUSE_SETATTR) {
+    // The request for O_TRUNC equals that for a truncation to 0, which leaves no partial page.
+    const auto input = request.get_argument<fuse_setattr_in>();
+    reply.is_truncate_call = (input.valid & FATTR_SIZE) != 0 && input.size > 0;
+  }
+  if (reply.is_truncate_call || size < node.size.get_upper_bound()) reply.truncated_size = size;
+  node.size.record_reply(size);
+}
+
+Task<Status> KernelCache::finish_extension(const Request& request, NodeReference node, uint64_t generation,
+                                           uint64_t end, std::optional<uint64_t> append_end) {
+  // A WRITE has the kernel's inode lock, so the calls that make the size unstable have ended.
+  if (request.header.opcode == FUSE_WRITE) node->size.may_be_unstable = false;
+  CO_RETURN_IF_ERROR(co_await synchronize_readers(node->attributes.inode, request.deadline, node->id));
+  if (append_end) node->size.record_size(generation, *append_end);
+  // The kernel computes the end of an append, and the file position after it, from its cached size.
+  if ((node->reader_count > 0 || append_end) && node->size.get_size() > end)
+    CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, request.deadline));
+  // The offset of such an append precedes a truncation, even if the request has arrived after that.
+  const bool is_excessive = append_end.value_or(end) < end;
+  if (is_excessive) node->size.record_excessive_size(end);
+  node->size.record_extension(generation, end);
+  if (end > node->size.get_size())
+    CO_RETURN_IF_ERROR(
+        (co_await run_correction(node, request.deadline, invalidate_short_pages(node, end))).status());
+  request.thread->add_unapplied_reply(request, *node, SizeEffect::kRaise);
+  // The change may precede a truncation that has overtaken its reply.
+  start_size_correction(node);
+  if (request.header.opcode == FUSE_WRITE && !is_excessive) node->size.record_locked_size(generation, end);
+  co_return Status();
+}
+
+// The kernel is about to raise its size to `end`, beyond the end of the file, and would then take the zeros
+// of short READs for data. The lock keeps the upper bound at `end`, which delays further short READs.
+Task<bool> KernelCache::invalidate_short_pages(NodeReference node, uint64_t end) {
+  node->size.record_excessive_size(end);
+  record_obsolete_size(*node, end);
+  if (end > node->size.get_size())
+    co_await pages_.invalidate_pages(node->attributes.inode, {node->size.get_size(), end});
+  co_return true;
+}
+
+bool KernelCache::has_had_obsolete_size(const KernelNode& node, uint64_t size) const {
+  return std::ranges::any_of(node.size.obsolete_sizes, [&](const ObsoleteSize& obsolete) {
+    return obsolete.size == size && environment_.runtime.get_time() <= obsolete.time + kMaxSystemCallDuration;
+  });
+}
+
+Task<Result<BufferList>> KernelCache::read_pages(const Request& request, Range range,
+                                                 PageCacheTracker::ReadFunction read) {
+  const NodeReference& node = request.node;
+  return pages_.read_pages(
+      node->attributes.inode, node->id, range,
+      std::bind_front(&KernelCache::read_checked_pages, this, node, range, std::move(read)));
+}
+
+// A thread that has applied a truncation can wait for a page of a READ, whether that has arrived before or
+// after the reply. Returns true if the thread would then zero bytes of `range`, which the READ has read.
+Task<bool> KernelCache::is_zeroed_by_truncation(KernelNode& node, Range range) {
+  IntrusiveList<UnappliedReply>& replies = node.unapplied_replies;
+  while (true) {
+    const auto reply = std::ranges::find_if(replies, [&](const UnappliedReply& other) {
+      const uint64_t size = other.truncated_size.value_or(0);
+      return size % getpagesize() != 0 && range.contains(Range{size, size + 1});
+    });
+    if (reply == replies.end()) co_return false;
+    const fuse_in_header header = reply->header;
+    // The thread of another PID namespace is unknown. It gets the page after one failed READ.
+    if (header.pid == 0) {
+      reply->unlink();
+      co_return true;
+    }
+    const Result<bool> is_blocked =
+        co_await kernel_.is_blocked_in_truncation(header, reply->is_truncate_call);
+    if (is_blocked.value_or(true)) co_return true;
+    replies.remove_if(is_reply_to(header));
+  }
+}
+
+// An invalidation can cancel a READ at any point, and must not cancel the correction with it.
+std::shared_ptr<Event> KernelCache::start_synchronization(NodeReference node) {
+  auto finished = std::make_shared<Event>();
+  tasks_.spawn(set_event_after(synchronize_or_defer_size(std::move(node), TimePoint::max()), finished));
+  return finished;
+}
+
+Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Range range,
+                                                         PageCacheTracker::ReadFunction read) {
+  Runtime& runtime = environment_.runtime;
+  std::optional<TimePoint> deadline;
+  while (true) {
+    const uint64_t previous_bound = node->size.get_upper_bound();
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await read());
+    const uint64_t end = range.begin + get_total_size(data);
+    // The file has grown beyond an obsolete size, at which splice would end.
+    if (node->size.may_be_obsolete() && node->size.may_be_too_low()) {
+      const std::shared_ptr<Event> raised = start_synchronization(node);
+      co_await raised->wait();
+    }
+    // The reply to a local truncation has changed the bounds, but its thread may not have run yet.
+    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+    if (co_await is_zeroed_by_truncation(*node, {range.begin, end}))
+      co_return make_error(EIO, "the file was truncated and extended during the READ");
+    if (end >= std::min(range.end, node->size.get_upper_bound())) co_return data;
+    // The file has grown during the read.
+    if (end >= previous_bound) continue;
+
+    const uint64_t failure_count = node->size.refresh_failure_count;
+    const std::shared_ptr<Event> corrected = start_synchronization(node);
+    if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
+    co_await corrected->wait_until(*deadline);
+    if (end >= node->size.get_upper_bound()) continue;
+    if (node->size.refresh_failure_count != failure_count || runtime.get_time() >= *deadline) break;
+    // The announcement of the truncation, or the reply to it, is still to come.
+    co_await runtime.sleep_for(kBlockedCorrectionDelay);
+  }
+  environment_.count_event("truncated_page_read_count");
+  co_return make_error(EIO, "the kernel's size of a truncated file cannot be corrected");
+}
+
+}  // namespace gyrefs::fuse

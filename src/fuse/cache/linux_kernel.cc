@@ -1,0 +1,69 @@
+#include "fuse/cache/linux_kernel.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+// A further agent starts if none becomes idle within this time.
+constexpr Duration kBlockedAgentDelay = 20ms;
+constexpr size_t kMaxAgentCount = 8;
+constexpr Duration kTruncationInspectionTimeout = 4s;
+// A reply is applied within a system call, or by a worker of io_uring.
+constexpr std::array<std::string_view, 3> kKernelEntryFunctions{"syscall", "int80", "ret_from_fork"};
+
+Result<bool> inspect_truncating_thread(bool is_truncate_call, const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const bool is_blocked, thread.wait_until_scheduled());
+  // Any other call truncates only if it races with another node, so its sleep is taken for a page lock.
+  if (!is_blocked || !is_truncate_call) return is_blocked;
+  ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
+  return call.number == SYS_ftruncate || call.number == SYS_truncate || call.has_no_user_code;
+}
+
+}  // namespace
+
+Task<> LinuxKernel::send_notification(Notification notification) {
+  co_await pool_.run_function(
+      BlockingThreadPool::kNotificationQueue,
+      std::bind_front(write_notification, device_descriptor_, std::move(notification)), TimePoint::max());
+}
+
+Task<Result<AgentResult>> LinuxKernel::run_agent_command(AgentOperation operation, NodeId id) {
+  if (operation == AgentOperation::kStat) return stat_node(id);
+  KernelAgent& agent = operation == AgentOperation::kWaitForInodeLock ? lock_agent_ : query_agent_;
+  return agent.run_command(operation, {id});
+}
+
+bool LinuxKernel::is_agent_request(const Request& request) const {
+  const auto is_sender = [&](const KernelAgent& agent) { return agent.is_sender_of(request); };
+  return is_sender(query_agent_) || is_sender(lock_agent_) || std::ranges::any_of(busy_agents_, is_sender);
+}
+
+Task<Result<AgentResult>> LinuxKernel::stat_node(NodeId id) {
+  while (idle_agents_.empty()) {
+    const TimePoint deadline = environment_.runtime.get_time() + kBlockedAgentDelay;
+    const bool is_blocked = busy_agents_.empty() || !co_await agent_released_.wait_until(deadline);
+    if (is_blocked && busy_agents_.size() < kMaxAgentCount)
+      idle_agents_.emplace_back(environment_, launcher_);
+  }
+  const auto agent = idle_agents_.begin();
+  busy_agents_.splice(busy_agents_.end(), idle_agents_, agent);
+  const absl::Cleanup release_agent = [&] {
+    idle_agents_.splice(idle_agents_.begin(), busy_agents_, agent);
+    agent_released_.notify_all();
+  };
+  co_return co_await agent->run_command(AgentOperation::kStat, {id});
+}
+
+Task<> LinuxKernel::wait_until_reply_is_applied(fuse_in_header header) {
+  return calls_.wait_for_runnable_threads(header.uid, {RunnableThread(header.pid, kKernelEntryFunctions)});
+}
+
+Task<Result<bool>> LinuxKernel::is_blocked_in_truncation(fuse_in_header header, bool is_truncate_call) {
+  const TimePoint deadline = environment_.runtime.get_time() + kTruncationInspectionTimeout;
+  return calls_.inspect_thread(header.uid, header.pid, deadline,
+                               std::bind_front(inspect_truncating_thread, is_truncate_call));
+}
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "fuse/cache/kernel_cache.h"
+#include "fuse/cache/splice_barrier.h"
+#include "fuse/channel/kernel_agent.h"
+
+namespace gyrefs::fuse {
+
+// The kernel of a mount, reached through its device, its agents and /proc.
+class LinuxKernel : public KernelInterface {
+ public:
+  LinuxKernel(const Environment& environment, int device_descriptor, BlockingThreadPool& pool,
+              CallTracker& calls, OpenFileTable& files, AgentLauncher& launcher)
+      : environment_(environment),
+        device_descriptor_(device_descriptor),
+        pool_(pool),
+        calls_(calls),
+        launcher_(launcher),
+        files_(files) {}
+
+  Task<> send_notification(Notification notification) override;
+  Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId id) override;
+  bool is_agent_request(const Request& request) const override;
+  Task<> wait_for_readers(InodeId inode) override {
+    return run_splice_barrier(environment_, files_, calls_, inode);
+  }
+  Task<> wait_until_reply_is_applied(fuse_in_header header) override;
+  Task<Result<bool>> is_blocked_in_truncation(fuse_in_header header, bool is_truncate_call) override;
+
+ private:
+  Task<Result<AgentResult>> stat_node(NodeId id);
+
+  Environment environment_;
+  const int device_descriptor_;
+  BlockingThreadPool& pool_;
+  CallTracker& calls_;
+  AgentLauncher& launcher_;
+  OpenFileTable& files_;
+  KernelAgent query_agent_{environment_, launcher_};
+  KernelAgent lock_agent_{environment_, launcher_};
+  // For kStat. One that changes the size blocks on the file's locked pages, and must not delay other files.
+  std::list<KernelAgent> idle_agents_;
+  std::list<KernelAgent> busy_agents_;
+  Condition agent_released_;
+};
+
+}  // namespace gyrefs::fuse

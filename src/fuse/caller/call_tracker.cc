@@ -1,0 +1,299 @@
+#include "fuse/caller/call_tracker.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr size_t kMinCleanupSize = 1024;
+// Longer than a system call can last.
+constexpr Duration kMaxThreadIdleDuration = 2min;
+// Before Linux 5.7, /proc/TID/syscall blocks for as long as the thread is in execve.
+constexpr Duration kPathInspectionTimeout = 1s;
+// Several threads copy a split call from its caller (journal/split-calls.md).
+constexpr uint64_t kMaxCopyPartCount = 4;
+constexpr uint64_t kMinCopyPartSize = kMiB;
+constexpr Duration kMinSectionPollInterval = 20us;
+constexpr Duration kMaxSectionPollInterval = 2ms;
+
+Result<std::optional<SendfileCall>> read_sendfile_call(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const SystemCall registers, thread.get_system_call());
+  if (registers.number != SYS_sendfile) return std::nullopt;
+  ASSIGN_OR_RETURN(const uint64_t finished_call_count, thread.count_finished_calls("syscr:"));
+  return SendfileCall{registers, finished_call_count};
+}
+
+// The kernel sends no request when a call ends early, for example because its thread is killed.
+Task<> expire_split_call(Environment environment, SplitCall& call) {
+  co_await environment.runtime.sleep_for(environment.config.operation_timeout);
+  call.data.reset();
+  call.permit.reset();
+}
+
+}  // namespace
+
+std::optional<BufferList> SplitCall::take_data(uint64_t size) {
+  finished_size += size;
+  if (!data) return {};
+  BufferList buffers;
+  move_leading_bytes(*data, size, buffers);
+  return buffers;
+}
+
+void CallTracker::begin_request(Request& request) {
+  const TimePoint now = environment_.runtime.get_time();
+  if (threads_.size() >= cleanup_size_) {
+    absl::erase_if(threads_, [now](const auto& entry) {
+      return entry.second.use_count() == 1 &&
+             entry.second->retry.get_request_time() + kMaxThreadIdleDuration < now;
+    });
+    cleanup_size_ = std::max(kMinCleanupSize, 2 * threads_.size());
+  }
+  std::shared_ptr<ThreadState>& thread = threads_[request.header.pid];
+  if (thread == nullptr) thread = std::make_shared<ThreadState>();
+  request.thread = thread;
+  thread->begin_request(request, now);
+}
+
+Task<> CallTracker::set_deadline(Request& request, TaskGroup& request_tasks) {
+  CallState& call = request.thread->call;
+  if (call.sendfile_call) {
+    const Result<std::optional<SendfileCall>> current = co_await find_sendfile_call(request);
+    if (current.ok() ? *current != call.sendfile_call : !has_error(current, ETIMEDOUT))
+      call.end_sendfile_call();
+  }
+  request.deadline = timer_.begin_request(request, call, environment_.runtime.get_time());
+  const bool may_be_sendfile =
+      request.header.pid != 0 && request.has_opcode(FUSE_READ, FUSE_WRITE) && call.executed_node_id == 0;
+  if (may_be_sendfile && !call.sendfile_call) request_tasks.spawn(detect_stalled_sendfile(request));
+}
+
+// The requests of one sendfile call equal those of a loop of writes, so CallTimer needs its identity.
+Task<> CallTracker::detect_stalled_sendfile(const Request& request) {
+  co_await environment_.runtime.sleep_for(CallTimer::kStallDuration / 2);
+  const std::optional<SendfileCall> call = (co_await find_sendfile_call(request)).value_or(std::nullopt);
+  if (!call) co_return;
+  environment_.count_event("watched_call_count");
+  request.thread->call.sendfile_call = call;
+}
+
+Task<Result<std::optional<SendfileCall>>> CallTracker::find_sendfile_call(const Request& request) {
+  const TimePoint deadline = environment_.runtime.get_time() + kPathInspectionTimeout;
+  return inspect_thread(request.header.uid, request.header.pid, deadline, &read_sendfile_call);
+}
+
+void CallTracker::end_request(const Request& request, const Reply& reply, TimePoint start_time) {
+  const TimePoint now = environment_.runtime.get_time();
+  timer_.end_request(request, reply, request.thread->call, start_time, now);
+  request.thread->retry.end_request();
+  if (has_error(reply, ESTALE)) request.thread->record_stale_reply(request, now);
+  if (reply.ok() || !request.has_opcode(FUSE_READ, FUSE_WRITE) || request.slot != nullptr) return;
+  const Transfer transfer = make_transfer(request);
+  if (ring_states_.contains({transfer.file_number, transfer.direction}))
+    get_ring_state(transfer).continuations.record_failure(request.header.pid, transfer.offset);
+}
+
+Transfer CallTracker::make_transfer(const Request& request) const {
+  static_assert(offsetof(fuse_read_in, flags) == offsetof(fuse_write_in, flags));
+  const auto input = request.get_argument<fuse_read_in>();
+  return {.direction = request.has_opcode(FUSE_READ) ? Direction::kRead : Direction::kWrite,
+          .file_number = input.fh,
+          .inode_number = request.inode,
+          .offset = input.offset,
+          .size = input.size,
+          .limit = limit_,
+          .has_offset_defect = (input.flags & O_DIRECT) != 0 ? !features_.advances_direct_ring_offset
+                                                             : !features_.advances_ring_offset};
+}
+
+Task<Result<TransferCall>> CallTracker::identify_call(const Request& request, Transfer transfer) {
+  // The offset -1 does no harm until a second request uses the same position.
+  transfer.repeats_replaced_entry =
+      transfer.has_offset_defect && get_ring_state(transfer).replaced_entry_offset == transfer.offset;
+  Result<TransferCall> call = make_kernel_call(transfer);
+  // Before Linux 5.7, execve holds a lock that the inspection needs.
+  if (transfer.direction == Direction::kWrite ||
+      (request.get_argument<fuse_read_in>().flags & kExecutionOpenFlag) == 0) {
+    call = co_await inspect_caller(
+        request, [transfer](const CallerThread& thread) { return inspect_transfer(thread, transfer); });
+  }
+  if (has_error(call, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
+  if (!call.ok()) call = TransferCall();
+  if (call->has_replaced_entry) get_ring_state(transfer).replaced_entry_offset = transfer.offset;
+  CO_RETURN_IF_ERROR(check_call(request, transfer, *call));
+  co_return call;
+}
+
+Status CallTracker::check_call(const Request& request, const Transfer& transfer, const TransferCall& call) {
+  if (transfer.has_offset_defect &&
+      get_ring_state(transfer).continuations.take_continuation(request.header.pid, transfer, call)) {
+    environment_.count_event("refused_continuation_count");
+    return make_error(EINTR);
+  }
+  if (call.uses_ring_position) {
+    return refuse_call(request, EINVAL,
+                       "the kernel does not advance the file position after an io_uring request with the "
+                       "offset -1; pass the offset");
+  }
+  if (transfer.direction == Direction::kRead) return {};
+  // The append of another node could come between its requests.
+  if (call.is_append.value_or(transfer.has_append_descriptor) && call.may_be_split(transfer)) {
+    return refuse_call(request, EMSGSIZE,
+                       "an append may exceed the kernel's request size, and its caller uses io_uring "
+                       "or cannot be inspected");
+  }
+  if (transfer.data.size() == transfer.size || !call.buffers.empty()) return {};
+  return refuse_call(request, ENOMEM, "the user's reads and writes in progress exceed the memory bound");
+}
+
+Task<Result<Buffer>> CallTracker::copy_call_data(const Request& request, const TransferCall& call) {
+  const Buffer data = Buffer::allocate(call.size.value());
+  const uint64_t part_size = std::max(kMinCopyPartSize, divide_rounding_up(data.size(), kMaxCopyPartCount));
+  std::vector<Task<Result<size_t>>> copies;
+  for (uint64_t offset = 0; offset < data.size(); offset += part_size) {
+    const Buffer part = data.get_slice(offset, std::min(part_size, data.size() - offset));
+    const std::vector<iovec> sources = skip_bytes(call.buffers, offset);
+    copies.push_back(inspect_caller(request, [sources, part](const CallerThread& thread) {
+      return thread.read_memory(sources, {part.data(), part.size()});
+    }));
+  }
+  uint64_t copied_size = 0;
+  for (const Result<size_t>& size : co_await collect_all(environment_.runtime, std::move(copies))) {
+    if (!size.ok()) co_return make_error(EIO, "cannot copy the data of a write from the caller");
+    copied_size += *size;
+  }
+  if (copied_size < data.size()) co_return make_error(EFAULT);
+  co_return data;
+}
+
+void CallTracker::record_result(const Request& request, const Transfer& transfer, const TransferCall& call,
+                                uint64_t result_size) {
+  if (transfer.has_offset_defect)
+    get_ring_state(transfer).continuations.record_result(request.header.pid, transfer, call, result_size);
+}
+
+Status CallTracker::refuse_call(const Request& request, int error_number, std::string_view reason) {
+  environment_.count_event("refused_call_count");
+  if (logged_reasons_.emplace(reason).second)
+    environment_.logger.warn("refused a call of thread {} on inode {}: {}", request.header.pid, request.inode,
+                             reason);
+  return make_error(error_number, reason);
+}
+
+void CallTracker::add_split_call(const Request& request, SplitCall call) {
+  const auto split = split_calls_[request.header.pid] = std::make_shared<SplitCall>(std::move(call));
+  split->expiry = std::make_unique<TaskGroup>(environment_.tasks);
+  split->expiry->spawn(expire_split_call(environment_, *split));
+  environment_.count_event("split_call_count");
+}
+
+// Returns the split call of the thread if `transfer` has the file and the offset of its next request.
+// Otherwise that call has ended, and is removed.
+std::shared_ptr<SplitCall> CallTracker::find_split_call(const Request& request, const Transfer& transfer) {
+  const auto entry = split_calls_.find(request.header.pid);
+  if (entry == split_calls_.end()) return nullptr;
+  const SplitCall& split = *entry->second;
+  const Transfer& first = split.first_transfer;
+  if (first.file_number == transfer.file_number && first.direction == transfer.direction &&
+      first.offset + split.finished_size == transfer.offset && split.get_remaining_size() >= transfer.size) {
+    return entry->second;
+  }
+  split_calls_.erase(entry);
+  return nullptr;
+}
+
+// Returns true if an inspection shows that `transfer` belongs to `split`. Otherwise removes that call.
+Task<Result<bool>> CallTracker::confirm_split_call(const Request& request, const SplitCall& split,
+                                                   Transfer transfer) {
+  const Result<bool> is_same =
+      co_await inspect_caller(request, [call = split.call, transfer](const CallerThread& thread) {
+        return is_same_call(thread, *call, transfer);
+      });
+  if (!is_same.value_or(false)) split_calls_.erase(request.header.pid);
+  co_return is_same.ok() ? is_same : make_error(EIO, "cannot inspect the caller of a split call");
+}
+
+Task<std::optional<Reply>> CallTracker::continue_read(const Request& request, const Transfer& transfer) {
+  const std::shared_ptr<SplitCall> split = find_split_call(request, transfer);
+  if (split == nullptr) co_return std::nullopt;
+  const Result<bool> is_same = co_await confirm_split_call(request, *split, transfer);
+  // After an error, the call returns the bytes of its earlier requests.
+  if (!is_same.ok()) co_return Reply(is_same.status());
+  if (!*is_same) co_return std::nullopt;
+  std::optional<BufferList> data = split->take_data(transfer.size);
+  if (!data || get_total_size(*data) < transfer.size || split->get_remaining_size() == 0)
+    split_calls_.erase(request.header.pid);
+  co_return data ? Reply(*std::move(data)) : make_error(EIO, "the requests of a split read took too long");
+}
+
+Task<Result<std::optional<CommittedWrite>>> CallTracker::continue_write(const Request& request,
+                                                                        const Transfer& transfer) {
+  const std::shared_ptr<SplitCall> split = find_split_call(request, transfer);
+  if (split == nullptr) co_return std::nullopt;
+  const auto has_committed_bytes = [committed = split->take_data(transfer.size), data = transfer.data] {
+    return committed && committed->at(0).get_view() == data.get_view();
+  };
+  if (split->get_remaining_size() == 0) split_calls_.erase(request.header.pid);
+  if (transfer.size <= kMaxInlineRequestSize
+          ? has_committed_bytes()
+          : co_await run_on_worker(environment_.runtime, has_committed_bytes))
+    co_return split->write;
+  // Another thread has changed the buffer since the copy, or the call has ended early.
+  CO_ASSIGN_OR_RETURN(const bool is_same, co_await confirm_split_call(request, *split, transfer));
+  co_return is_same ? std::optional(split->write) : std::nullopt;
+}
+
+std::set<uint32_t> CallTracker::list_writing_threads() const {
+  std::set<uint32_t> thread_ids;
+  for (const auto& [thread_id, split] : split_calls_) {
+    if (split->first_transfer.direction == Direction::kWrite && split->data) thread_ids.insert(thread_id);
+  }
+  return thread_ids;
+}
+
+void CallTracker::forget_file(uint64_t number) {
+  absl::erase_if(split_calls_,
+                 [&](const auto& entry) { return entry.second->first_transfer.file_number == number; });
+  for (const Direction direction : {Direction::kRead, Direction::kWrite})
+    ring_states_.erase({number, direction});
+}
+
+Task<Result<SystemCall>> CallTracker::get_system_call(const Request& request) {
+  return inspect_caller(request, std::mem_fn(&CallerThread::get_system_call));
+}
+
+Task<Result<SystemCall>> CallTracker::get_path_system_call(const Request& request) {
+  const TimePoint deadline = environment_.runtime.get_time() + kPathInspectionTimeout;
+  return inspect_thread(request.header.uid, request.header.pid, std::min(request.deadline, deadline),
+                        std::mem_fn(&CallerThread::get_system_call));
+}
+
+Task<bool> CallTracker::is_in_system_call(const Request& request, std::span<const int> numbers) {
+  const Result<SystemCall> call = co_await get_path_system_call(request);
+  co_return call.ok() && std::ranges::find(numbers, call->number) != numbers.end();
+}
+
+// Each poll is a job of its own, so a thread that gets no processor does not block a thread of the pool.
+Task<> CallTracker::wait_for_runnable_threads(BlockingThreadPool::QueueId queue_id,
+                                              std::vector<RunnableThread> threads) {
+  const auto poll_threads = [](const std::vector<RunnableThread>& polled_threads,
+                               const CallerThread& observer) {
+    std::vector<RunnableThread> remaining_threads;
+    for (RunnableThread thread : polled_threads) {
+      if (!thread.has_left_section(observer)) remaining_threads.push_back(thread);
+    }
+    return Result<std::vector<RunnableThread>>(std::move(remaining_threads));
+  };
+  for (Duration delay = kMinSectionPollInterval; !threads.empty();
+       delay = std::min(2 * delay, kMaxSectionPollInterval)) {
+    Result<std::vector<RunnableThread>> remaining_threads =
+        co_await inspect_thread(queue_id, getpid(), TimePoint::max(), std::bind_front(poll_threads, threads));
+    if (remaining_threads.ok()) threads = *std::move(remaining_threads);
+    if (!threads.empty()) co_await environment_.runtime.sleep_for(delay);
+  }
+}
+
+}  // namespace gyrefs::fuse

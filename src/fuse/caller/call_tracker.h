@@ -1,0 +1,134 @@
+#pragma once
+
+#include "fuse/caller/continuation_tracker.h"
+#include "fuse/caller/thread_state.h"
+#include "fuse/caller/user_memory.h"
+#include "fuse/channel/blocking_thread_pool.h"
+
+namespace gyrefs::fuse {
+
+struct CommittedWrite {
+  // Set for an append.
+  std::optional<uint64_t> append_end;
+};
+
+// A read or write of several requests that has been executed as a whole at its first request.
+struct SplitCall {
+  // Returns the next `size` bytes, or as many as remain, and advances. Returns nullopt after the expiry.
+  std::optional<BufferList> take_data(uint64_t size);
+  uint64_t get_remaining_size() const { return call->size.value() - finished_size; }
+
+  Transfer first_transfer;
+  std::shared_ptr<const TransferCall> call;
+  CommittedWrite write;
+  // The number of bytes of the requests so far.
+  uint64_t finished_size = 0;
+  // The bytes after those. `expiry` drops them if the call takes too long.
+  std::optional<std::deque<Buffer>> data;
+  UserMemory::Permit permit;
+  std::unique_ptr<TaskGroup> expiry;
+};
+
+// Finds out which system call has caused a request, and which requests belong to one call. The FUSE protocol
+// tells neither. See docs/internals/calls.md. Event loop only.
+class CallTracker {
+ public:
+  CallTracker(const Environment& environment, BlockingThreadPool& pool, RequestLimit limit,
+              KernelFeatures features)
+      : environment_(environment), pool_(pool), limit_(limit), features_(features) {}
+
+  // Sets request.thread, at the arrival of `request`.
+  void begin_request(Request& request);
+  // Sets request.deadline from the start of its call. `request_tasks` must be cancelled before the reply.
+  Task<> set_deadline(Request& request, TaskGroup& request_tasks);
+  // Precedes the `reply` to a request that has waited since `start_time`.
+  void end_request(const Request& request, const Reply& reply, TimePoint start_time);
+  CallTimer& get_timer() { return timer_; }
+
+  // The next methods are for a WRITE, or a READ that bypasses the page cache.
+  Transfer make_transfer(const Request& request) const;
+  // Returns an unknown call if the thread cannot be inspected. Fails with EIO after a timeout, and with
+  // another error if the request could not be executed exactly.
+  Task<Result<TransferCall>> identify_call(const Request& request, Transfer transfer);
+  // Returns all bytes of the write `call`, from the memory of its blocked thread.
+  Task<Result<Buffer>> copy_call_data(const Request& request, const TransferCall& call);
+  // As in ContinuationTracker.
+  void record_result(const Request& request, const Transfer& transfer, const TransferCall& call,
+                     uint64_t result_size);
+  // Returns `error_number`, and logs `reason` the first time.
+  Status refuse_call(const Request& request, int error_number, std::string_view reason);
+  void add_split_call(const Request& request, SplitCall call);
+  // Both return nullopt unless `transfer` belongs to the split call of its thread.
+  Task<std::optional<Reply>> continue_read(const Request& request, const Transfer& transfer);
+  Task<Result<std::optional<CommittedWrite>>> continue_write(const Request& request,
+                                                             const Transfer& transfer);
+  // Returns the threads whose write has taken effect, and may send further requests.
+  std::set<uint32_t> list_writing_threads() const;
+  // For the RELEASE of the file `number`.
+  void forget_file(uint64_t number);
+  UserMemory& get_user_memory() { return user_memory_; }
+
+  // Returns inspect(const CallerThread&), a Result, computed in the queue `queue_id`. `inspect` captures by
+  // value. Fails with ETIMEDOUT at `deadline`.
+  template <typename Inspect, typename Value = std::invoke_result_t<Inspect, const CallerThread&>>
+  Task<Value> inspect_thread(BlockingThreadPool::QueueId queue_id, uint32_t thread_id, TimePoint deadline,
+                             Inspect inspect) {
+    const auto result = std::make_shared<std::optional<Value>>();
+    BlockingThreadPool::Function function = [result, inspect = std::move(inspect),
+                                             thread_id](const std::atomic<bool>& is_cancelled) {
+      result->emplace(inspect(CallerThread(thread_id, is_cancelled)));
+    };
+    if (!co_await pool_.run_function(queue_id, std::move(function), deadline)) {
+      environment_.count_event("caller_inspection_timeout_count");
+      co_return make_error(ETIMEDOUT, "the inspection of the calling thread timed out");
+    }
+    if (!(*result)->ok()) environment_.count_event("caller_inspection_failure_count");
+    co_return std::move(**result);
+  }
+  // inspect_thread for the thread of `request`, which must not be answered meanwhile.
+  auto inspect_caller(const Request& request, auto inspect) {
+    return inspect_thread(request.header.uid, request.header.pid, request.deadline, std::move(inspect));
+  }
+  Task<Result<SystemCall>> get_system_call(const Request& request);
+  // The same with a short timeout, for a thread that resolves a path and so may be in execve.
+  Task<Result<SystemCall>> get_path_system_call(const Request& request);
+  // Returns true if get_path_system_call shows one of `numbers`.
+  Task<bool> is_in_system_call(const Request& request, std::span<const int> numbers);
+  // Returns once has_left_section is true for all `threads`. It has no timeout, because the result that it
+  // protects would then be wrong. A caller with a deadline cancels it and fails.
+  Task<> wait_for_runnable_threads(BlockingThreadPool::QueueId queue_id, std::vector<RunnableThread> threads);
+
+ private:
+  // For one file and direction with Transfer::has_offset_defect.
+  struct RingState {
+    ContinuationTracker continuations;
+    // The offset of the last request that had TransferCall::has_replaced_entry.
+    std::optional<uint64_t> replaced_entry_offset;
+  };
+
+  Task<Result<std::optional<SendfileCall>>> find_sendfile_call(const Request& request);
+  Task<> detect_stalled_sendfile(const Request& request);
+  RingState& get_ring_state(const Transfer& transfer) {
+    return ring_states_[{transfer.file_number, transfer.direction}];
+  }
+  Status check_call(const Request& request, const Transfer& transfer, const TransferCall& call);
+  std::shared_ptr<SplitCall> find_split_call(const Request& request, const Transfer& transfer);
+  Task<Result<bool>> confirm_split_call(const Request& request, const SplitCall& split, Transfer transfer);
+
+  Environment environment_;
+  BlockingThreadPool& pool_;
+  const RequestLimit limit_;
+  const KernelFeatures features_;
+  CallTimer timer_{environment_.config.operation_timeout};
+  UserMemory user_memory_{environment_.runtime};
+  // Both by thread id.
+  absl::flat_hash_map<uint32_t, std::shared_ptr<ThreadState>> threads_;
+  absl::flat_hash_map<uint32_t, std::shared_ptr<SplitCall>> split_calls_;
+  // The kernel does not report the end of a thread, so idle ones are removed when threads_ has this size.
+  size_t cleanup_size_ = 0;
+  // By file number and direction.
+  std::map<std::pair<uint64_t, Direction>, RingState> ring_states_;
+  std::set<std::string, std::less<>> logged_reasons_;
+};
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "fuse/cache/kernel_cache.h"
+#include "fuse/entries/authorizer.h"
+#include "fuse/entries/directory_tracker.h"
+#include "fuse/entries/rename_serializer.h"
+
+namespace gyrefs::fuse {
+
+// Serves the requests that add, move or remove the kernel's directory entries, and selects their node ids.
+class EntryTracker {
+ public:
+  // Keeps a file open for the requests that follow its lookup.
+  using RetainFunction = std::function<void(fs::FileHandle)>;
+
+  EntryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes, CallTracker& calls,
+               KernelCache& cache, AgentLauncher& launcher, RetainFunction retain_handle);
+
+  Authorizer& get_authorizer() { return authorizer_; }
+  DirectoryTracker& get_directories() { return directories_; }
+  NodeReference find_node(NodeId id) const { return nodes_.find_node(id); }
+
+  Task<Reply> look_up_entry(const Request& request);
+  // Counts a lookup for the reply to CREATE.
+  NodeReference add_entry(const fs::Attributes& attributes, Location location) {
+    return nodes_.add_lookup(attributes, std::move(location));
+  }
+  // Returns the reply to any other `request` that has created the entry `name`.
+  Task<Reply> add_created_entry(const Request& request, fs::Attributes attributes, std::string name);
+  void forget_node(NodeId id, uint64_t lookup_count);
+  // UNLINK and RMDIR.
+  Task<Reply> remove_entry(const Request& request);
+  Task<Reply> rename_entry(const Request& request);
+  // Precedes each GETATTR, as in RenameSerializer.
+  Task<> wait_before_retry(const Request& request) { return renames_.wait_before_retry(request); }
+  // Follows the fetch of a link count for a reply about `file`. That count may include a LinkRemoval already,
+  // so the reply must not precede the kernel's decrement.
+  Task<Status> wait_for_link_removal(const Request& request, NodeReference file);
+
+ private:
+  Task<Result<NodeReference>> look_up_node(const Request& request);
+  // Fails with kConflict if the lookup of `attributes` must be repeated.
+  Task<Status> check_result(const Request& request, const fs::Attributes& attributes, bool& needs_private_id);
+  Task<Status> retain_file(const Request& request, InodeId inode);
+  // Returns true if the lookup of `target` is for a rename that the kernel would wrongly skip. Fails if the
+  // rename's source or the target's directory is gone, and with kConflict if `target` is outdated.
+  Task<Result<bool>> check_rename_target(const Request& request, InodeId target);
+  Task<bool> is_creation_at_moved_directory(const Request& request, InodeId inode);
+  NodeReference add_lookup(const Request& request, const fs::Attributes& attributes, bool needs_private_id);
+  // Returns the result of `change`, which removes or replaces the entry at `location`.
+  Task<Status> run_removal(const Request& request, Location location, Task<Status> change);
+
+  Environment environment_;
+  fs::Node& node_;
+  NodeTable& nodes_;
+  CallTracker& calls_;
+  KernelCache& cache_;
+  const RetainFunction retain_handle_;
+  Authorizer authorizer_{environment_, node_, nodes_, calls_};
+  DirectoryTracker directories_;
+  RenameSerializer renames_{environment_, node_, nodes_, calls_};
+};
+
+}  // namespace gyrefs::fuse

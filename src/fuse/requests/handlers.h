@@ -1,0 +1,79 @@
+#pragma once
+
+#include "fuse/cache/kernel_cache.h"
+#include "fuse/caller/call_tracker.h"
+#include "fuse/entries/entry_tracker.h"
+#include "fuse/open_file_table.h"
+
+namespace gyrefs::fuse {
+
+class FileReopener;
+
+// What the request handlers of one mount share. `tasks` is cancelled at the start of a shutdown.
+struct HandlerContext : Environment {
+  // Node::run and Node::call within the deadline of `request`.
+  auto run(const Request& request, auto operation) const {
+    return node.run(std::move(operation), request.deadline);
+  }
+  auto call(const Request& request, auto method, auto... arguments) const {
+    return node.call(request.deadline, method, arguments...);
+  }
+  auto call_as_caller(const Request& request, AuthorizationScope scope, auto method,
+                      auto... arguments) const {
+    return entries.get_authorizer().call_as_caller(request, std::move(scope), method, arguments...);
+  }
+
+  fs::Node& node;
+  OpenFileTable& files;
+  CallTracker& calls;
+  KernelCache& cache;
+  EntryTracker& entries;
+};
+
+// attribute_requests.cc. handle_setxattr also serves REMOVEXATTR.
+Task<Reply> handle_getattr(const HandlerContext& context, const Request& request);
+Task<Reply> handle_setattr(const HandlerContext& context, const Request& request);
+Task<Reply> handle_getxattr(const HandlerContext& context, const Request& request);
+Task<Reply> handle_listxattr(const HandlerContext& context, const Request& request);
+Task<Reply> handle_setxattr(const HandlerContext& context, const Request& request);
+Task<Reply> handle_statfs(const HandlerContext& context, const Request& request);
+
+// namespace_requests.cc. handle_mknod also serves MKDIR and SYMLINK.
+Task<Reply> handle_mknod(const HandlerContext& context, const Request& request);
+Task<Reply> handle_create(const HandlerContext& context, const Request& request);
+Task<Reply> handle_link(const HandlerContext& context, const Request& request);
+Task<Reply> handle_readdir(const HandlerContext& context, const Request& request);
+Task<Reply> handle_readlink(const HandlerContext& context, const Request& request);
+
+// open_requests.cc
+Task<Reply> handle_open(const HandlerContext& context, const Request& request);
+Task<Reply> handle_opendir(const HandlerContext& context, const Request& request);
+Task<Reply> handle_flush(const HandlerContext& context, const Request& request);
+Task<Reply> handle_fsync(const HandlerContext& context, const Request& request);
+Task<Reply> handle_release(const HandlerContext& context, const Request& request);
+// Opens `node` with the open(2) `flags`, for an OPEN or CREATE request.
+Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Request& request,
+                                      NodeReference node, uint32_t flags);
+Task<> release_file(const HandlerContext& context, uint64_t number);
+// The EntryTracker::RetainFunction.
+void retain_file(const HandlerContext& context, fs::FileHandle file);
+
+// read_requests.cc. handle_read serves the READs that bypass the page cache.
+Task<Reply> handle_read(const HandlerContext& context, const Request& request);
+// Returns data only under a valid lease (docs/internals/supervisor.md). The caller replies without a
+// suspension.
+Task<Reply> handle_page_read(const HandlerContext& context, const Request& request, SharedState& state,
+                             FileReopener& reopener);
+// Called under a valid lease. Returns false if the supervisor has set no kSizeMarker since the last call.
+bool remove_size_markers(const HandlerContext& context, SharedState& state, FileReopener& reopener);
+Task<Reply> handle_lseek(const HandlerContext& context, const Request& request);
+
+// write_requests.cc. handle_write takes request.write_data.
+Task<Reply> handle_write(const HandlerContext& context, Request& request);
+Task<Reply> handle_fallocate(const HandlerContext& context, const Request& request);
+Task<Reply> handle_copy_file_range(const HandlerContext& context, const Request& request);
+// Returns handle_request(), for a `request` that may extend a file.
+Task<Reply> run_size_change(const HandlerContext& context, Request& request,
+                            std::function<Task<Reply>()> handle_request);
+
+}  // namespace gyrefs::fuse

@@ -1,0 +1,119 @@
+#include <unistd.h>
+
+#include "fuse/requests/file_reopener.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+Task<Reply> read_page_data(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_read_in>();
+  if (request.node->has_unclaimed_program)
+    co_return make_error(EIO, "the running program may have been overwritten");
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  if (const std::optional<uint64_t> limit = context.cache.get_page_read_limit(*request.node)) {
+    const Range range{input.offset, input.offset + input.size};
+    co_return co_await context.call(request, &fs::FileSystem::read_below_size, file, range, *limit);
+  }
+  CO_ASSIGN_OR_RETURN(BufferList data,
+                      co_await context.call(request, &fs::FileSystem::read, file, input.offset, input.size));
+  // KernelCache replaces an obsolete size that the file has outgrown, and the announcement may still be in
+  // transit.
+  if (context.cache.may_reach_obsolete_size(*request.node, input.offset + get_total_size(data))) {
+    context.count_event("probe_page_read_at_obsolete_size");
+    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                        co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
+    request.node->record_size(attributes);
+  }
+  co_return data;
+}
+
+}  // namespace
+
+// All requests of a call whose size is known get their data from one FileSystem::read.
+Task<Reply> handle_read(const HandlerContext& context, const Request& request) {
+  const Transfer transfer = context.calls.make_transfer(request);
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
+  std::optional<Reply> result = co_await context.calls.continue_read(request, transfer);
+  if (result) co_return *std::move(result);
+
+  // A small request is nearly always a whole call, so it is read during the inspection.
+  TaskGroup early_read(context.runtime);
+  const bool reads_early = transfer.size < UserMemory::kMinCountedSize;
+  if (reads_early) {
+    early_read.spawn(internal::store_result(
+        context.call(request, &fs::FileSystem::read, file, transfer.offset, transfer.size), result));
+  }
+  CO_ASSIGN_OR_RETURN(TransferCall call, co_await context.calls.identify_call(request, transfer));
+  const uint64_t size = call.size.value_or(transfer.size);
+  CO_ASSIGN_OR_RETURN(UserMemory::Permit permit, co_await context.calls.get_user_memory().acquire(
+                                                     request.header.uid, size, request.deadline));
+  co_await early_read.join();
+  if (!reads_early || size != transfer.size)
+    result = co_await context.call(request, &fs::FileSystem::read, file, transfer.offset, size);
+  CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
+
+  if (size <= transfer.size || get_total_size(data) < transfer.size) {
+    context.calls.record_result(request, transfer, call, get_total_size(data));
+    co_return data;
+  }
+  SplitCall split{.first_transfer = transfer,
+                  .call = std::make_shared<TransferCall>(std::move(call)),
+                  .data = std::deque(data.begin(), data.end()),
+                  .permit = std::move(permit)};
+  data = split.take_data(transfer.size).value();
+  context.calls.add_split_call(request, std::move(split));
+  co_return data;
+}
+
+Task<Reply> handle_lseek(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_lseek_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  if (input.whence != SEEK_DATA && input.whence != SEEK_HOLE) co_return make_error(EINVAL);
+  if (input.offset > fs::kMaxFileSize) co_return make_error(ENXIO);
+  const fs::SeekTarget target = input.whence == SEEK_DATA ? fs::SeekTarget::kData : fs::SeekTarget::kHole;
+  CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                      co_await context.call(request, &fs::FileSystem::seek, file, input.offset, target));
+  co_return make_reply(fuse_lseek_out{offset});
+}
+
+// If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.
+Task<Reply> handle_page_read(const HandlerContext& context, const Request& request, SharedState& state,
+                             FileReopener& reopener) {
+  const auto input = request.get_argument<fuse_read_in>();
+  context.files.record_thread(input.fh, request.header.pid);
+  // The pages are locked while the file is reopened, so that wait is part of the pending READ.
+  const auto read = [&] {
+    return reopener.run_request(request, [&] { return read_page_data(context, request); });
+  };
+  while (!context.tasks->is_cancelled()) {
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await context.cache.read_pages(
+                                             request, {input.offset, input.offset + input.size}, read));
+    if (get_total_size(data) < input.size) state.record_short_page(request.node->id, request.inode);
+    request.slot->set_replying(true);
+    const bool has_lease = context.runtime.get_time() < state.get_lease_end();
+    // A supervisor can set a marker just after a renewal.
+    if (has_lease && !remove_size_markers(context, state, reopener)) co_return data;
+    request.slot->set_replying(false);
+  }
+  co_return make_error(ENOTCONN);
+}
+
+bool remove_size_markers(const HandlerContext& context, SharedState& state, FileReopener& reopener) {
+  reopener.start_reopening();
+  const std::vector<NodeId> node_ids = state.take_marked_nodes();
+  if (node_ids.empty()) return false;
+  std::set<NodeId> readable_ids;
+  for (const auto& [number, file] : context.files.get_files()) {
+    if (file.read_node != nullptr && file.get_newest_handle().incarnation == context.node.get_incarnation())
+      readable_ids.insert(file.read_node->id);
+  }
+  for (const NodeId id : node_ids) {
+    const NodeReference node = context.entries.find_node(id);
+    if (node == nullptr) continue;
+    context.cache.remove_size_marker(node, node->reader_count == 0 || readable_ids.contains(id));
+  }
+  return true;
+}
+
+}  // namespace gyrefs::fuse

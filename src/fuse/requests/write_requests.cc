@@ -1,0 +1,247 @@
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "base/timeouts.h"
+#include "fuse/requests/handlers.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+// The bytes that identify a write while it waits for memory.
+constexpr size_t kRetainedPrefixSize = 4 * kKiB;
+constexpr uint64_t kCopyChunkSize = 8 * kMiB;
+// copy_file_range returns a short count after this time, because its caller cannot be killed meanwhile.
+constexpr Duration kMaxCopyDuration = 2s;
+
+void drop_data(Transfer& transfer) {
+  transfer.data = Buffer::copy_from(transfer.data.get_view().substr(0, kRetainedPrefixSize));
+}
+
+// Clears the set-id bits of `file`, and then calls `method` with the file, `arguments` and a CheckedMode.
+template <typename Value, typename... Parameters, typename... Arguments>
+Task<Value> change_contents(const HandlerContext& context, const Request& request,
+                            Task<Value> (fs::FileSystem::*method)(Parameters...), fs::FileHandle file,
+                            Arguments... arguments) {
+  while (true) {
+    fs::CheckedMode checked_mode;
+    if (request.keeps_set_id_bits != true) {
+      CO_ASSIGN_OR_RETURN(checked_mode, co_await context.call_as_caller(
+                                            request, {}, &fs::FileSystem::clear_privileges, file));
+    }
+    Value result = co_await context.call(request, method, file, arguments..., checked_mode);
+    if (!has_error(result, ClusterError::kConflict)) co_return result;
+  }
+}
+
+// With the true size in the kernel, a repetition of the call is unambiguous.
+Task<Status> refuse_possible_append(const HandlerContext& context, const Request& request) {
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
+  CO_RETURN_IF_ERROR(co_await context.cache.synchronize_locked_size(request, attributes));
+  co_return context.calls.refuse_call(request, EINTR,
+                                      "a write would overwrite data of another node, and the daemon cannot "
+                                      "find out whether its call has RWF_APPEND");
+}
+
+Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Request& request,
+                                         const Transfer& transfer, std::optional<bool> is_append,
+                                         Buffer data) {
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
+  if (is_append.value_or(transfer.has_append_descriptor)) {
+    CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                        co_await change_contents(context, request, &fs::FileSystem::append, file, data));
+    co_return CommittedWrite{offset + data.size()};
+  }
+  if (!is_append && is_size_marker(transfer.offset))
+    co_return make_error(EIO, "a write of unknown flags has taken its offset from kSizeMarker");
+  // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
+  const fs::WriteMode mode =
+      !is_append && transfer.may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
+  const Status status =
+      co_await change_contents(context, request, &fs::FileSystem::write, file, transfer.offset, data, mode);
+  if (has_error(status, EEXIST)) co_return co_await refuse_possible_append(context, request);
+  if (!status.ok()) co_return status;
+  co_return CommittedWrite();
+}
+
+// A call takes effect as a whole, at its first request.
+Task<Result<CommittedWrite>> begin_write(const HandlerContext& context, const Request& request,
+                                         Transfer transfer) {
+  // If the user has reached the memory bound, the data is copied from the caller again later.
+  UserMemory& memory = context.calls.get_user_memory();
+  std::optional<UserMemory::Permit> permit = memory.try_acquire(request.header.uid, transfer.size);
+  if (!permit) drop_data(transfer);
+  CO_ASSIGN_OR_RETURN(TransferCall call, co_await context.calls.identify_call(request, transfer));
+  // An io_uring entry with RWF_APPEND may be a finished one, unless the offset confirms the flag.
+  if (!call.size && call.is_append == true && !transfer.has_append_descriptor && !transfer.may_be_append)
+    co_return co_await refuse_possible_append(context, request);
+
+  const uint64_t size = call.size.value_or(transfer.size);
+  Buffer data = transfer.data;
+  if (size > data.size()) {
+    data = {};
+    drop_data(transfer);
+    permit.reset();
+    CO_ASSIGN_OR_RETURN(permit, co_await memory.acquire(request.header.uid, size, request.deadline));
+    CO_ASSIGN_OR_RETURN(data, co_await context.calls.copy_call_data(request, call));
+  }
+  CO_ASSIGN_OR_RETURN(const CommittedWrite write,
+                      co_await commit_data(context, request, transfer, call.is_append, data));
+  if (!call.size) context.calls.record_result(request, transfer, call, size);
+  if (size > transfer.size) {
+    context.calls.add_split_call(request,
+                                 {.first_transfer = transfer,
+                                  .call = std::make_shared<TransferCall>(std::move(call)),
+                                  .write = write,
+                                  .finished_size = transfer.size,
+                                  .data = std::deque{data.get_slice(transfer.size, size - transfer.size)},
+                                  .permit = *std::move(permit)});
+  }
+  co_return write;
+}
+
+// The kernel cuts the caller's length at its cached size, and the reply cannot exceed the result. If that
+// size was obsolete and the file is longer, the copy would end where the file never has. It then fails with
+// EINTR.
+Task<Result<uint64_t>> get_copy_length(const HandlerContext& context, const Request& request) {
+  constexpr size_t kLengthArgumentIndex = 4;
+  const auto input = request.get_argument<fuse_copy_file_range_in>();
+  const uint64_t length = std::min<uint64_t>(input.len, INT32_MAX);
+  if (!context.cache.has_had_obsolete_size(*request.node, input.off_in + length)) co_return length;
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
+  if (attributes.size <= input.off_in + length) co_return Range{input.off_in, attributes.size}.get_length();
+  const Result<SystemCall> call = co_await context.calls.get_system_call(request);
+  if (!call.ok() || call->number != SYS_copy_file_range || call->arguments[kLengthArgumentIndex] == length)
+    co_return length;
+  context.cache.record_size(request.inode, attributes.generation, attributes.size);
+  CO_RETURN_IF_ERROR(co_await context.cache.synchronize_readers(request.inode, request.deadline));
+  context.count_event("refused_copy_count");
+  co_return make_error(EINTR);
+}
+
+Task<Result<uint64_t>> copy_chunk(const HandlerContext& context, const Request& request,
+                                  fs::FileHandle source, fs::FileHandle target, Range range,
+                                  uint64_t target_offset) {
+  CO_ASSIGN_OR_RETURN(const BufferList buffers, co_await context.call(request, &fs::FileSystem::read, source,
+                                                                      range.begin, range.get_length()));
+  const Buffer data =
+      co_await run_on_worker(context.runtime, [buffers] { return concatenate_buffers(buffers); });
+  if (!data.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await change_contents(context, request, &fs::FileSystem::write, target,
+                                                target_offset, data, fs::WriteMode::kOverwrite));
+  }
+  co_return data.size();
+}
+
+Task<> report_change(const HandlerContext& context, InodeId inode, TimePoint start_time) {
+  co_await context.runtime.sleep_until(start_time);
+  (co_await context.node.call(TimePoint::max(), &fs::FileSystem::report_stalled_change, inode)).IgnoreError();
+}
+
+}  // namespace
+
+Task<Reply> handle_write(const HandlerContext& context, Request& request) {
+  Transfer transfer = context.calls.make_transfer(request);
+  const OpenFileTable::OpenFile* const file = context.files.find_file(transfer.file_number);
+  if (file == nullptr) co_return make_error(EBADF);
+  const auto input = request.get_argument<fuse_write_in>();
+  transfer.data = std::exchange(request.write_data, {});
+  transfer.has_append_descriptor = (input.flags & O_APPEND) != 0;
+  transfer.may_be_append =
+      context.cache.may_be_append_offset(*request.node, file->minimum_cached_size, input.offset);
+  const uint64_t generation = request.node->get_generation();
+  CO_ASSIGN_OR_RETURN(std::optional<CommittedWrite> write,
+                      co_await context.calls.continue_write(request, transfer));
+  if (!write) {
+    CO_ASSIGN_OR_RETURN(write, co_await begin_write(context, request, std::move(transfer)));
+  }
+  CO_RETURN_IF_ERROR(co_await context.cache.finish_extension(request, request.node, generation,
+                                                             input.offset + input.size, write->append_end));
+  co_return make_reply(fuse_write_out{.size = input.size});
+}
+
+Task<Reply> handle_fallocate(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_fallocate_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  context.cache.mark_size_unstable(*request.node);
+  constexpr uint32_t kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((input.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return make_error(EOPNOTSUPP);
+  const Range range{input.offset, input.offset + input.length};
+  const bool keeps_size = (input.mode & FALLOC_FL_KEEP_SIZE) != 0;
+  const uint64_t generation = request.node->get_generation();
+  if ((input.mode & kZeroingModes) != 0)
+    CO_RETURN_IF_ERROR(
+        co_await change_contents(context, request, &fs::FileSystem::allocate, file, range, true, true));
+  if ((input.mode & FALLOC_FL_PUNCH_HOLE) == 0)
+    CO_RETURN_IF_ERROR(co_await change_contents(context, request, &fs::FileSystem::allocate, file, range,
+                                                false, keeps_size));
+  if (!keeps_size)
+    CO_RETURN_IF_ERROR(co_await context.cache.finish_extension(request, request.node, generation, range.end));
+  co_return make_reply();
+}
+
+Task<Reply> handle_copy_file_range(const HandlerContext& context, const Request& request) {
+  const auto input = request.get_argument<fuse_copy_file_range_in>();
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle source, context.files.find_handle(input.fh_in));
+  CO_ASSIGN_OR_RETURN(const fs::FileHandle target, context.files.find_handle(input.fh_out));
+  const NodeReference target_node = context.entries.find_node(input.nodeid_out);
+  context.cache.mark_size_unstable(*target_node);
+  CO_ASSIGN_OR_RETURN(const uint64_t length, co_await get_copy_length(context, request));
+  // A chunk is held as it was read, and in one buffer.
+  CO_ASSIGN_OR_RETURN(
+      const UserMemory::Permit permit,
+      co_await context.calls.get_user_memory().acquire(
+          request.header.uid, 2 * std::min<uint64_t>(input.len, kCopyChunkSize), request.deadline));
+  const uint64_t generation = target_node->get_generation();
+  const TimePoint deadline = context.runtime.get_time() + kMaxCopyDuration;
+  uint64_t copied_size = 0;
+  do {
+    const uint64_t offset = input.off_in + copied_size;
+    const Range chunk{offset, offset + std::min(kCopyChunkSize, length - copied_size)};
+    const Result<uint64_t> size =
+        co_await copy_chunk(context, request, source, target, chunk, input.off_out + copied_size);
+    if (!size.ok() && copied_size == 0) co_return size.status();
+    copied_size += size.value_or(0);
+    if (size.value_or(0) < chunk.get_length()) break;
+  } while (copied_size < length && context.runtime.get_time() < deadline);
+  if (copied_size > 0) {
+    CO_RETURN_IF_ERROR(co_await context.cache.finish_extension(request, target_node, generation,
+                                                               input.off_out + copied_size));
+  }
+  co_return make_reply(fuse_write_out{.size = static_cast<uint32_t>(copied_size)});
+}
+
+// An extension that times out may have taken effect, although no kernel has its size. Asynchronous reads and
+// copies would still end at the old size, and the change would seem to take effect later (I14). So the
+// watchers of the file are told before the call fails. See docs/internals/sizes.md.
+Task<Reply> run_size_change(const HandlerContext& context, Request& request,
+                            std::function<Task<Reply>()> handle_request) {
+  Runtime& runtime = context.runtime;
+  const InodeId inode =
+      request.header.opcode == FUSE_COPY_FILE_RANGE
+          ? context.entries.find_node(request.get_argument<fuse_copy_file_range_in>().nodeid_out)
+                ->attributes.inode
+          : request.inode;
+  const TimePoint call_deadline = request.deadline;
+  const Duration remaining_time = call_deadline - runtime.get_time();
+  // The request fails before it can have an effect.
+  if (remaining_time <= Duration::zero()) co_return co_await handle_request();
+
+  // This report leaves the time for the lease of an unreachable watcher to end.
+  TaskGroup early_report(runtime);
+  early_report.spawn(report_change(context, inode, call_deadline - remaining_time / 2));
+  request.deadline -= std::min(kStallReportDuration, remaining_time / 8);
+  Reply reply = co_await handle_request();
+  const bool has_timed_out = runtime.get_time() >= std::exchange(request.deadline, call_deadline);
+
+  // The change may have begun to take effect after the early report. copy_file_range returns a short count.
+  const bool is_cut_short = has_timed_out && request.header.opcode == FUSE_COPY_FILE_RANGE;
+  if (!has_error(reply, EIO) && !is_cut_short) co_return reply;
+  context.tasks->spawn(report_change(context, inode, runtime.get_time()));
+  if (has_timed_out) co_await runtime.sleep_until(call_deadline);
+  co_return reply;
+}
+
+}  // namespace gyrefs::fuse

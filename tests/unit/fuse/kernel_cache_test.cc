@@ -1,0 +1,141 @@
+#include "fuse/cache/kernel_cache.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "fuse/caller/thread_state.h"
+#include "simulator/assertions.h"
+#include "simulator/simulator.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+using testing::ElementsAre;
+
+// A kernel with one file, which is open for reading.
+class KernelCacheTest : public testing::Test, public KernelInterface {
+ protected:
+  static constexpr fs::Attributes kFile{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
+
+  KernelCacheTest() { node_->reader_count = 1; }
+
+  Task<> send_notification(Notification notification) override {
+    events_.emplace_back(notification.minimum_size > 0 ? "raise" : "invalidate");
+    cached_.size = std::max(cached_.size, notification.minimum_size);
+    co_return;
+  }
+  Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
+    if (!has_agent_) co_return make_error(EPERM);
+    if (operation != AgentOperation::kStat) co_return cached_;
+    events_.emplace_back("stat");
+    Request request = make_request(FUSE_GETATTR);
+    request.is_from_agent = true;
+    const uint64_t size = cache_.begin_getattr_reply(request, 0);
+    if (dropped_reply_count_-- <= 0) cached_ = {.mode = node_->attributes.mode, .size = size};
+    co_return cached_;
+  }
+  bool is_agent_request(const Request& request) const override { return request.is_from_agent; }
+  Task<> wait_for_readers(InodeId) override {
+    events_.emplace_back("barrier");
+    co_return;
+  }
+  Task<> wait_until_reply_is_applied(fuse_in_header) override { co_await reply_applied_.wait(); }
+  Task<Result<bool>> is_blocked_in_truncation(fuse_in_header, bool) override { co_return false; }
+
+  Request make_request(uint32_t opcode) {
+    return {.header = {.opcode = opcode, .unique = ++request_count_, .pid = 5},
+            .node = node_,
+            .inode = kFile.inode,
+            .thread = std::make_shared<ThreadState>()};
+  }
+  Status read_first_page(size_t file_size) {
+    const auto read = [file_size]() -> Task<Reply> { co_return BufferList{Buffer::allocate(file_size)}; };
+    return simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read)).status();
+  }
+  void announce_size(uint64_t generation, uint64_t size) {
+    simulator_.run(cache_.update_size(kFile.inode, generation, size));
+  }
+
+  Simulator simulator_{1};
+  AgentResult cached_{.mode = kFile.mode, .size = kFile.size};
+  std::vector<std::string> events_;
+  bool has_agent_ = true;
+  // The kernel ignores this many replies to the agent.
+  int dropped_reply_count_ = 0;
+  uint64_t request_count_ = 0;
+  Event reply_applied_;
+  NodeTable nodes_{simulator_.get_environment().metrics};
+  NodeReference node_ = nodes_.add_lookup(kFile, {FUSE_ROOT_ID, "file"});
+  KernelCache cache_{simulator_.get_environment(), nodes_, *this};
+};
+
+TEST_F(KernelCacheTest, RaisesSizeWithOneNotification) {
+  announce_size(0, 200);
+  announce_size(0, 150);
+  EXPECT_EQ(cached_.size, 200);
+  EXPECT_THAT(events_, ElementsAre("raise"));
+}
+
+TEST_F(KernelCacheTest, DropsShortPageAndWaitsForItsReadersBeforeRaisingSize) {
+  ASSERT_OK(read_first_page(100));
+  announce_size(0, 200);
+  EXPECT_THAT(events_, ElementsAre("invalidate", "barrier", "raise"));
+}
+
+TEST_F(KernelCacheTest, RepeatsStatUntilKernelHasLowerSize) {
+  dropped_reply_count_ = 2;
+  announce_size(1, 10);
+  EXPECT_EQ(cached_.size, 10);
+  EXPECT_THAT(events_, ElementsAre("stat", "stat", "stat"));
+}
+
+TEST_F(KernelCacheTest, LowersUnstableSizeInBackground) {
+  cache_.mark_size_unstable(*node_);
+  dropped_reply_count_ = INT_MAX;
+  announce_size(1, 10);
+  EXPECT_EQ(cached_.size, 100);
+  dropped_reply_count_ = 0;
+  simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 10);
+}
+
+TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsApplied) {
+  const Request request = make_request(FUSE_LINK);
+  cache_.begin_unconditional_reply(request, *node_, 100);
+  cache_.record_size(kFile.inode, 0, 200);
+  EXPECT_ERROR(EIO, simulator_.run(cache_.synchronize_size(
+                        node_, simulator_.get_environment().runtime.get_time() + 1min)));
+  EXPECT_EQ(cached_.size, 100);
+  reply_applied_.set();
+  simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 200);
+}
+
+TEST_F(KernelCacheTest, FailsShortPageReadIfSizeCannotBeLowered) {
+  has_agent_ = false;
+  announce_size(1, 10);
+  EXPECT_ERROR(EIO, read_first_page(10));
+  EXPECT_TRUE(node_->is_superseded);
+}
+
+TEST_F(KernelCacheTest, KeepsMarkerOfSuspendedSizeDuringPermissionChange) {
+  simulator_.run(cache_.suspend_size(kFile.inode));
+  simulator_.run(cache_.update_permissions(kFile.inode, 1, {.mode = S_IFREG | 0600}));
+  EXPECT_EQ(cached_.mode, S_IFREG | 0600);
+  EXPECT_EQ(cached_.size, kSizeMarker);
+  cache_.resume_size(kFile.inode);
+  simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 100);
+}
+
+TEST_F(KernelCacheTest, RaisesSizeToEndOfAppendWithStaleOffset) {
+  const Request request = make_request(FUSE_WRITE);
+  ASSERT_OK(simulator_.run(cache_.finish_extension(request, node_, 0, 110, 510)));
+  EXPECT_EQ(cached_.size, 510);
+  EXPECT_FALSE(cache_.may_be_append_offset(*node_, 100, 100));
+  EXPECT_TRUE(cache_.may_be_append_offset(*node_, 100, 510));
+}
+
+}  // namespace
+
+}  // namespace gyrefs::fuse
