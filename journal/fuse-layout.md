@@ -3,7 +3,7 @@
 ## Problem
 
 A model-labelled review of `8f8e13f` found about 60 modules in one directory. Seven decided whether two requests belong to one
-call, each with its own table or its own access to `/proc`. Every handler got nine references, and seven handler modules
+call, each with its own table or its own access to `/proc`. Every handler got nine references, and eight handler modules
 changed or read the bounds of the kernel's cached size directly. `KernelCache` had no unit test, because it owned the agent
 processes and inspected threads itself.
 
@@ -49,5 +49,8 @@ and the cached ranges in lock-free shared memory. Neither was built.
 | This layout | 48 | 11,011 | 7,668 |
 
 A wrong guess: the removals of ptrace, the breakpoint and the use of ring data were expected to have left much dead code. A search
-for unused names found none. More than half of the saving is the overhead of files. The rest of the adapter models behaviour of
+for unused names found none. Only 261 of the 664 saved lines are code. The rest of the adapter models behaviour of
 the kernel, and shrinks only if a correction is dropped.
+
+The goal of ending clearly below `8f8e13f` was missed. Merging one more header and inlining a function gave 10,994 lines, but
+simplified nothing, and was dropped.
