@@ -76,9 +76,6 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
     if (!co_await committer_.get_change_condition().wait_until(deadline)) break;
   }
   committer_.add_deltas(request.view_epoch(), reply);
-  if (!request.applies_changed_disks() &&
-      std::ranges::any_of(reply.deltas(), &proto::ClusterViewDelta::changed_disks_size))
-    encode_all_disk_states(view_, *reply.mutable_deltas()->rbegin());
   reply.set_must_give_up_lease(must_give_up_lease());
   reply.set_is_expelled(!is_active());
   co_return reply;

@@ -128,7 +128,6 @@ class LeasedMembership final : public Membership {
     request.set_incarnation(incarnation_);
     request.set_join_id(join_id_);
     request.set_view_epoch(view_.epoch);
-    request.set_applies_changed_disks(true);
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
     request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());

@@ -80,12 +80,6 @@ DamageReport decode_damage_report(const proto::ClusterDamage& message) {
           .needs_repair = message.needs_repair()};
 }
 
-void encode_all_disk_states(const ClusterView& view, proto::ClusterViewDelta& delta) {
-  delta.clear_changed_disks();
-  delta.clear_disks();
-  for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
-}
-
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {
   proto::ClusterViewDelta delta;
   delta.set_base_epoch(base.epoch);
@@ -109,7 +103,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
     }
   }
   if (view.disks.size() != base.disks.size()) {
-    encode_all_disk_states(view, delta);
+    for (const DiskState& disk : view.disks) *delta.add_disks() = encode_disk_state(disk);
   } else {
     for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
       if (view.disks[disk] == base.disks[disk]) continue;

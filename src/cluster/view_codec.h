@@ -22,8 +22,6 @@ using block::decode_disk_table;
 using block::encode_disk_entry;
 using block::encode_disk_table;
 
-// Replaces the disk states in `delta` with the complete list of `view`.
-void encode_all_disk_states(const ClusterView& view, proto::ClusterViewDelta& delta);
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view);
 // Fails with EINVAL and leaves `view` unchanged if `delta` is malformed or has another base.
 Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view);

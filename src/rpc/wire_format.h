@@ -9,7 +9,7 @@
 
 namespace gyrefs::rpc {
 
-constexpr uint32_t kProtocolVersion = 3;
+constexpr uint32_t kProtocolVersion = 4;
 
 enum class FrameType : uint8_t {
   kHello = 1,       // Body: RpcHello.

@@ -1,4 +1,4 @@
-"""Every version opens the image of disk format version 1. Never regenerate the image to make this pass."""
+"""Every version opens the image of each released disk format. Never regenerate one to make this pass."""
 
 import hashlib
 import json
@@ -13,8 +13,9 @@ from make_format_image import describe_tree, make_contents
 
 pytestmark = pytest.mark.on_device
 
-IMAGE_PATH = Path(__file__).parent / "images" / "version-1.tar.xz"
-IMAGE_SHA256 = "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f"
+IMAGE_DIRECTORY = Path(__file__).parent / "images"
+IMAGE_SHA256_BY_VERSION = {1: "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f",
+                           2: "8d04bd42fa48bb811d575fb4f5f4550d529d4fd4f4acc20256562a70aea0dccc"}
 # With the root directory, and without the file that was open and unlinked.
 INODE_COUNT = 16
 
@@ -33,17 +34,18 @@ def extract_archive(cluster, path, sha256):
     cluster.config_path.write_text(cluster.config_path.read_text().replace(old_host, new_host))
 
 
-def extract_image(cluster):
+def extract_image(cluster, version=1):
     """Returns the description of the expected files."""
-    extract_archive(cluster, IMAGE_PATH, IMAGE_SHA256)
+    extract_archive(cluster, IMAGE_DIRECTORY / f"version-{version}.tar.xz", IMAGE_SHA256_BY_VERSION[version])
     return json.loads((cluster.directory / "expected.json").read_text())
 
 
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("lost_indices", [(), (0, 1), (2, 3), (4, 5)], ids=str)
-def test_version_1_image_is_replayed_and_intact(make_cluster, lost_indices):
+@pytest.mark.parametrize("version", IMAGE_SHA256_BY_VERSION)
+def test_released_image_is_replayed_and_intact(make_cluster, version, lost_indices):
     cluster = make_cluster(start=False)
-    expected_files = extract_image(cluster)
+    expected_files = extract_image(cluster, version)
     cluster.up(nodes=2, address_generation=1, flush_interval="100ms")
     # Without these disks, reads must decode the stored parity.
     lost_names = [f"block-server-{index}" for index in lost_indices]

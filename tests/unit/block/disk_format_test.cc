@@ -68,8 +68,8 @@ TEST_F(DiskFormatTest, OpenRefusesForeignData) {
 
 TEST_F(DiskFormatTest, OpenRefusesNewerFormat) {
   ASSERT_OK(format());
-  disk_.write_now(8, "\x03");
-  expect_refusal("newer format version 3");
+  disk_.write_now(8, "\x04");
+  expect_refusal("newer format version 4");
 }
 
 TEST_F(DiskFormatTest, OpenRefusesChangedConfiguration) {

@@ -42,24 +42,6 @@ TEST_P(MembershipTest, DeadBlockServerIsMarkedDownAndDoesNotDelayFencing) {
   EXPECT_NE(checker_.get_view().disks[1].boot_id, boot_id);
 }
 
-TEST_P(MembershipTest, MemberThatIgnoresChangedDisksGetsAllDiskStates) {
-  const ClusterView old_view = checker_.get_view();
-  cluster_.get_block_server(0).crash();
-  ASSERT_LT(checker_.run_until([&] { return !checker_.get_view().disks[0].is_up(); }, 10s), 10s);
-  proto::RenewMemberLeaseRequest request;
-  request.set_incarnation(cluster_.get_node(0).get_incarnation());
-  request.set_join_id(old_view.members.at(request.incarnation()).join_id);
-  request.set_view_epoch(old_view.epoch);
-  rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
-  const auto reply = simulator_.run(
-      rpc.call<proto::RenewMemberLeaseReply>({old_view.members.at(old_view.leader).address}, request));
-  ASSERT_OK(reply);
-  ASSERT_FALSE(reply->deltas().empty());
-  const auto& disks = reply->deltas().rbegin()->disks();
-  ASSERT_EQ(disks.size(), int{kDiskCount});
-  EXPECT_FALSE(disks[0].is_up());
-}
-
 TEST_P(MembershipTest, FenceWaitsForTheLeaseOfAnUnreachableBlockServer) {
   const Incarnation incarnation = cluster_.get_node(0).get_incarnation();
   get_network().partition(get_leader().get_host(), cluster_.get_block_server(1).get_host());
