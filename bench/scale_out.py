@@ -35,6 +35,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", default="/usr/bin/gyrefs")
     parser.add_argument("--set", action="append", default=[], metavar="TOML_LINE", help="a tuning key")
     parser.add_argument("--ranks-per-mount", type=int, default=1)
+    parser.add_argument("--separate-server-count", type=int, default=0,
+                        help="for `series`: that many machines have only a block server, the others a node")
+    parser.add_argument("--failure-group-count", type=int, help="by default one for each block server")
     parser.add_argument("--fault-times", type=float, nargs=3, default=[10, 30, 60],
                         metavar=("PAUSE", "POWER_LOSS", "KILL"), help="seconds into the checkpoint")
     parser.add_argument("--probe-peer-counts", type=lambda text: list(map(int, text.split(","))),

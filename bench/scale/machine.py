@@ -1,4 +1,4 @@
-"""The daemons of one machine: a block server, a node, and on the first three machines a manager."""
+"""The daemons of one machine: a block server, a node or both, and on the first three machines a manager."""
 
 import argparse
 import contextlib
@@ -21,6 +21,9 @@ class Machine:
         self.index: int = arguments.index
         self.hosts = [f"{arguments.prefix}{index}" for index in range(arguments.count)]
         self.host = self.hosts[self.index]
+        server_count: int = arguments.separate_server_count
+        self.server_hosts = self.hosts[:server_count or None]
+        self.node_hosts = self.hosts[server_count:]
         self.directory: Path = arguments.directory
         self.config_file = self.directory / "cluster.toml"
         self.mount = self.directory / "mount"
@@ -32,20 +35,25 @@ class Machine:
                  *self.arguments.set, *toml_lines]
         for host in self.hosts[:MANAGER_COUNT]:
             lines += ["[[manager]]", f'name = "manager-{host}"', f'address = "{host}:{MANAGER_PORT}"']
-        for host in self.hosts:
+        for index, host in enumerate(self.server_hosts):
             lines += ["[[block_server]]", f'name = "disk-{host}"', f'address = "{host}:{BLOCK_SERVER_PORT}"',
                       f"disk = {json.dumps(str(self.arguments.disk))}",
                       f'disk_size = "{self.arguments.disk_size}"']
+            if self.arguments.failure_group_count:
+                lines.append(f'failure_group = "group-{index % self.arguments.failure_group_count}"')
         self.mount.mkdir(exist_ok=True)
         self.config_file.write_text("\n".join(lines) + "\n")
-        subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}",
-                        *["--force"] * forces_format], check=True, stdout=subprocess.DEVNULL)
+        if self.host in self.server_hosts:
+            subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}",
+                            *["--force"] * forces_format], check=True, stdout=subprocess.DEVNULL)
 
     def start_daemons(self) -> None:
-        self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
+        if self.host in self.server_hosts:
+            self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
         if self.index < MANAGER_COUNT:
             self.start_process("manager", "manager", self.config_file, f"manager-{self.host}")
-        self.start_node()
+        if self.host in self.node_hosts:
+            self.start_node()
 
     def kill_daemons(self) -> None:
         process_ids = self.find_daemons().values()
@@ -103,6 +111,6 @@ class Machine:
     def get_benchmark_arguments(self) -> list[str]:
         ranks_per_mount = self.arguments.ranks_per_mount
         return [str(self.mount), f"--ranks-per-mount={ranks_per_mount}",
-                f"--first-rank={self.index * ranks_per_mount}",
-                f"--rank-count={len(self.hosts) * ranks_per_mount}",
-                f"--coordinator={self.hosts[0]}:{COORDINATOR_PORT}"]
+                f"--first-rank={self.node_hosts.index(self.host) * ranks_per_mount}",
+                f"--rank-count={len(self.node_hosts) * ranks_per_mount}",
+                f"--coordinator={self.node_hosts[0]}:{COORDINATOR_PORT}"]

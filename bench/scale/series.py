@@ -71,6 +71,8 @@ class Series:
                 machine.start_daemons()
             case ["down"]:
                 machine.kill_daemons()
+            case ["bench", *_] if machine.host not in machine.node_hosts:
+                pass
             case ["bench", *options]:
                 return run_command(machine.arguments.binary, "bench", *options,
                                    *machine.get_benchmark_arguments())
