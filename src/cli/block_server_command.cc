@@ -5,6 +5,7 @@
 #include "cli/readiness.h"
 #include "cluster/block_server_role.h"
 #include "runtime/linux/linux_disk.h"
+#include "space/format_1_usage.h"
 #include "space/mover/copy_service.h"
 
 namespace gyrefs::cli {
@@ -30,8 +31,8 @@ Status serve_disk(const BlockServerOptions& options) {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();
   };
-  Status status = context.run_until_terminated(
-      cluster::run_block_server(environment, *server, *disk, disk_id, announce_service));
+  Status status = context.run_until_terminated(cluster::run_block_server(
+      environment, *server, *disk, disk_id, space::read_format_1_usage, announce_service));
   context.cancel_tasks();
   if (has_error(status, ClusterError::kDiskRemoved)) {
     environment.logger.warn("{}", std::string(status.message()));

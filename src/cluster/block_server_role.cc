@@ -121,7 +121,7 @@ Status make_stored_lease_error(const Config& config, Duration stored_duration) {
 }  // namespace
 
 Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, Disk& disk, DiskId disk_id,
-                              std::function<void()> on_ready) {
+                              SectorUsageReader read_usage, std::function<void()> on_ready) {
   const Config& config = environment.config;
   const Result<Duration> stored_duration =
       co_await block::read_stored_lease_duration(environment, disk, disk_id);
@@ -144,6 +144,7 @@ Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, D
                       co_await block::BlockServer::open(environment, server, disk, disk_id));
   if (on_ready) on_ready();
   block_server->start_disk_probes();
+  block_server->start_unused_sector_scans(std::bind_front(std::move(read_usage), environment, disk_id));
   VoteService votes(environment, server);
   TaskGroup table_fetches(environment.runtime);
   table_fetches.spawn(run_table_fetches(environment, *block_server));

@@ -1,9 +1,13 @@
 #pragma once
 
+#include "block/sector_usage.h"
 #include "rpc/rpc_server.h"
 #include "runtime/disk.h"
 
 namespace gyrefs::cluster {
+
+// See BlockServer::start_unused_sector_scans. Takes the index of the block server in Config::block_servers.
+using SectorUsageReader = std::function<Task<Result<block::SectorUsage>>(Environment, size_t)>;
 
 // Runs a block server process: the BlockServer, its lease and fence table from the cluster manager, and its
 // vote for the cluster manager's own lease. Returns only if the disk cannot be opened or fails, if the
@@ -12,6 +16,6 @@ namespace gyrefs::cluster {
 // settings. `disk_id` is the index in Config::block_servers. Calls `on_ready`, if set, once the disk is open
 // or waits for that acceptance.
 Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, Disk& disk, DiskId disk_id,
-                              std::function<void()> on_ready = {});
+                              SectorUsageReader read_usage, std::function<void()> on_ready = {});
 
 }  // namespace gyrefs::cluster

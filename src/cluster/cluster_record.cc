@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kRoundShift = 32;
 
+}  // namespace
+
 RecordValue decode_record(const block::VersionedValue& stored) {
   RecordValue record{.may_be_outdated = stored.loss_count > 0, .has_total_loss = stored.total_loss_count > 0};
   if (!stored.value) return record;
@@ -20,8 +22,6 @@ RecordValue decode_record(const block::VersionedValue& stored) {
   record.lease_duration = Duration(message.lease_duration());
   return record;
 }
-
-}  // namespace
 
 ClusterRecord::ClusterRecord(const Environment& environment, rpc::RpcClient& rpc)
     : runtime_(environment.runtime),

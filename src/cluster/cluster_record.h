@@ -23,6 +23,9 @@ struct RecordValue {
   bool has_total_loss = false;
 };
 
+// The view is empty if `stored` is absent or malformed.
+RecordValue decode_record(const block::VersionedValue& stored);
+
 // A proposer of the single-register Paxos that holds the cluster record. One operation at a time.
 class ClusterRecord {
  public:

@@ -55,6 +55,9 @@ RebuiltRows rebuild_rows(const RowBatch& batch);
 // Returns the rows whose sectors are all valid, but whose parity does not match their data.
 RangeSet find_parity_mismatches(const RowBatch& batch);
 
+// Returns the region that the trailer of `sector` names, without any verification.
+RegionId get_sector_region(std::string_view sector);
+
 struct SectorOrigin {
   size_t shard_index = 0;
   uint32_t checksum_seed = 0;

@@ -2,6 +2,7 @@
 
 #include "proto/storage.pb.h"
 #include "storage/concurrency.h"
+#include "storage/object_inspection.h"
 #include "storage/object_state.h"
 
 namespace gyrefs::storage {
@@ -210,6 +211,17 @@ Task<Status> replay_metadata_log(const Environment& environment, block::Versione
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,
                                           Incarnation owner, Epoch epoch) {
   co_return (co_await seal_metadata_log(environment, store, owner, epoch)).cleanup_set;
+}
+
+Task<Result<EncodedChanges>> read_logged_changes(const Environment& environment, block::VersionedStore& store,
+                                                 Incarnation owner, ObjectId id) {
+  // Epoch 0 supersedes no header, so no seal is written.
+  MetadataLog log = co_await seal_metadata_log(environment, store, owner, /*epoch=*/0);
+  CO_RETURN_IF_ERROR(log.status);
+  EncodedChanges changes;
+  for (const LoggedChange& logged : log.changes[id])
+    changes[logged.change.change_counter()] = logged.change.operations();
+  co_return changes;
 }
 
 }  // namespace gyrefs::storage

@@ -30,6 +30,14 @@ struct ObjectInspection {
 Task<ObjectInspection> inspect_object(Runtime& runtime, block::VersionedStore& store, ObjectId id,
                                       std::function<void(ObjectEntry)> visit_entry = nullptr);
 
+// The encoded operations of changes of one object, by change counter.
+using EncodedChanges = std::map<uint64_t, std::string>;
+
+// Returns the changes of object `id` after its last close marker in the metadata ring of `owner`. Modifies
+// nothing, so a later seal may drop or add changes in doubt. Fails with EIO if the ring is damaged.
+Task<Result<EncodedChanges>> read_logged_changes(const Environment& environment, block::VersionedStore& store,
+                                                 Incarnation owner, ObjectId id);
+
 // Returns a superset of the present blocks of each object, in all partitions.
 Task<std::map<ObjectId, std::vector<block::BlockKey>>> list_object_blocks(block::VersionedStore& store);
 

@@ -4,6 +4,7 @@
 #include "block/server/block_server.h"
 #include "cluster/block_server_role.h"
 #include "manager/manager_role.h"
+#include "space/format_1_usage.h"
 #include "space/mover/copy_service.h"
 
 namespace gyrefs {
@@ -21,7 +22,8 @@ Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk
                                 base.metrics, base.logger, base.disk_directory};
   const auto server = create_server(process, config.block_servers[config_index].address.port);
   space::CopyService copy_service(environment, *server);
-  const Status status = co_await cluster::run_block_server(environment, *server, disk, config_index);
+  const Status status = co_await cluster::run_block_server(environment, *server, disk, config_index,
+                                                           space::read_format_1_usage);
   environment.logger.error("stopped: {}", status.ToString());
   environment.count_event("block_server_exit_count");
 }

@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import mmap
+import os
 import random
 import secrets
 import tarfile
@@ -18,6 +20,11 @@ IMAGE_SHA256_BY_VERSION = {1: "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376
                            2: "8d04bd42fa48bb811d575fb4f5f4550d529d4fd4f4acc20256562a70aea0dccc"}
 # With the root directory, and without the file that was open and unlinked.
 INODE_COUNT = 16
+# Has the files `first` and `last`, a deleted file of "z", and numbered directories with one attribute each.
+DIVERGENT_IMAGE_PATH = IMAGE_PATH.with_name("version-1-divergent-replicas.tar.xz")
+DIVERGENT_IMAGE_SHA256 = "dd0f049bcb1741a89c7c2c5b428093327983f2a0e2d748d96a3313617daa9ecd"
+DIVERGENT_IMAGE_DIRECTORY_COUNT = 127
+SECTOR_SIZE = 4 * KIB
 
 
 def extract_archive(cluster, path, sha256):
@@ -62,3 +69,34 @@ def test_released_image_is_replayed_and_intact(make_cluster, version, lost_indic
     result = cluster.fsck()
     assert result.returncode == 0, result.stdout + result.stderr
     assert f"\n{INODE_COUNT} inodes" in f"\n{result.stdout}"
+
+
+def fill_unwritten_sectors(disk_paths, has_valid_trailers):
+    """Replaces each zeroed sector of the data areas by a sector of the deleted file, or by random bytes."""
+    sector = random.Random(1).randbytes(SECTOR_SIZE)
+    if has_valid_trailers:
+        for path in disk_paths:
+            contents = path.read_bytes()
+            if (offset := contents.find(b"z" * 4000, len(contents) // 8)) >= 0:
+                sector = contents[offset:offset + SECTOR_SIZE]
+        assert sector.startswith(b"z" * 4000)
+    for path in disk_paths:
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+            for offset in range(len(disk) // 8, len(disk), SECTOR_SIZE):
+                if disk[offset:offset + SECTOR_SIZE] == bytes(SECTOR_SIZE):
+                    disk[offset:offset + SECTOR_SIZE] = sector
+
+
+@pytest.mark.parametrize("has_valid_trailers", [False, True], ids=["random_bytes", "deleted_file"])
+def test_divergent_full_replicas_merge_on_disks_without_zeroed_sectors(make_cluster, has_valid_trailers):
+    cluster = make_cluster(start=False)
+    extract_archive(cluster, DIVERGENT_IMAGE_PATH, DIVERGENT_IMAGE_SHA256)
+    fill_unwritten_sectors(sorted(cluster.directory.glob("disk/*.img")), has_valid_trailers)
+    cluster.up(nodes=1, address_generation=1)
+    mount = cluster.mounts[0]
+    for name in ("first", "last"):
+        assert (mount / name).read_bytes() == make_contents(name, 300 * KIB)
+    for index in range(DIVERGENT_IMAGE_DIRECTORY_COUNT):
+        assert os.getxattr(mount / str(index), "user.value") == b"x" * 30_000
+    result = cluster.fsck()
+    assert result.returncode == 0, result.stdout + result.stderr

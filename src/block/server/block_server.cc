@@ -9,8 +9,8 @@
 #include "block/server/salvage_service.h"
 #include "block/server/shard_service.h"
 #include "block/server/superblock.h"
+#include "block/server/unused_sector_scanner.h"
 #include "block/server/versioned_service.h"
-#include "block/server/zero_sector_scanner.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -19,6 +19,7 @@ struct BlockServer::Components {
   Components(const Environment& parent, Disk& raw_disk, const DiskIdentity& identity, size_t config_index)
       : tasks(parent.tasks),
         environment(parent.with_tasks(tasks)),
+        layout(identity.layout),
         disk(environment, raw_disk),
         store(environment, disk, identity.layout, std::bind_front(&Components::handle_lost_entry, this)),
         scrubber(environment, disk, store, identity),
@@ -32,12 +33,13 @@ struct BlockServer::Components {
   Task<Status> recover(uint64_t cluster_id);
   // Never returns if the disk fails.
   Task<Status> store_boot_records();
-  void start_services(rpc::RpcServer& server, const DiskLayout& layout);
+  void start_services(rpc::RpcServer& server);
   void handle_lost_entry(const StoreKey& key, const proto::StoreEntry& entry);
   Task<> run_disk_probes();
 
   TaskGroup tasks;
   Environment environment;
+  DiskLayout layout;
   MonitoredDisk disk;
   MetadataStore store;
   StructureScrubber scrubber;
@@ -93,10 +95,9 @@ Task<Status> BlockServer::Components::store_boot_records() {
   co_return Status();
 }
 
-void BlockServer::Components::start_services(rpc::RpcServer& server, const DiskLayout& layout) {
+void BlockServer::Components::start_services(rpc::RpcServer& server) {
   const auto is_caught_up = [this] { return host.is_caught_up(); };
   evictor.emplace(environment, disk, store);
-  tasks.spawn(run_zero_sector_scan(environment, disk, layout, store));
   host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access, shards);
   shard_service.emplace(environment, server, store, access, shards, is_caught_up);
@@ -139,7 +140,7 @@ Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environ
   CO_RETURN_IF_ERROR(co_await components->recover(identity.cluster_id));
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
                                               components->disk.wait_for_failure()));
-  components->start_services(server, identity.layout);
+  components->start_services(server);
   co_return std::unique_ptr<BlockServer>(new BlockServer(std::move(components)));
 }
 
@@ -156,6 +157,12 @@ Epoch BlockServer::get_fence_epoch() const { return components_->access.get_fenc
 void BlockServer::extend_lease(TimePoint deadline) { components_->access.extend_lease(deadline); }
 
 void BlockServer::start_disk_probes() { components_->tasks.spawn(components_->run_disk_probes()); }
+
+void BlockServer::start_unused_sector_scans(std::function<Task<Result<SectorUsage>>()> read_usage) {
+  components_->tasks.spawn(run_unused_sector_scans(components_->environment, components_->disk,
+                                                   components_->layout, components_->store,
+                                                   std::move(read_usage)));
+}
 
 Duration BlockServer::get_disk_latency() const { return components_->disk.get_latency(); }
 

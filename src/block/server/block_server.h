@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block/fence_table.h"
+#include "block/sector_usage.h"
 #include "rpc/rpc_server.h"
 #include "runtime/disk.h"
 
@@ -33,6 +34,9 @@ class BlockServer {
 
   // Keeps get_disk_latency current while the disk is idle, and rewrites unreadable sectors that need no peer.
   void start_disk_probes();
+  // Calls `read_usage` if the disk log is full while the shard table is incomplete, and evicts into the
+  // unused sectors. That call must need neither a leader nor a write.
+  void start_unused_sector_scans(std::function<Task<Result<SectorUsage>>()> read_usage);
   // The longest time that a disk operation has taken recently, or has been outstanding.
   Duration get_disk_latency() const;
   // True while writes to the data area are in progress.

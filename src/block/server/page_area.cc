@@ -33,7 +33,7 @@ void PageArea::enable_allocation() {
   log_.get_progress_condition().notify_all();
 }
 
-void PageArea::add_zero_sectors(const RangeSet& sectors) {
+void PageArea::add_unused_sectors(const RangeSet& sectors) {
   if (!private_allocator_) return;
   for (const Range& run : sectors.get_ranges()) {
     for (const Range& part : allocator_.occupy_free_parts(run)) private_allocator_->free(part);

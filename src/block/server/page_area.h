@@ -17,11 +17,11 @@ class PageArea {
 
   // Occupies the sectors of a recovered page. Returns false, and takes none, unless all are free.
   bool occupy_sectors(const PageDescriptor& page);
-  // Called once no free sector can hold file data. Until then pages get only those of add_zero_sectors.
+  // Called once no free sector can hold file data. Until then pages get only those of add_unused_sectors.
   void enable_allocation();
   bool is_allocation_enabled() const { return !private_allocator_; }
   // Takes the free ones of `sectors`, which hold no file data. Has no effect after enable_allocation.
-  void add_zero_sectors(const RangeSet& sectors);
+  void add_unused_sectors(const RangeSet& sectors);
   // Gives `page` its sectors. Returns false if they exceed the quota.
   bool allocate_sectors(PageDescriptor& page);
   // Frees `runs` once the current end of the log is durable.

@@ -11,6 +11,7 @@ PeerService::PeerService(const Environment& environment, rpc::RpcServer& server,
   service_.add_method(this, &PeerService::compare_replica);
   service_.add_method(this, &PeerService::list_entries);
   service_.add_method(this, &PeerService::fetch_entries);
+  service_.add_method(this, &PeerService::peek_block);
 }
 
 Task<Result<proto::CompareReplicaReply>> PeerService::compare_replica(
@@ -81,6 +82,26 @@ Task<Result<proto::FetchReplicaReply>> PeerService::fetch_entries(const proto::F
   }
   // The loss of a corrupt entry has changed the boot number.
   CO_RETURN_IF_ERROR(check_boot_number(request.replica_set(), request.boot_number()));
+  co_return reply;
+}
+
+Task<Result<proto::PeekReplicaReply>> PeerService::peek_block(const proto::PeekReplicaRequest& request,
+                                                              rpc::CallContext& /*context*/) {
+  CO_ASSIGN_OR_RETURN(const Replica* const replica, find_replica(replicas_, request.replica_set()));
+  const uint64_t run_number = replica->get_run_number();
+  const StoreKey key = StoreKey::decode(request.replica_set(), request.key());
+  proto::PeekReplicaReply reply;
+  // Taken before the read, because the end of a catch-up makes the replica complete.
+  reply.set_is_complete(replica->is_complete(replica->get_state()));
+  if (std::optional<proto::StoreEntry> entry = co_await store_.read(key)) {
+    *reply.mutable_entry() = *std::move(entry);
+  } else {
+    reply.set_is_deleted(co_await store_.is_deleted(key));
+  }
+  if (replica->get_run_number() != run_number || !replica->is_member() ||
+      replica->get_state().integrity() == proto::ReplicaState::INCOMING ||
+      key.select_set(replica->get_state().set_count()) != key.replica_set)
+    co_return make_error(ClusterError::kUnavailable, "the replica has restarted, moved or split");
   co_return reply;
 }
 

@@ -5,7 +5,8 @@
 
 namespace gyrefs::block {
 
-// Serves the Synchronizer of other block servers, without a lease and also during catch-up.
+// Serves the Synchronizer and the UnionReader of other block servers, without a lease and also during
+// catch-up.
 class PeerService {
  public:
   PeerService(const Environment& environment, rpc::RpcServer& server, MetadataStore& store,
@@ -18,6 +19,8 @@ class PeerService {
                                                      rpc::CallContext& context);
   Task<Result<proto::FetchReplicaReply>> fetch_entries(const proto::FetchReplicaRequest& request,
                                                        rpc::CallContext& context);
+  Task<Result<proto::PeekReplicaReply>> peek_block(const proto::PeekReplicaRequest& request,
+                                                   rpc::CallContext& context);
   Status check_boot_number(ReplicaSetId replica_set, uint64_t boot_number);
 
   Environment environment_;

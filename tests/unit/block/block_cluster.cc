@@ -44,6 +44,7 @@ Task<> BlockCluster::run_server(Environment environment, DiskId disk_id) {
   server.block_server = block_server->get();
   const absl::Cleanup clear_pointer = [&server] { server.block_server = nullptr; };
   server.block_server->extend_lease(environment.runtime.get_time() + lease_duration);
+  if (read_usage) server.block_server->start_unused_sector_scans(read_usage);
   server.exit_status = co_await server.block_server->wait_for_failure();
 }
 

@@ -61,6 +61,8 @@ struct BlockCluster {
   std::vector<Server> servers;
   // The lease of a server that starts.
   Duration lease_duration = 24h;
+  // If set, each block server that starts passes it to start_unused_sector_scans.
+  std::function<Task<Result<SectorUsage>>()> read_usage;
   BlockClients clients;
 
  private:

@@ -74,10 +74,18 @@ TEST_P(FullLogMigrationTest, ReplicasMergeMoreThanALogHoldsAndKeepTheFileData) {
   BlockCluster cluster({.seed = GetParam() + 1, .disk_size = 32 * kMiB});
   Simulator& simulator = cluster.simulator;
   const DiskLayout layout(32 * kMiB);
-  // Each fifth sector has file data, whose only nonzero byte is the last one.
-  std::string data_area(layout.data_sector_count * kSectorSize, '\0');
-  for (uint64_t sector = 0; sector < layout.data_sector_count; sector += 5)
-    data_area[(sector + 1) * kSectorSize - 1] = 'd';
+  // The fill bytes of consecutive sectors: listed as used, stale, or used by their contents.
+  constexpr std::string_view kSectorKinds = "uscss";
+  std::string data_area;
+  SectorUsage usage{{}, [](std::string_view contents) { return contents.back() == 'c'; }};
+  for (uint64_t sector = 0; sector < layout.data_sector_count; ++sector) {
+    data_area.append(kSectorSize, kSectorKinds[sector % kSectorKinds.size()]);
+    if (data_area.back() == 'u') usage.used_sectors.insert({sector, sector + 1});
+  }
+  cluster.read_usage = [&]() -> Task<Result<SectorUsage>> {
+    if (simulator.get_random_bool(0.3)) co_return make_error(EIO, "injected failure");
+    co_return usage;
+  };
   std::vector<uint64_t> block_counts;
   for (BlockCluster::Server& server : cluster.servers) server.process.crash();
   for (BlockCluster::Server& server : cluster.servers) {
@@ -102,7 +110,13 @@ TEST_P(FullLogMigrationTest, ReplicasMergeMoreThanALogHoldsAndKeepTheFileData) {
   ASSERT_OK(simulator.run(client.complete_shard_table(0, list.table_instance, 1)));
   for (uint64_t row = 0; row < layout.data_sector_count; row += 64) {
     const Buffer sectors = simulator.run(client.read_rows(0, kTestShard, {row, row + 64})).value();
-    ASSERT_TRUE(sectors.get_view() == data_area.substr(row * kSectorSize, sectors.size())) << "row " << row;
+    std::string expected = data_area.substr(row * kSectorSize, sectors.size());
+    // A stale row whose sector a page has taken reads as zeros.
+    for (size_t offset = 0; offset < expected.size(); offset += kSectorSize) {
+      if (expected[offset] == 's' && sectors.data()[offset] == 0)
+        expected.replace(offset, kSectorSize, kSectorSize, '\0');
+    }
+    ASSERT_TRUE(sectors.get_view() == expected) << "row " << row;
   }
   for (uint64_t owner = 0; owner < block_counts.size(); ++owner) {
     for (uint64_t index = 0; index < block_counts[owner]; ++index) {

@@ -7,6 +7,7 @@
 #include "cluster_scenario.h"
 #include "simulator/assertions.h"
 #include "simulator/disabled_guard.h"
+#include "space/format_1_usage.h"
 
 namespace gyrefs::cluster {
 namespace {
@@ -52,7 +53,8 @@ class DiskTableTest : public ClusterScenario {
                                     base.metrics, base.logger, base.disk_directory};
       const auto server =
           rpc::RpcServer::create(environment, server_config_.block_servers[config_index].address).value();
-      exit_status_ = co_await run_block_server(environment, *server, disk, config_index);
+      exit_status_ =
+          co_await run_block_server(environment, *server, disk, config_index, space::read_format_1_usage);
     });
     checker_.run_for(3s);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "block/sector_usage.h"
 #include "block/server/metadata_store.h"
 #include "block/server/monitored_disk.h"
 
@@ -8,9 +9,8 @@ namespace gyrefs::block {
 // Makes space in a full disk log while the shard table is incomplete, as on a disk of format 1. The leader
 // completes that table only after a catch-up and a replay, which may need more space than the log has.
 //
-// Any sector may then hold file data, except one that has only zeros. This gives such sectors, and the quota
-// for them, to the PageArea of `store`.
-Task<> run_zero_sector_scan(Environment environment, const MonitoredDisk& disk, DiskLayout layout,
-                            MetadataStore& store);
+// Gives the sectors that `read_usage` shows to be unused, and the quota for them, to the PageArea of `store`.
+Task<> run_unused_sector_scans(Environment environment, const MonitoredDisk& disk, DiskLayout layout,
+                               MetadataStore& store, std::function<Task<Result<SectorUsage>>()> read_usage);
 
 }  // namespace gyrefs::block
