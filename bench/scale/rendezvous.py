@@ -43,7 +43,7 @@ class RequestHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for line in self.rfile:
             reply = ""
-            match line.decode().split():
+            match line.decode().strip().split(maxsplit=2):
                 case ["time"]:
                     reply = str(time.time_ns())
                 case ["barrier", name, index]:

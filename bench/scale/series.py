@@ -105,12 +105,14 @@ class Series:
         counters = {name: round(difference, 2) for name, value in self.read_counters().items()
                     if (difference := value - previous_counters.get(name, 0))}
         self.procedure.rendezvous.publish_value(
-            json.dumps({"error": error_message, "seconds": round(seconds, 2), **counters}))
+            json.dumps({"output": output, "error": error_message, "seconds": round(seconds, 2), **counters}))
         self.wait_for_machines()
-        return machine.index != 0 or self.report_step(step, output)
+        return machine.index != 0 or self.report_step(step)
 
-    def report_step(self, step: str, output: str) -> bool:
+    def report_step(self, step: str) -> bool:
         machines = [json.loads(value) for _, value in sorted(self.procedure.server.values.items())]
+        # The first machine has no rank if the block servers are separate.
+        output = next(filter(None, [machine.pop("output") for machine in machines]), "")
         with open(self.procedure.result_directory / "series.jsonl", "a") as results:
             print(json.dumps({"step": step, "binary": self.machine.arguments.binary, "output": output,
                               "machines": machines}), file=results)
