@@ -89,7 +89,16 @@ struct DiskTable {
   bool operator==(const DiskTable&) const = default;
 };
 
-// The newest committed DiskTable that one process has seen, and the disks that are out of service.
+// What a block server has measured since its previous lease renewal.
+struct ServerLoad {
+  // Of its machine, from 0 to 1.
+  double cpu_utilization = 0;
+  // Of its clients' writes to the data area, in bytes per second.
+  uint64_t write_rate = 0;
+};
+
+// The newest committed DiskTable that one process has seen, the disks that are out of service, and their
+// loads.
 class DiskDirectory {
  public:
   // Has no entries until the process has heard from a cluster manager.
@@ -101,10 +110,17 @@ class DiskDirectory {
   // False for every disk in a process that holds no lease.
   bool is_unavailable(DiskId disk) const { return std::ranges::count(unavailable_disks_, disk) > 0; }
   void set_unavailable_disks(std::vector<DiskId> disks) { unavailable_disks_ = std::move(disks); }
+  // Only the leader's process receives the loads.
+  ServerLoad get_load(DiskId disk) const { return disk < loads_.size() ? loads_[disk] : ServerLoad(); }
+  void set_load(DiskId disk, ServerLoad load) {
+    if (disk >= loads_.size()) loads_.resize(disk + 1);
+    loads_[disk] = load;
+  }
 
  private:
   DiskTable table_;
   std::vector<DiskId> unavailable_disks_;
+  std::vector<ServerLoad> loads_;
 };
 
 }  // namespace gyrefs::inline base

@@ -46,6 +46,8 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     request.set_latency(block_server.get_disk_latency().count());
     request.set_write_counter(block_server.get_write_counter());
     request.set_has_pending_writes(block_server.has_pending_writes());
+    request.set_cpu_percent(static_cast<uint32_t>(100 * environment.runtime.get_cpu_load().utilization));
+    request.set_write_rate(block_server.measure_write_rate());
     request.set_fence_epoch(applied_epoch);
     request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
     return request;

@@ -89,6 +89,8 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   }
   CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
   CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(view_.disk_table, server));
+  environment_.disk_directory.set_load(disk,
+                                       {std::min(request.cpu_percent() / 100.0, 1.0), request.write_rate()});
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
   reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])

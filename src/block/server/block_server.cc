@@ -168,6 +168,8 @@ Duration BlockServer::get_disk_latency() const { return components_->disk.get_la
 
 bool BlockServer::has_pending_writes() const { return components_->access.has_foreground_writes(); }
 
+uint64_t BlockServer::measure_write_rate() { return components_->data_service->measure_write_rate(); }
+
 uint64_t BlockServer::get_write_counter() const { return components_->store.get_log().get_write_counter(); }
 
 uint64_t BlockServer::get_boot_id() const { return components_->boot_id; }

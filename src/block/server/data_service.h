@@ -16,6 +16,10 @@ class DataService {
   DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
               const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards);
 
+  // Returns the bytes per second of the foreground writes between the last two measurements, which are at
+  // least kMinLoadInterval apart.
+  uint64_t measure_write_rate();
+
  private:
   // Bounds the device queue in front of a commit of the disk log.
   static constexpr uint64_t kMaxWriteBytesInFlight = 16 * kMiB;
@@ -51,6 +55,9 @@ class DataService {
   RangeCache cache_;
   Semaphore write_budget_{kMaxWriteBytesInFlight};
   Batcher<> syncs_;
+  uint64_t write_rate_ = 0;
+  TimePoint measurement_time_ = environment_.runtime.get_time();
+  uint64_t unmeasured_write_bytes_ = 0;
   uint64_t& served_write_bytes_ = environment_.metrics.get_counter("served_write_bytes");
   uint64_t& served_read_bytes_ = environment_.metrics.get_counter("served_read_bytes");
   Histogram& write_latency_ = environment_.metrics.get_histogram("served_write_latency");

@@ -4,8 +4,8 @@
 
 namespace gyrefs::space {
 
-// Moves shards from the fuller disks to those that are much emptier, such as added ones. It pauses while the
-// RebuildScheduler has jobs.
+// Moves shards from the fuller disks to those that are much emptier, such as added ones. It leaves the
+// differences that placement by load intends, and pauses during repairs and bursts of writes.
 class Rebalancer {
  public:
   Rebalancer(const MoverContext& context, const RebuildScheduler& rebuilds);
@@ -22,8 +22,12 @@ class Rebalancer {
   struct DiskUsage {
     double capacity = 0;
     double available = 0;
+    // See ImbalanceLimit::get_intended_difference.
+    double intended_free_difference = 0;
 
     double get_used_fraction() const { return 1 - available / capacity; }
+    // Returns the used fraction that the disk would have without placement by load.
+    double get_adjusted_used_fraction() const { return get_used_fraction() + intended_free_difference; }
   };
   struct ClusterUsage {
     std::vector<DiskUsage> disks;
@@ -32,6 +36,7 @@ class Rebalancer {
 
   Task<> run_passes();
   Task<> unload_disk(DiskId disk);
+  bool should_yield_to_writers();
   ClusterUsage measure_usage() const;
   // Returns the disks to which a move of `sector_count` sectors from `source` improves the balance.
   static DiskMask select_targets(const ClusterUsage& usage, DiskId source, uint64_t sector_count);
@@ -44,6 +49,8 @@ class Rebalancer {
   std::set<DiskId> sources_;
   std::set<RegionId> moving_regions_;
   bool has_progressed_ = false;
+  // The last check without heavy writes.
+  TimePoint write_burst_start_ = context_.get_time();
   TaskGroup tasks_;
 };
 

@@ -72,6 +72,9 @@ class RegionTable {
   std::vector<RegionHandle> get_regions_of(Incarnation owner, RegionId last_region = 0) const;
   RegionId get_next_region() const { return header_.next_region(); }
   uint64_t get_table_id() const { return header_.table_id(); }
+  // See LoadMonitor. The weights are stored with the next change.
+  const std::string& get_mean_weights() const { return header_.mean_weights(); }
+  void set_mean_weights(std::string weights) { header_.set_mean_weights(std::move(weights)); }
   // Notified after closes and frees.
   Condition& get_change_condition() { return changed_; }
 

@@ -18,14 +18,15 @@ struct SpaceManager::Components {
         environment(parent.with_tasks(tasks)),
         membership(leader),
         table(std::move(region_table)),
-        placement(environment.config, membership.get_view(), *table),
+        loads(environment, membership.get_view(), *table),
+        placement(environment.config, membership.get_view(), *table, loads),
         disk_watcher(environment, membership),
         confirmer(environment, membership, *table),
         page_quotas(environment, membership, *table, placement),
         allocator(environment, membership, *table),
         mover(environment, membership, server, *table, placement, allocator, disk_watcher),
-        usage(environment, membership, server, *table, placement),
-        reservations(environment, membership, server, *table, placement, allocator, mover),
+        usage(environment, membership, server, *table, placement, loads),
+        reservations(environment, membership, server, *table, placement, loads, allocator, mover),
         releases(environment, membership, server, *table, usage),
         reclamation(environment, membership, server, *table, placement, usage, releases),
         lookups(environment, membership, server, *table),
@@ -99,6 +100,7 @@ struct SpaceManager::Components {
   Environment environment;
   cluster::Membership& membership;
   std::unique_ptr<RegionTable> table;
+  LoadMonitor loads;
   RegionPlacement placement;
   DiskWatcher disk_watcher;
   ShardConfirmer confirmer;

@@ -3,8 +3,13 @@
 namespace gyrefs::space {
 
 UsageService::UsageService(const Environment& environment, cluster::Membership& membership,
-                           rpc::RpcServer& server, RegionTable& table, const RegionPlacement& placement)
-    : view_(membership.get_view()), table_(table), placement_(placement), service_(environment, server) {
+                           rpc::RpcServer& server, RegionTable& table, const RegionPlacement& placement,
+                           LoadMonitor& loads)
+    : view_(membership.get_view()),
+      table_(table),
+      placement_(placement),
+      loads_(loads),
+      service_(environment, server) {
   service_.add_method(this, &UsageService::handle_progress);
   service_.add_method(this, &UsageService::handle_usage);
 }
@@ -45,6 +50,7 @@ void UsageService::record_release(const Region& region) {
 Task<Result<proto::SpaceEmptyReply>> UsageService::handle_progress(const proto::SpaceProgressRequest& request,
                                                                    rpc::CallContext& context) {
   record_progress(request, context.caller);
+  loads_.record_latencies(request.latencies());
   co_return proto::SpaceEmptyReply();
 }
 

@@ -8,7 +8,7 @@ namespace gyrefs::space {
 class UsageService {
  public:
   UsageService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
-               RegionTable& table, const RegionPlacement& placement);
+               RegionTable& table, const RegionPlacement& placement, LoadMonitor& loads);
 
   // With `includes_preallocations`, the space that is withheld for them counts as free.
   proto::SpaceUsageReply compute_usage(bool includes_preallocations = false) const;
@@ -25,6 +25,7 @@ class UsageService {
   const cluster::ClusterView& view_;
   RegionTable& table_;
   const RegionPlacement& placement_;
+  LoadMonitor& loads_;
   // The rows of each open region that its owner last reported as allocated.
   std::map<RegionId, uint64_t> used_row_counts_;
   rpc::RpcService service_;

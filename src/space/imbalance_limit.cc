@@ -1,0 +1,26 @@
+#include "space/imbalance_limit.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace gyrefs::space {
+
+double ImbalanceLimit::get_intended_difference(double weight, double free_fraction) const {
+  const double limit = get_max_difference(weight);
+  return std::clamp(free_fraction - mean_free_fraction, std::min(limit, 0.0), std::max(limit, 0.0));
+}
+
+double ImbalanceLimit::attenuate_weight(double weight, double free_fraction) const {
+  const double limit = get_max_difference(weight);
+  if (limit == 0) return 1;
+  const double used_fraction = get_intended_difference(weight, free_fraction) / limit;
+  const double reversed_weight = std::clamp(1 / weight, 1 - kMaxDeviation, 1 + kMaxDeviation);
+  return std::lerp(weight, reversed_weight, used_fraction * used_fraction * used_fraction);
+}
+
+// The score of a disk is proportional to its weight and its free space, so it is at the mean at 1 / weight.
+double ImbalanceLimit::get_max_difference(double weight) const {
+  return mean_free_fraction * std::clamp(1 / weight - 1, -max_deviation, max_deviation);
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,116 @@
+#include "space/server/load_monitor.h"
+
+#include <cmath>
+#include <unordered_map>
+
+namespace gyrefs::space {
+namespace {
+
+constexpr Duration kWeightUpdateInterval = 100ms;
+// A writer reports its progress this often, so a longer interval between updates was not all writes.
+constexpr Duration kMaxWriteDuration = 1s;
+// In bytes per second, for the mean disk.
+constexpr uint64_t kHeavyWriteRate = 1 * kMiB;
+constexpr Duration kLatencyHalfLife = 1s;
+// Fewer writes, or a smaller excess of their mean latency, are noise.
+constexpr double kMinLatencySampleCount = 8;
+constexpr double kLatencyMarginMicroseconds = 2000;
+// The table stores each mean weight in one byte, as a multiple of this.
+constexpr double kStoredWeightUnit = 1.0 / 64;
+
+std::vector<double> decode_weights(std::string_view bytes) {
+  std::vector<double> weights;
+  for (const char byte : bytes) {
+    weights.push_back(std::clamp(static_cast<uint8_t>(byte) * kStoredWeightUnit, WeightController::kMinWeight,
+                                 WeightController::kMaxWeight));
+  }
+  return weights;
+}
+
+// Omits trailing weights of 1.
+std::string encode_weights(const std::vector<double>& weights) {
+  const auto encode_weight = [](double weight) {
+    return static_cast<char>(std::lround(weight / kStoredWeightUnit));
+  };
+  std::string bytes;
+  std::ranges::transform(weights, std::back_inserter(bytes), encode_weight);
+  bytes.resize(bytes.find_last_not_of(encode_weight(1)) + 1);
+  return bytes;
+}
+
+}  // namespace
+
+double LoadMonitor::LatencySums::estimate_utilization() const {
+  const double unloaded_latency = median_latency + write_count * kLatencyMarginMicroseconds;
+  return write_count < kMinLatencySampleCount || latency <= unloaded_latency ? 0
+                                                                             : 1 - unloaded_latency / latency;
+}
+
+LoadMonitor::LoadMonitor(const Environment& environment, const cluster::ClusterView& view, RegionTable& table)
+    : environment_(environment),
+      view_(view),
+      table_(table),
+      mean_weights_(decode_weights(table.get_mean_weights())),
+      controller_(mean_weights_) {}
+
+void LoadMonitor::record_latencies(const proto::SpaceWriteLatencies& latencies) {
+  latencies_.resize(view_.disks.size());
+  for (const proto::SpaceWriteLatencies::Sums& report : latencies.disks()) {
+    if (report.disk() >= latencies_.size()) continue;
+    LatencySums& sums = latencies_[report.disk()];
+    sums.write_count += static_cast<double>(report.write_count());
+    sums.latency += static_cast<double>(report.microseconds());
+    sums.median_latency += static_cast<double>(report.median_microseconds());
+  }
+  update_weights();
+}
+
+void LoadMonitor::update_weights() {
+  const Duration elapsed = environment_.runtime.get_time() - update_time_;
+  if (elapsed < kWeightUpdateInterval) return;
+  update_time_ += elapsed;
+  update_mean_weights();
+  latencies_.resize(view_.disks.size());
+  const double decay = std::exp2(-std::chrono::duration<double>(elapsed) / kLatencyHalfLife);
+  for (LatencySums& sums : latencies_)
+    sums = {sums.write_count * decay, sums.latency * decay, sums.median_latency * decay};
+  controller_.update_weights(measure_loads(), has_heavy_writes() ? std::min(elapsed, kMaxWriteDuration) : 0s);
+}
+
+bool LoadMonitor::has_heavy_writes() const {
+  uint64_t write_rate = 0;
+  uint64_t disk_count = 0;
+  for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
+    if (!view_.disks[disk].is_up()) continue;
+    write_rate += environment_.disk_directory.get_load(disk).write_rate;
+    ++disk_count;
+  }
+  return write_rate > disk_count * kHeavyWriteRate;
+}
+
+std::vector<std::optional<double>> LoadMonitor::measure_loads() const {
+  const std::vector<DiskEntry>& entries = view_.disk_table.entries;
+  // The block servers of one machine measure the same cores, but at different times.
+  std::unordered_map<std::string_view, double> host_loads;
+  std::vector<std::optional<double>> loads(view_.disks.size());
+  for (DiskId disk = 0; disk < loads.size(); ++disk) {
+    if (!view_.disks[disk].is_up() || entries[disk].phase != DiskPhase::kActive) continue;
+    const double reported_load = environment_.disk_directory.get_load(disk).cpu_utilization;
+    const double host_load = host_loads.try_emplace(entries[disk].address.host, reported_load).first->second;
+    loads[disk] = std::max(host_load, latencies_[disk].estimate_utilization());
+  }
+  return loads;
+}
+
+void LoadMonitor::update_mean_weights() {
+  if (placed_bytes_ == 0) return;
+  const double new_fraction = static_cast<double>(placed_bytes_) /
+                              static_cast<double>(std::max(placed_bytes_, table_.get_totals().live_bytes));
+  placed_bytes_ = 0;
+  mean_weights_.resize(view_.disks.size(), 1);
+  for (DiskId disk = 0; disk < mean_weights_.size(); ++disk)
+    mean_weights_[disk] = std::lerp(mean_weights_[disk], get_weight(disk), new_fraction);
+  table_.set_mean_weights(encode_weights(mean_weights_));
+}
+
+}  // namespace gyrefs::space

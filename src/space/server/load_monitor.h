@@ -1,0 +1,54 @@
+#pragma once
+
+#include "space/server/region_table.h"
+#include "space/server/weight_controller.h"
+
+namespace gyrefs::space {
+
+// Turns the leader's reports about the block servers into the weights of their disks. A block server reports
+// its CPU load and write rate with each lease renewal. A saturated disk or link shows in the latencies that
+// the writers report.
+class LoadMonitor {
+ public:
+  LoadMonitor(const Environment& environment, const cluster::ClusterView& view, RegionTable& table);
+
+  void record_latencies(const proto::SpaceWriteLatencies& latencies);
+  // Called for each request of a writer. Does nothing if the weights are recent.
+  void update_weights();
+  // Counts a new region of `size` bytes toward the mean weights.
+  void record_region(uint64_t size) { placed_bytes_ += size; }
+
+  double get_weight(DiskId disk) const { return controller_.get_weight(disk); }
+  // Returns the mean of the weights with which the stored data was placed. The next leader inherits it.
+  double get_mean_weight(DiskId disk) const { return disk < mean_weights_.size() ? mean_weights_[disk] : 1; }
+  // Returns true while clients write enough to load the block servers.
+  bool has_heavy_writes() const;
+
+ private:
+  // Sums over the recent shard writes to one disk, in microseconds. They decay with time.
+  struct LatencySums {
+    double write_count = 0;
+    double latency = 0;
+    double median_latency = 0;
+
+    // Returns the utilization of a queue that would explain the excess over median_latency.
+    double estimate_utilization() const;
+  };
+
+  // Returns nullopt for a disk that takes no shards.
+  std::vector<std::optional<double>> measure_loads() const;
+  void update_mean_weights();
+
+  Environment environment_;
+  const cluster::ClusterView& view_;
+  RegionTable& table_;
+  // Both are indexed by DiskId.
+  std::vector<double> mean_weights_;
+  std::vector<LatencySums> latencies_;
+  WeightController controller_;
+  TimePoint update_time_ = environment_.runtime.get_time();
+  // Since update_time_.
+  uint64_t placed_bytes_ = 0;
+};
+
+}  // namespace gyrefs::space

@@ -1,0 +1,43 @@
+#include "space/server/weight_controller.h"
+
+#include <algorithm>
+
+namespace gyrefs::space {
+namespace {
+
+// A lower utilization delays no write, so all such loads count as equal.
+constexpr double kMinRelevantLoad = 0.3;
+constexpr double kProportionalGain = 2;
+// Both per second of writes. The decay lets a disk recover its share although no other disk is loaded.
+constexpr double kIntegralGain = 0.8;
+constexpr double kIntegralDecay = 0.02;
+
+}  // namespace
+
+void WeightController::update_weights(std::vector<std::optional<double>> loads, Duration write_duration) {
+  integrals_.resize(loads.size(), 1);
+  weights_.resize(loads.size(), 1);
+  double disk_count = 0;
+  double load_sum = 0;
+  double integral_sum = 0;
+  for (DiskId disk = 0; disk < loads.size(); ++disk) {
+    std::optional<double>& load = loads[disk];
+    if (!load) continue;
+    load = std::max(*load, kMinRelevantLoad);
+    ++disk_count;
+    load_sum += *load;
+    integral_sum += integrals_[disk];
+  }
+  const double seconds = std::chrono::duration<double>(write_duration).count();
+  for (DiskId disk = 0; disk < loads.size(); ++disk) {
+    const std::optional<double>& load = loads[disk];
+    if (!load) continue;
+    const double error = load_sum / disk_count - *load;
+    double integral = integrals_[disk] * disk_count / integral_sum;
+    integral += (kIntegralGain * error + kIntegralDecay * (1 - integral)) * seconds;
+    integrals_[disk] = std::clamp(integral, kMinWeight, kMaxWeight);
+    weights_[disk] = std::clamp(integrals_[disk] + kProportionalGain * error, kMinWeight, kMaxWeight);
+  }
+}
+
+}  // namespace gyrefs::space

@@ -1,0 +1,181 @@
+#include "space/imbalance_limit.h"
+#include "space/server/weight_controller.h"
+#include "space_cluster.h"
+
+namespace gyrefs::space {
+namespace {
+
+TEST(WeightControllerTest, EqualizesLoadsOfUnevenMachinesDespiteDelayedFeedback) {
+  constexpr std::array kSpeeds{1.0, 1.0, 1.3, 1.6, 2.0, 2.0};
+  WeightController controller({});
+  std::vector<double> shares(kSpeeds.size(), 1);
+  std::vector<std::optional<double>> loads(kSpeeds.size());
+  for (int step = 0; step < 300; ++step) {
+    for (DiskId disk = 0; disk < kSpeeds.size(); ++disk) {
+      // The mean region is open for 2 s.
+      shares[disk] = std::lerp(shares[disk], controller.get_weight(disk), 0.05);
+      loads[disk] = (0.5 + 0.5 * shares[disk]) / kSpeeds[disk];
+    }
+    controller.update_weights(loads, 100ms);
+  }
+  EXPECT_NEAR(loads.front().value_or(0), loads.back().value_or(1), 0.05);
+}
+
+TEST(WeightControllerTest, IgnoresEqualAndLowLoads) {
+  WeightController controller({});
+  controller.update_weights({0.75, 0.75, std::nullopt}, 1s);
+  controller.update_weights({0.0, 0.1, 0.25}, 1s);
+  for (DiskId disk = 0; disk < 4; ++disk) EXPECT_DOUBLE_EQ(controller.get_weight(disk), 1);
+}
+
+TEST(WeightControllerTest, RemembersOnlyLoadsDuringWrites) {
+  WeightController controller({});
+  controller.update_weights({1.0, 0.5}, 0s);
+  EXPECT_LT(controller.get_weight(0), 0.6);
+  controller.update_weights({0.0, 0.0}, 0s);
+  EXPECT_DOUBLE_EQ(controller.get_weight(0), 1);
+  controller.update_weights({1.0, 0.5}, 1s);
+  controller.update_weights({0.0, 0.0}, 0s);
+  EXPECT_LT(controller.get_weight(0), 0.9);
+}
+
+TEST(ImbalanceLimitTest, ReversesThePreferenceAtTheLimit) {
+  const ImbalanceLimit limit{.mean_free_fraction = 0.4, .max_deviation = 0.25};
+  EXPECT_DOUBLE_EQ(limit.attenuate_weight(2, 0.9), 2);
+  EXPECT_DOUBLE_EQ(limit.attenuate_weight(2, 0.4), 2);
+  EXPECT_LT(limit.attenuate_weight(2, 0.3), 1);
+  EXPECT_GT(limit.attenuate_weight(0.1, 0.5), 1);
+  EXPECT_DOUBLE_EQ(limit.get_intended_difference(0.1, 1), 0.1);
+  EXPECT_DOUBLE_EQ(limit.get_intended_difference(1, 1), 0);
+}
+
+// The machines of the first kBusyDiskCount disks are the loaded ones.
+class LoadPlacementTest : public testing::Test {
+ protected:
+  static constexpr DiskId kDiskCount = 14;
+  static constexpr DiskId kBusyDiskCount = 3;
+  static constexpr size_t kNodeCount = 4;
+
+  void start_cluster(uint64_t disk_size = 32 * kMiB) {
+    cluster = std::make_unique<SpaceCluster>(
+        SpaceClusterOptions{.disk_count = kDiskCount, .disk_size = disk_size, .node_count = kNodeCount});
+  }
+
+  void set_cpu_loads(double busy_utilization, double other_utilization) {
+    for (DiskId disk = 0; disk < kDiskCount; ++disk) {
+      cluster->get_fixture().get_block_server(disk).set_external_cpu_load(
+          {.utilization = disk < kBusyDiskCount ? busy_utilization : other_utilization});
+    }
+    cluster->get_simulator().run_for(3s);
+  }
+
+  // Writes about 20 MB/s.
+  StoredData write_rows() {
+    cluster->get_simulator().run_for(25ms);
+    return cluster->write(write_count_++ % kNodeCount, 128 * kSectorPayloadSize);
+  }
+
+  void fill_to_percent(uint64_t percent) {
+    const uint64_t size = cluster->get_usage().total_bytes * percent / 100;
+    while (sum_sizes(writes) < size) writes.push_back(write_rows());
+    cluster->release_all_regions();
+  }
+
+  double get_used_fraction(DiskId begin, DiskId end) {
+    const proto::SpaceStatusReply status = cluster->get_status();
+    uint64_t used_bytes = 0;
+    for (DiskId disk = begin; disk < end; ++disk) used_bytes += status.disks(disk).used_bytes();
+    return static_cast<double>(used_bytes) /
+           static_cast<double>((end - begin) * status.disks(0).capacity_bytes());
+  }
+
+  double get_relative_use_of_busy_disks() {
+    return get_used_fraction(0, kBusyDiskCount) / get_used_fraction(kBusyDiskCount, kDiskCount);
+  }
+
+  uint64_t count_moves() const { return cluster->get_count("probe_space_shard_rebalanced"); }
+
+  std::unique_ptr<SpaceCluster> cluster;
+  std::vector<StoredData> writes;
+
+ private:
+  size_t write_count_ = 0;
+};
+
+TEST_F(LoadPlacementTest, FillsEquallyLoadedMachinesEvenly) {
+  start_cluster();
+  set_cpu_loads(0.9, 0.9);
+  fill_to_percent(30);
+  EXPECT_NEAR(get_relative_use_of_busy_disks(), 1, 0.15);
+}
+
+TEST_F(LoadPlacementTest, AvoidsBusyMachinesAndKeepsThatAfterALeaderChange) {
+  start_cluster();
+  set_cpu_loads(1, 0.5);
+  fill_to_percent(20);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.3);
+  set_cpu_loads(0, 0);
+  cluster->get_simulator().run_for(100s);
+  cluster->restart_leader();
+  cluster->get_simulator().run_for(100s);
+  EXPECT_EQ(count_moves(), 0);
+  fill_to_percent(30);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.3);
+  cluster->expect_consistent(writes);
+}
+
+TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
+  start_cluster(128 * kMiB);
+  // The ratio is too low for a writer to exclude the disks as slow.
+  for (DiskId disk = 0; disk < kDiskCount; ++disk) {
+    const Duration latency = disk < kBusyDiskCount ? 35ms : 10ms;
+    cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency, .maximum_latency = latency};
+  }
+  const auto write_repeatedly = [&](size_t node) -> Task<> {
+    while (true) writes.push_back((co_await cluster->store_data(node, 64 * kSectorPayloadSize)).value());
+  };
+  for (size_t index = 0; index < 2 * kNodeCount; ++index)
+    cluster->get_process(index % kNodeCount).spawn(write_repeatedly(index % kNodeCount));
+  cluster->get_simulator().run_for(6s);
+  EXPECT_EQ(cluster->get_count("probe_space_slow_disk_avoided"), 0);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.6);
+  cluster.reset();
+}
+
+TEST_F(LoadPlacementTest, KeepsTheWholeCapacityUsableAtFullWidth) {
+  start_cluster();
+  set_cpu_loads(1, 0.3);
+  const uint64_t total_bytes = cluster->get_usage().total_bytes;
+  for (const uint64_t percent : {25, 50, 75, 95}) {
+    fill_to_percent(percent);
+    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000)
+        << percent;
+  }
+  for (const auto& [id, region] : cluster->load_table().regions) EXPECT_EQ(region.layout.shards.size(), 6);
+  EXPECT_GT(get_relative_use_of_busy_disks(), 0.95);
+  cluster->get_simulator().run_for(60s);
+  EXPECT_EQ(count_moves(), 0);
+}
+
+TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyWrites) {
+  constexpr DiskId kEmptyDisk = kDiskCount - 1;
+  start_cluster();
+  cluster->get_fixture().get_block_server(kEmptyDisk).crash();
+  cluster->get_simulator().run_for(15s);
+  set_cpu_loads(1, 0.5);
+  fill_to_percent(30);
+  cluster->get_fixture().get_block_server(kEmptyDisk).restart();
+  for (const TimePoint end = cluster->get_simulator().get_time() + 45s;
+       cluster->get_simulator().get_time() < end;) {
+    cluster->free(0, {write_rows()});
+  }
+  EXPECT_EQ(count_moves(), 0);
+  cluster->release_all_regions();
+  cluster->get_simulator().run_for(100s);
+  EXPECT_GT(get_used_fraction(kEmptyDisk, kDiskCount), 0.24);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.4);
+  cluster->expect_readable(1, writes);
+}
+
+}  // namespace
+}  // namespace gyrefs::space
