@@ -5,10 +5,12 @@
 namespace gyrefs::block {
 namespace {
 
-// The first intervals of each period have no limit, which measures the peak again. A step reads from several
-// servers, so all must lift their limits together: the periods follow the wall clock.
+// The first intervals of each period probe for the peak, by raising the limit while the clients keep their
+// rate. A step is as slow as the slowest of several servers, so the periods follow the wall clock.
 constexpr uint64_t kIntervalsPerProbePeriod = 256;
-constexpr uint64_t kProbeIntervalCount = 3;
+constexpr uint64_t kProbeIntervalCount = 16;
+// A probe backs off once the clients have lost this fraction of their rate.
+constexpr uint64_t kProbeLossDivisor = 16;
 // In bytes per second. Any server achieves this, even if it has not been measured yet.
 constexpr uint64_t kMinPeakRate = 64 * kMiB;
 // Clients count this many times against the peak, because the data mover delays their synchronous calls.
@@ -48,10 +50,11 @@ void BackgroundThrottle::advance_interval() {
   const auto index =
       static_cast<uint64_t>(std::chrono::nanoseconds(environment_.runtime.get_wall_time()) / 1s);
   if (index == interval_index_) return;
-  // The first interval without a limit also counts the requests that had been waiting.
-  peak_rate_ = std::max(peak_rate_, std::min(previous_.get_total(), current_.get_total()));
+  // The first interval with a higher limit also counts the requests that had been waiting.
+  peak_rate_ = std::max(peak_rate_, (previous_.get_total() + current_.get_total()) / 2);
   if (index / kIntervalsPerProbePeriod != interval_index_ / kIntervalsPerProbePeriod)
     previous_peak_rate_ = std::exchange(peak_rate_, 0);
+  if (!is_probing()) baseline_rate_ = (baseline_rate_ + current_.foreground) / 2;
   previous_ = index == interval_index_ + 1 ? current_ : ServedBytes();
   current_ = {};
   interval_index_ = index;
@@ -60,12 +63,21 @@ void BackgroundThrottle::advance_interval() {
 std::optional<uint64_t> BackgroundThrottle::get_background_limit() const {
   const uint64_t foreground_rate = std::max(previous_.foreground, current_.foreground);
   const uint64_t peak_rate = std::max({peak_rate_, previous_peak_rate_, kMinPeakRate});
-  if (interval_index_ % kIntervalsPerProbePeriod < kProbeIntervalCount ||
-      foreground_rate <= peak_rate / kIdleDivisor) {
-    return std::nullopt;
-  }
+  if (foreground_rate <= peak_rate / kIdleDivisor) return std::nullopt;
   const uint64_t unused_rate = Range{kForegroundWeight * foreground_rate, peak_rate}.get_length();
-  return std::max({unused_rate, foreground_rate / kForegroundShareDivisor, peak_rate / kPeakShareDivisor});
+  return std::max({unused_rate, foreground_rate / kForegroundShareDivisor, peak_rate / kPeakShareDivisor,
+                   get_probe_limit()});
+}
+
+bool BackgroundThrottle::is_probing() const {
+  return interval_index_ % kIntervalsPerProbePeriod < kProbeIntervalCount;
+}
+
+uint64_t BackgroundThrottle::get_probe_limit() const {
+  // baseline_rate_ cannot show the loss of clients that have started since.
+  if (!is_probing() || std::max(previous_.foreground, current_.foreground) > 2 * baseline_rate_) return 0;
+  const bool has_loss = previous_.foreground < baseline_rate_ - baseline_rate_ / kProbeLossDivisor;
+  return has_loss ? previous_.background / 2 : 2 * previous_.background;
 }
 
 }  // namespace gyrefs::block

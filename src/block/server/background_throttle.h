@@ -26,15 +26,20 @@ class BackgroundThrottle {
   void advance_interval();
   // Returns bytes per second, or nullopt if there is no limit.
   std::optional<uint64_t> get_background_limit() const;
+  bool is_probing() const;
+  // Returns bytes per second, and 0 outside a probe.
+  uint64_t get_probe_limit() const;
 
   Environment environment_;
   // The second of the wall clock that current_ counts.
   uint64_t interval_index_ = 0;
   ServedBytes current_;
   ServedBytes previous_;
-  // The highest rate of both kinds that lasted two intervals, in this probe period and in the previous one.
+  // The highest rate of both kinds over two intervals, in this probe period and in the previous one.
   uint64_t peak_rate_ = 0;
   uint64_t previous_peak_rate_ = 0;
+  // The clients' mean rate in the last intervals outside a probe.
+  uint64_t baseline_rate_ = 0;
   TimePoint next_admission_time_ = TimePoint::min();
   Mutex admission_order_;
 };

@@ -64,6 +64,13 @@ TEST_F(BackgroundThrottleTest, LeavesFourFifthsToClientsThatSaturateTheServer) {
   EXPECT_GT(background_count, kCapacity / 10);
 }
 
+TEST_F(BackgroundThrottleTest, KeepsALimitInEverySecondOfAProbePeriod) {
+  const Workload workload{.foreground_client_count = 4, .foreground_link_time = 4ms};
+  const uint64_t exclusive_count = 200;
+  for (int second = 0; second < 300; ++second)
+    ASSERT_GT(count_requests(workload, 1s).first, exclusive_count * 3 / 4) << second;
+}
+
 TEST_F(BackgroundThrottleTest, GivesWayToAClientWithOneRequestInFlight) {
   EXPECT_GT(count_requests({.foreground_client_count = 1}).first, kCapacity * 8 / 10);
 }
