@@ -21,7 +21,7 @@ IMAGE_SHA256_BY_VERSION = {1: "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376
 # With the root directory, and without the file that was open and unlinked.
 INODE_COUNT = 16
 # Has the files `first` and `last`, a deleted file of "z", and numbered directories with one attribute each.
-DIVERGENT_IMAGE_PATH = IMAGE_PATH.with_name("version-1-divergent-replicas.tar.xz")
+DIVERGENT_IMAGE_PATH = IMAGE_DIRECTORY / "version-1-divergent-replicas.tar.xz"
 DIVERGENT_IMAGE_SHA256 = "dd0f049bcb1741a89c7c2c5b428093327983f2a0e2d748d96a3313617daa9ecd"
 DIVERGENT_IMAGE_DIRECTORY_COUNT = 127
 SECTOR_SIZE = 4 * KIB
