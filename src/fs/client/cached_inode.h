@@ -6,6 +6,7 @@
 
 #include "fs/client/dirty_writes.h"
 #include "fs/client/size_publication.h"
+#include "fs/client/write_stream.h"
 #include "fs/mapping.h"
 #include "fs/types.h"
 #include "token/token_client.h"
@@ -104,6 +105,7 @@ struct CachedInode : ListHook {
   CachedAttributes attributes;
   CachedContents contents;
   DirtyWrites dirty;
+  WriteStream stream;
   SizePublication publication;
   RequestState requests;
   FlushState flush;

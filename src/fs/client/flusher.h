@@ -15,7 +15,8 @@ class Flusher {
   // Returns once the metanode has durably committed the writes that were logged before the call (I5).
   Task<> flush(InodeReference inode);
   Task<> flush_all();
-  // Flushes within Config::flush_interval, or at once if the log is filling.
+  // Flushes within Config::flush_interval, or at once if the log is filling. A stream of writes to a shared
+  // file is flushed less often.
   void schedule_flush(const InodeReference& inode);
   // Returns the node's data tokens on `range` in the background.
   void start_token_release(const InodeReference& inode, Range range);
@@ -31,6 +32,7 @@ class Flusher {
 
  private:
   Task<> run_flush_timer();
+  Task<> wait_until_flush_is_due(const CachedInode& inode);
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
   Task<> coalesce_payloads(InodeReference inode, std::vector<proto::WriteRecord>& records);

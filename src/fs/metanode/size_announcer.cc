@@ -5,30 +5,60 @@
 namespace gyrefs::fs {
 
 Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller,
-                                    SizeVersion version) {
-  while (state->get_announced_version(caller) < version && GYREFS_GUARD(size_announcement)) {
-    if (std::exchange(state->is_announcing, true)) {
+                                    SizeVersion version, WallTime change_time) {
+  // A writer without a delegation learns the change time from the reply to its next report.
+  if (change_time > state->announced_time &&
+      !(state->has_other_delegated_writer(caller) && GYREFS_GUARD(time_announcement)))
+    change_time = 0;
+  state->shown_time = std::max(state->shown_time, change_time);
+  while (state->announced_time < change_time ||
+         (state->get_announced_version(caller) < version && GYREFS_GUARD(size_announcement))) {
+    const TimePoint overlap_time = state->announcement_start_time + kOverlapInterval;
+    if ((version <= state->sent_version && change_time <= state->sent_time) ||
+        state->pending_announcement_count >= kMaxPendingCount) {
+      GYREFS_CHECK(state->pending_announcement_count > 0);
       co_await state->announcement_finished.wait();
-      continue;
+    } else if (state->pending_announcement_count > 0 && context_.runtime.get_time() < overlap_time) {
+      co_await state->announcement_finished.wait_until(overlap_time);
+    } else {
+      start_announcement(id, state);
+      GYREFS_CHECK(version <= state->sent_version);
     }
-    const SizeVersion latest{state->generation.value(), state->size};
-    GYREFS_CHECK(version <= latest);
-    const TimePoint start_time = context_.runtime.get_time();
-    proto::SizeNotice notice;
-    notice.set_inode(id);
-    notice.set_generation(latest.generation);
-    notice.set_size(latest.size);
-    if (state->announced.generation == latest.generation) notice.set_announced_size(state->announced.size);
-    std::erase_if(state->watchers, [&](const auto& watcher) { return !context_.is_active(watcher.first); });
-    std::set<Incarnation> watchers;
-    for (const auto& [node, sequence] : state->watchers) watchers.insert(watchers.end(), node);
-    context_.count_event("size_announcement_count");
-    for (const auto& reply : co_await notifier_.notify_nodes(watchers, notice)) state->update_watcher(reply);
-    state->announced = std::max(state->announced, latest);
-    state->is_announcing = false;
-    latency_.record(context_.runtime.get_time() - start_time);
-    state->announcement_finished.notify_all();
   }
+}
+
+void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeState>& state) {
+  state->sent_version = {state->generation.value(), state->size};
+  state->sent_time = state->shown_time;
+  state->announcement_start_time = context_.runtime.get_time();
+  proto::SizeNotice notice = state->make_notice(id, state->sent_version.generation);
+  notice.set_size(state->size);
+  notice.set_change_time(state->shown_time);
+  std::erase_if(state->watchers, [&](const auto& watcher) { return !context_.is_active(watcher.first); });
+  std::set<Incarnation> nodes;
+  if (state->announced < state->sent_version) {
+    for (const auto& [node, sequence] : state->watchers) nodes.insert(nodes.end(), node);
+  }
+  if (state->announced_time < state->sent_time) {
+    context_.count_event("time_announcement_count");
+    for (const auto& [node, writer] : state->writers) {
+      if (writer.is_delegated && context_.is_active(node)) nodes.insert(node);
+    }
+  }
+  context_.count_event("size_announcement_count");
+  if (state->pending_announcement_count++ > 0) context_.count_event("probe_overlapping_announcement");
+  tasks_.spawn(run_announcement(state, std::move(nodes), std::move(notice)));
+}
+
+Task<> SizeAnnouncer::run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
+                                       proto::SizeNotice notice) {
+  const TimePoint start_time = context_.runtime.get_time();
+  for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) state->update_watcher(reply);
+  state->announced = std::max(state->announced, {notice.generation(), notice.size()});
+  state->announced_time = std::max(state->announced_time, notice.change_time());
+  --state->pending_announcement_count;
+  latency_.record(context_.runtime.get_time() - start_time);
+  state->announcement_finished.notify_all();
 }
 
 }  // namespace gyrefs::fs

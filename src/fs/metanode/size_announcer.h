@@ -5,21 +5,33 @@
 
 namespace gyrefs::fs {
 
-// Announces sizes to the watchers of a file. One announcement of a file is in flight, and carries the highest
-// size that is known when it starts.
+// Announces sizes to the watchers of a file, and change times to the holders of its delegations.
+// Announcements overlap. Each carries the highest values that are known when it starts, and so covers all
+// earlier ones.
 class SizeAnnouncer {
  public:
-  SizeAnnouncer(const NodeContext& context, SizeNotifier& notifier)
-      : context_(context), notifier_(notifier) {}
+  // An announcement starts at once if none is in flight, and otherwise this long after the previous one.
+  static constexpr Duration kOverlapInterval = 20ms;
+  static constexpr uint32_t kMaxPendingCount = 8;
 
-  // Returns once `caller` may show `version`, which `state` has reached. The caller holds no pin. The role
-  // may move meanwhile: a watcher that registers with the next metanode gets the size from there.
-  Task<> announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller, SizeVersion version);
+  SizeAnnouncer(const NodeContext& context, SizeNotifier& notifier)
+      : context_(context), notifier_(notifier), tasks_(context.tasks) {}
+
+  // Returns once `caller` may show `version`, which `state` has reached, and the committed `change_time`. The
+  // caller holds no pin. The role may move meanwhile: a node that registers with the next metanode, or gets a
+  // delegation from it, learns both values from there.
+  Task<> announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller, SizeVersion version,
+                       WallTime change_time = 0);
 
  private:
+  void start_announcement(InodeId id, const std::shared_ptr<SizeState>& state);
+  Task<> run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
+                          proto::SizeNotice notice);
+
   NodeContext context_;
   SizeNotifier& notifier_;
   Histogram& latency_ = context_.metrics.get_histogram("size_announcement_latency");
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fs

@@ -14,7 +14,7 @@ class SizeResolver {
                SizeAnnouncer& announcer);
 
   // Returns the size at one moment during the call. Waits for no watcher, so the caller may hold a pin.
-  Task<Result<SizeVersion>> resolve_size(InodeId id);
+  Task<Result<SizeVersion>> resolve_size(InodeId id, Incarnation caller);
   // Returns the record at one moment during the call, once its size is announced. Its allocated bytes are an
   // estimate, but 0 only without data.
   Task<Result<proto::Inode>> resolve_record(InodeId id, Incarnation caller);

@@ -411,5 +411,144 @@ TEST_F(SizePublicationTest, ReportThatIsRepeatedAfterATruncationDoesNotUndoIt) {
   EXPECT_EQ(get_kernel_size(), 10);
 }
 
+// Blocks the announcement of each size until its event is set.
+struct DelayedKernel final : KernelSizes {
+  using KernelSizes::KernelSizes;
+  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    ++announcement_count;
+    co_await unblocked[size].wait();
+    record_size(inode, generation, size);
+  }
+  uint32_t announcement_count = 0;
+  std::map<uint64_t, Event> unblocked;
+};
+
+TEST_F(SizePublicationTest, LaterAnnouncementOverlapsAnEarlierOneAndCoversIt) {
+  DelayedKernel kernel(simulator_, watcher_.get_process());
+  watcher_.get_handle(inode_);
+  start_writers();
+  watcher_.get_node().set_kernel_cache_listener(&kernel);
+  std::vector<std::shared_ptr<std::optional<Status>>> writes;
+  for (const uint64_t end : {200, 300, 400}) {
+    writes.push_back(start_write(first_writer_, end));
+    wait_until([&] { return kernel.announcement_count == writes.size(); });
+  }
+  EXPECT_FALSE(writes[0]->has_value());
+  kernel.unblocked[300].set();
+  EXPECT_OK(wait_for_result(writes[0]));
+  EXPECT_OK(wait_for_result(writes[1]));
+  kernel.unblocked[200].set();
+  simulator_.run_for(10ms);
+  EXPECT_FALSE(writes[2]->has_value());
+  kernel.unblocked[400].set();
+  EXPECT_OK(wait_for_result(writes[2]));
+  watcher_.get_node().set_kernel_cache_listener(nullptr);
+}
+
+// Both writers are streaming, and hold a time delegation that has outlasted a stat. Their clocks differ.
+class StreamingWriterTest : public SizePublicationTest {
+ protected:
+  static constexpr uint64_t kWriteSize = 300 * kKiB;
+
+  void SetUp() override {
+    watcher_.get_handle(inode_);
+    second_writer_.get_process().set_wall_clock_offset(1h);
+    // Only the queries of watcher_ are recent afterwards.
+    simulator_.run_for(2s);
+    for (int step = 0; step < 3; ++step) {
+      write_region(first_writer_, 0);
+      write_region(second_writer_, 1);
+      get_attributes(watcher_);
+    }
+    ASSERT_EQ(get_delegation(first_writer_), proto::DELEGATION_TIME);
+    ASSERT_EQ(get_delegation(second_writer_), proto::DELEGATION_TIME);
+  }
+
+  void write_region(TestNode& node, uint64_t index) const {
+    node.write(inode_, index * kWriteSize, std::string(kWriteSize, 'x'));
+  }
+  proto::Delegation get_delegation(TestNode& node) const {
+    return node.get_instance().get_inodes().get(inode_)->publication.delegation;
+  }
+};
+
+TEST_F(StreamingWriterTest, WritesBelowTheAnnouncedSizeSendNoReportAndChangeTheTime) {
+  const uint64_t report_count = get_count("size_report_count");
+  for (int step = 0; step < 10; ++step) {
+    const WallTime time = get_attributes(watcher_).modification_time;
+    EXPECT_EQ(get_attributes(watcher_).modification_time, time);
+    write_region(first_writer_, 0);
+    EXPECT_GT(get_attributes(watcher_).modification_time, time);
+  }
+  EXPECT_EQ(get_count("size_report_count"), report_count);
+}
+
+TEST_F(StreamingWriterTest, WriteFromASlowerClockChangesTheTime) {
+  write_region(second_writer_, 1);
+  const Attributes before = get_attributes(watcher_);
+  ASSERT_EQ(get_delegation(first_writer_), proto::DELEGATION_TIME);
+  write_region(first_writer_, 0);
+  const Attributes after = get_attributes(watcher_);
+  EXPECT_GT(after.modification_time, before.modification_time);
+  metanode_.get_process().crash();
+  EXPECT_EQ(get_attributes(watcher_).modification_time, after.modification_time);
+}
+
+TEST_F(StreamingWriterTest, DelegationThatIsGrantedDuringARecallIsRecalledByTheNextStat) {
+  simulator_.run_for(WriteStream::kIdleTimeout);
+  second_writer_.get_process().pause();
+  const auto stat = start_stat(watcher_);
+  wait_until([&] { return get_delegation(first_writer_) == proto::DELEGATION_NONE; });
+  for (int count = 0; count < 2; ++count) write_region(first_writer_, 0);
+  ASSERT_EQ(get_delegation(first_writer_), proto::DELEGATION_TIME);
+  second_writer_.get_process().resume();
+  const Attributes before = wait_for_result(stat).value();
+  // With two dirty writers and committed data, a stat asks only the holders of a delegation.
+  second_writer_.write(inode_, kWriteSize, "b");
+  const Attributes between = get_attributes(watcher_);
+  ASSERT_GT(between.modification_time, before.modification_time);
+  write_region(first_writer_, 0);
+  EXPECT_GT(get_attributes(watcher_).modification_time, between.modification_time);
+}
+
+TEST_F(StreamingWriterTest, IdleWriterGivesUpItsDelegation) {
+  simulator_.run_for(WriteStream::kIdleTimeout);
+  get_attributes(watcher_);
+  EXPECT_EQ(get_delegation(first_writer_), proto::DELEGATION_NONE);
+}
+
+TEST_F(StreamingWriterTest, StatsOfManyNodesEndTheRetention) {
+  get_attributes(first_writer_);
+  get_attributes(second_writer_);
+  write_region(first_writer_, 0);
+  EXPECT_EQ(get_delegation(first_writer_), proto::DELEGATION_NONE);
+}
+
+TEST_F(StreamingWriterTest, ExtensionAfterATruncationIsAnnounced) {
+  ASSERT_OK(metanode_.truncate_file(inode_, kWriteSize));
+  EXPECT_EQ(get_delegation(first_writer_), proto::DELEGATION_NONE);
+  write_region(first_writer_, 1);
+  EXPECT_EQ(get_kernel_size(), 2 * kWriteSize);
+}
+
+TEST_F(FileSystemFixture, InterleavedStreamsAreFlushedEveryTwoSecondsAndAfterTheirEnd) {
+  simulator_.get_config().flush_interval = 100ms;
+  const InodeId inode = nodes_[2].create_file("file");
+  const std::string data(300 * kKiB, 'x');
+  uint64_t offset = 0;
+  const auto write_steps = [&](int step_count) {
+    for (int index = 0; index < 2 * step_count; ++index, offset += data.size()) {
+      nodes_[index % 2].write(inode, offset, data);
+      simulator_.run_for(100ms);
+    }
+  };
+  write_steps(4);
+  const uint64_t flush_count = simulator_.get_counter_total("flush_count");
+  write_steps(10);
+  EXPECT_EQ(simulator_.get_counter_total("flush_count") - flush_count, 2);
+  simulator_.run_for(WriteStream::kIdleTimeout);
+  EXPECT_TRUE(nodes_[0].get_instance().get_inodes().get(inode)->dirty.is_empty());
+}
+
 }  // namespace
 }  // namespace gyrefs::fs
