@@ -48,8 +48,11 @@ class Series:
         if "node" in machine.find_daemons():
             output = subprocess.run([machine.arguments.binary, "stats", "--json", machine.mount],
                                     capture_output=True).stdout
-            counters.update({name: value for name, value in json.loads(output or "{}").items()
-                             if isinstance(value, int)})
+            for name, value in json.loads(output or "{}").items():
+                if isinstance(value, int):
+                    counters[name] = value
+                elif isinstance(value, dict):
+                    counters.update({f"{name}_{field}": value.get(field, 0) for field in ("count", "sum_us")})
         return counters
 
     def parse_step(self, step: str) -> list[str]:

@@ -51,6 +51,7 @@ std::string format_statistics(const Metrics& metrics) {
   for (const auto& [name, value] : metrics.get_counters()) statistics[name] = value;
   for (const auto& [name, histogram] : metrics.get_histograms()) {
     statistics[name] = {{"count", histogram.get_count()},
+                        {"sum_us", histogram.get_sum() / 1us},
                         {"p50_us", to_microseconds(histogram.get_percentile(0.5))},
                         {"p90_us", to_microseconds(histogram.get_percentile(0.9))},
                         {"p99_us", to_microseconds(histogram.get_percentile(0.99))},
