@@ -90,6 +90,9 @@ def test_unmounting_the_metanode_causes_no_error(cluster, method):
     (cluster.mounts[0] / "checkpoint").write_bytes(b"x")
     wait_until(lambda: any(map(get_batch_count, range(4))))
     metanode = max(range(4), key=get_batch_count)
+    # The roles would leave a node that has never opened the files.
+    for name in "log", "checkpoint":
+        (cluster.mounts[metanode] / name).open("ab").close()
     writers = CheckpointWriters([mount for mount in cluster.mounts if mount != cluster.mounts[metanode]])
 
     def stop_metanode():

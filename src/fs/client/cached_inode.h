@@ -53,8 +53,6 @@ struct RequestState {
   Mutex mutex;
   // Appends pass through a relay until this time.
   TimePoint congested_until = TimePoint::min();
-  // The metanode has advised this node to execute the next directory change itself.
-  bool should_take_over = false;
 };
 
 // Of Flusher.
@@ -96,6 +94,8 @@ struct CachedInode : ListHook {
   const InodeId id;
   // The last known metanode, or kNoIncarnation.
   Incarnation metanode = kNoIncarnation;
+  // This node has offered the metanode role to another one, and has not become the metanode again since.
+  bool is_role_offered = false;
   // The file type bits of the mode, or 0 before they are known.
   uint32_t type = 0;
   // The directory and the name under which this node last looked up or created the inode, for diagnostics.

@@ -87,8 +87,6 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   request.set_name(std::move(name));
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
-  request.set_takes_over(std::exchange(inode->requests.should_take_over, false));
-  if (request.takes_over()) inode->metanode = context_.membership.get_incarnation();
   co_await context_.request_leases.sample_clock(inode->metanode);
   const auto prepare_attempt = [&](proto::DirectoryChangeRequest& attempt, bool is_in_doubt) {
     attempt.set_is_retry(is_in_doubt);
@@ -99,7 +97,6 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
                                                                     prepare_attempt);
   if (!result.ok() && has_attempt_in_doubt) co_await leased_request.revoke();
   CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
-  inode->requests.should_take_over = reply.should_take_over();
   if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
 }

@@ -5,8 +5,8 @@
 
 namespace gyrefs::fs {
 
-// Makes a call to or from a relay. Unlike Membership::call_member, it reports no unreachable peer, because
-// the request can also be sent without the relay.
+// Makes a call that no operation depends on, such as one to or from a relay. Unlike Membership::call_member,
+// it reports no unreachable peer.
 template <typename Reply, typename Request>
 Task<Result<Reply>> call_optional_member(const NodeContext& context, Incarnation target,
                                          const Request& request, Duration timeout = kRelayTimeout) {

@@ -1,5 +1,6 @@
 #include "fs/metanode/compactor.h"
 
+#include "fs/client/metanode_client.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
 #include "runtime/combinators.h"
@@ -44,6 +45,17 @@ void Compactor::observe_mappings(InodeId id, const std::vector<Mapping>& mapping
     if (is_inline && boundary > mapping.range.begin && mapping.range.get_length() <= kMinPaddedSize)
       update_backlog(id, {boundary - kWindowSize, boundary}, true);
   }
+  start_compaction_if_due();
+}
+
+void Compactor::adopt_backlog(const proto::AdoptBacklogRequest& request) {
+  for (const auto& range : request.ranges())
+    update_backlog(request.inode(), {range.begin(), range.end()}, true);
+  has_new_data_ = true;
+  start_compaction_if_due();
+}
+
+void Compactor::start_compaction_if_due() {
   if (!has_new_data_ || backlog_size_ < packer_.get_row_size()) return;
   if (is_idle()) tasks_.spawn(run_compaction());
   if (backlog_size_ >= get_step_size()) backlog_filled_.notify_all();
@@ -131,19 +143,29 @@ std::vector<Compactor::Job> Compactor::take_jobs() {
   return jobs;
 }
 
-// The backlog is in this node's memory only, so the role is taken back if it has moved.
-Task<Result<LockedInode>> Compactor::lock_inode(InodeId id) {
+// The backlog is in this node's memory only. It follows a role that this node has ceded, which fails the job.
+// A role that has moved for another reason is taken back.
+Task<Result<LockedInode>> Compactor::lock_inode(const Job& job) {
   co_await owner_.wait_for_log_space();
-  Result<LockedInode> inode = co_await owner_.lock_live(id);
+  Result<LockedInode> inode = co_await owner_.lock_live(job.id);
   if (!has_error(inode, ClusterError::kNotMetanode)) co_return inode;
-  co_return co_await owner_.take_over_live(id);
+  if (!owner_.has_ceded_role(job.id)) co_return co_await owner_.take_over_live(job.id);
+  proto::AdoptBacklogRequest request;
+  for (const Range& range : job.ranges) {
+    proto::AdoptBacklogRequest::InlineRange& message = *request.add_ranges();
+    message.set_begin(range.begin);
+    message.set_end(range.end);
+  }
+  const InodeReference cached = inodes_.get(job.id);
+  CO_RETURN_IF_ERROR(co_await call_metanode<proto::MetanodeAcknowledgement>(context_, *cached, request));
+  co_return inode;
 }
 
 Task<Status> Compactor::load_runs(Job& job) {
   std::erase_if(job.ranges, [](const Range& range) { return range.get_length() <= kInlineDataLimit; });
   if (job.ranges.empty()) co_return Status();
   co_await log_.wait_for_space();
-  CO_ASSIGN_OR_RETURN(const LockedInode inode, co_await lock_inode(job.id));
+  CO_ASSIGN_OR_RETURN(const LockedInode inode, co_await lock_inode(job));
   for (const Range& range : job.ranges) {
     CO_ASSIGN_OR_RETURN(std::vector<Mapping> stored, co_await read_block_map(inode, range, SIZE_MAX));
     for (Mapping& mapping : stored) mapping = mapping.get_slice(mapping.range.intersect(range));
@@ -196,7 +218,7 @@ Task<Status> Compactor::move_runs(Job& job) {
 Task<Status> Compactor::replace_runs(const Job& job, const std::vector<Mapping>& packed, uint64_t sequence) {
   MappingSet original;
   for (const Mapping& run : job.runs) original.overwrite(run);
-  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_inode(job.id));
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_inode(job));
   MappingSet outdated;
   std::vector<Mapping> replacements;
   for (const Mapping& mapping : packed) {

@@ -4,6 +4,7 @@
 #include "fs/client/run_packer.h"
 #include "fs/client/write_log.h"
 #include "fs/metanode/inode_owner.h"
+#include "proto/role.pb.h"
 
 namespace gyrefs::fs {
 
@@ -11,11 +12,19 @@ namespace gyrefs::fs {
 // share. The contents stay the same, so it needs no data token: it replaces only bytes that are unchanged.
 class Compactor {
  public:
-  Compactor(const NodeContext& context, InodeOwner& owner, WriteLog& log, RunPacker& packer)
-      : context_(context), owner_(owner), log_(log), packer_(packer), tasks_(context.tasks) {}
+  Compactor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, WriteLog& log,
+            RunPacker& packer)
+      : context_(context),
+        inodes_(inodes),
+        owner_(owner),
+        log_(log),
+        packer_(packer),
+        tasks_(context.tasks) {}
 
   // `mappings` are being stored in the block map of the inode.
   void observe_mappings(InodeId id, const std::vector<Mapping>& mappings);
+  // Continues the work of a former metanode.
+  void adopt_backlog(const proto::AdoptBacklogRequest& request);
   // Delays the caller, which holds no pin, while the backlog is at its limit and compaction is in progress.
   Task<> wait_for_capacity();
   // For a handover: moves the whole backlog, as far as there is space, and then stops for good.
@@ -36,16 +45,18 @@ class Compactor {
 
   uint64_t get_step_size() const;
   void update_backlog(InodeId id, Range range, bool is_inline);
+  void start_compaction_if_due();
   Task<> run_compaction();
   // Returns false if it has not reduced the backlog.
   Task<bool> run_step();
   std::vector<Job> take_jobs();
-  Task<Result<LockedInode>> lock_inode(InodeId id);
+  Task<Result<LockedInode>> lock_inode(const Job& job);
   Task<Status> load_runs(Job& job);
   Task<Status> move_runs(Job& job);
   Task<Status> replace_runs(const Job& job, const std::vector<Mapping>& packed, uint64_t sequence);
 
   NodeContext context_;
+  InodeCache& inodes_;
   InodeOwner& owner_;
   WriteLog& log_;
   RunPacker& packer_;

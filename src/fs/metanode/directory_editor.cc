@@ -11,8 +11,6 @@
 namespace gyrefs::fs {
 namespace {
 
-// A sender becomes the metanode after this many consecutive changes of a directory.
-constexpr uint32_t kTakeOverRequestCount = 8;
 // The tokens of a new inode are requested this many creations ahead.
 constexpr uint32_t kPrefetchDistance = 4;
 constexpr uint32_t kMaxLinkCount = 65000;
@@ -101,7 +99,7 @@ struct DirectoryEditor::Attempt {
 Task<Result<proto::DirectoryChangeReply>> DirectoryEditor::execute(
     Incarnation sender, const proto::DirectoryChangeRequest& request) {
   Attempt attempt{.sender = sender, .request = request};
-  if (!request.takes_over()) {
+  {
     CO_ASSIGN_OR_RETURN(const LockedInode directory, co_await owner_.lock(request.inode()));
     const auto entry = co_await find_entry(directory, request.name());
     if (entry.ok() && *entry && (request.has_remove() || request.has_rename()))
@@ -143,11 +141,11 @@ Task<> DirectoryEditor::reserve_metadata(Attempt& attempt) {
 
 Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
   const proto::DirectoryChangeRequest& request = attempt.request;
-  const bool is_local = attempt.sender == context_.membership.get_incarnation();
   std::set<InodeId> ids = attempt.required_ids;
   ids.insert(request.inode());
   if (request.has_rename()) ids.insert(request.rename().target_directory());
-  CO_ASSIGN_OR_RETURN(attempt.locked, co_await owner_.take_over(std::move(ids), attempt.new_id));
+  CO_ASSIGN_OR_RETURN(attempt.locked,
+                      co_await owner_.take_over(std::move(ids), attempt.new_id, request.inode()));
   LockedInode& directory = attempt.get_directory();
 
   Status status = make_error(ENOENT);
@@ -184,11 +182,6 @@ Task<Result<bool>> DirectoryEditor::run_attempt(Attempt& attempt) {
     attempt.reply.set_error_code(ENOENT);
   }
 
-  InodeActivity& activity = *directory.activity;
-  if (std::exchange(activity.last_sender, attempt.sender) != attempt.sender)
-    activity.consecutive_request_count = 0;
-  attempt.reply.set_should_take_over(!is_local &&
-                                     ++activity.consecutive_request_count >= kTakeOverRequestCount);
   // Every pin but that of the role can go before the commit: readers ask this node, which waits for it.
   for (auto& [id, inode] : attempt.locked) {
     inode.lock.reset();

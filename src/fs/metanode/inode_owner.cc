@@ -42,7 +42,7 @@ Task<Result<LockedInode>> InodeOwner::lock_live(InodeId id) {
   co_return co_await require_live(std::move(inode));
 }
 
-Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId new_id) {
+Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId new_id, InodeId served_id) {
   if (ids.contains(kRegionTableObject)) co_return make_error(ESTALE);
   co_await wait_for_log_space();
   LockedInodes locked;
@@ -61,6 +61,7 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
     inode.cached->attributes = {};
   }
   for (auto& [id, inode] : locked) {
+    if (id == served_id && has_ceded_role(id)) co_return make_error(ClusterError::kNotMetanode);
     inode.role_pin =
         co_await context_.tokens.acquire({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
     inode.cached->metanode = context_.membership.get_incarnation();
@@ -90,6 +91,25 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
 Task<Result<LockedInode>> InodeOwner::take_over_live(InodeId id) {
   CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await take_over({id}));
   co_return co_await require_live(std::move(locked.at(id)));
+}
+
+Task<Result<LockedInode>> InodeOwner::acquire_role(InodeId id) {
+  const InodeReference cached = inodes_.get(id);
+  const token::TokenPin role_pin =
+      co_await context_.tokens.acquire({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
+  cached->metanode = context_.membership.get_incarnation();
+  co_return co_await lock(id);
+}
+
+bool InodeOwner::has_ceded_role(InodeId id) const {
+  const InodeReference cached = inodes_.find(id);
+  return cached != nullptr && cached->is_role_offered &&
+         !context_.tokens.try_pin({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
+}
+
+InodeActivity* InodeOwner::find_activity(InodeId id) {
+  const auto slot = slots_.find(id);
+  return slot == slots_.end() ? nullptr : &slot->second.activity;
 }
 
 Task<Status> InodeOwner::apply(InodeChange change) {
@@ -132,6 +152,7 @@ Task<Status> InodeOwner::open(LockedInode& inode) {
     const Mutex::Permit open_lock = co_await slot.open_mutex.acquire();
     if (slot.object == nullptr) {
       CO_ASSIGN_OR_RETURN(slot.object, co_await objects_.open(inode.get_id()));
+      inode.cached->is_role_offered = false;
     }
   }
   inode.object = slot.object;

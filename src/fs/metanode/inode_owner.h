@@ -6,6 +6,7 @@
 
 #include "fs/client/inode_cache.h"
 #include "fs/inode_format.h"
+#include "fs/metanode/role_policy.h"
 #include "fs/metanode/size_state.h"
 #include "storage/object_store.h"
 
@@ -14,8 +15,7 @@ namespace gyrefs::fs {
 // Volatile observations about an inode of which this node is the metanode.
 struct InodeActivity {
   TimePoint last_change = TimePoint::min();
-  Incarnation last_sender = kNoIncarnation;
-  uint32_t consecutive_request_count = 0;
+  RolePolicy role_policy;
   // Created on demand.
   std::shared_ptr<SizeState> size_state;
 };
@@ -84,10 +84,17 @@ class InodeOwner {
   // Like lock, but fails with ESTALE if the inode is deleted.
   Task<Result<LockedInode>> lock_live(InodeId id);
   // Revokes the cached attributes of `ids` everywhere, becomes their metanode, and locks them. They may be
-  // deleted. With `new_id`, also locks that unused id, which has no object yet.
-  Task<Result<LockedInodes>> take_over(std::set<InodeId> ids, InodeId new_id = 0);
+  // deleted. With `new_id`, also locks that unused id, which has no object yet. Fails with
+  // kNotMetanode if has_ceded_role(`served_id`).
+  Task<Result<LockedInodes>> take_over(std::set<InodeId> ids, InodeId new_id = 0, InodeId served_id = 0);
   // Takes over one inode, and fails with ESTALE if it is deleted.
   Task<Result<LockedInode>> take_over_live(InodeId id);
+  // Becomes the metanode and locks the inode, without revoking any other token.
+  Task<Result<LockedInode>> acquire_role(InodeId id);
+  // Returns true if the role has left this node after an offer. Work that was queued must not take it back.
+  bool has_ceded_role(InodeId id) const;
+  // Returns null unless this node has locked the inode since it became its metanode.
+  InodeActivity* find_activity(InodeId id);
 
   // Called without a lock, before a change.
   Task<> wait_for_log_space() { return objects_.wait_for_space(); }

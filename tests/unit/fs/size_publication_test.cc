@@ -78,6 +78,8 @@ TEST_F(SizePublicationTest, UnwatchedExtensionsSendNoReportAndStatSeesThem) {
 }
 
 TEST_F(SizePublicationTest, FrequentStatsAskNoWriter) {
+  // The role would leave a node that has never opened the file.
+  metanode_.get_handle(inode_, OpenMode::kUnreadable);
   start_writers();
   WallTime time = get_attributes(watcher_).modification_time;
   const uint64_t notice_count = get_count("size_notice_count");

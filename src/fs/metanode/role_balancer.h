@@ -1,0 +1,49 @@
+#pragma once
+
+#include "fs/metanode/inode_owner.h"
+#include "proto/role.pb.h"
+
+namespace gyrefs::fs {
+
+// Measures the loads that RolePolicy needs, and offers this node's metanode roles to the nodes that it
+// selects. An offer is only advice: the role moves when the receiver acquires the metanode token.
+class RoleBalancer {
+ public:
+  RoleBalancer(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, InodeOwner& owner);
+
+  // Called after each request that this node has received as a metanode, its own included.
+  void record_request(InodeId id, Incarnation sender, RequestKind kind);
+  // For a handover.
+  void refuse_offers() { refusal_end_ = TimePoint::max(); }
+
+ private:
+  using Windows = std::map<InodeId, RequestWindow>;
+  using Loads = std::map<Incarnation, NodeLoad>;
+
+  // Returns null if this node is not the metanode.
+  RolePolicy* find_policy(InodeId id) const;
+  bool has_opened(InodeId id) const;
+  Task<NodeLoad> measure_load(Duration duration) const;
+  // Runs until an interval has no remote request.
+  Task<> run_reviews();
+  Task<> move_roles(Windows windows);
+  Task<> fetch_load(Incarnation user, Loads& loads) const;
+  Task<> offer_role(InodeId id, Incarnation target, Duration delay);
+
+  Task<Result<proto::MeasureLoadReply>> report_load(const proto::MeasureLoadRequest& request,
+                                                    rpc::CallContext& call);
+  Task<Result<proto::RoleOfferReply>> accept_offer(const proto::RoleOffer& offer, rpc::CallContext& call);
+
+  NodeContext context_;
+  InodeCache& inodes_;
+  InodeOwner& owner_;
+  // Of the current review interval. A window starts with a remote request.
+  Windows windows_;
+  bool is_reviewing_ = false;
+  // A node that has given a role away because of its load accepts none until this time.
+  TimePoint refusal_end_ = TimePoint::min();
+  TaskGroup tasks_;
+  rpc::RpcService service_;
+};
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,74 @@
+#include "fs/metanode/role_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gyrefs::fs {
+namespace {
+
+// A move takes about as many round trips as this many remote changes.
+constexpr uint64_t kMinChangeCount = 8;
+// A node is slow from this NodeLoad::delay on. Its successor has at most its delay divided by the divisor.
+constexpr Duration kSlowDelay = 20ms;
+constexpr int kDelayDivisor = 4;
+// A machine with fewer idle cores is saturated.
+constexpr double kMinIdleCoreCount = 0.25;
+// An inode with fewer remote requests in a review interval does not suffer from saturation.
+constexpr uint64_t kMinBusyRequestCount = 32;
+// The idle cores that a successor has in addition. During kRoleHoldDuration that is all that an event loop
+// can use, so the load of the role itself causes no further move.
+constexpr double kMinIdleCoreGain = 0.2;
+constexpr double kMinHeldIdleCoreGain = 1;
+constexpr Duration kMaxProbeInterval = 16s;
+
+}  // namespace
+
+bool RolePolicy::record_change(Incarnation sender, RequestKind kind) {
+  if (kind == RequestKind::kFileChange) ++file_change_count_;
+  if (std::exchange(last_sender_, sender) != sender) consecutive_change_count_ = 0;
+  return ++consecutive_change_count_ % kMinChangeCount == 0;
+}
+
+void RolePolicy::record_move(Duration previous_delay, TimePoint now) {
+  previous_delay_ = previous_delay;
+  hold_end_ = now + kRoleHoldDuration;
+}
+
+void RolePolicy::record_probe(TimePoint now) {
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  next_probe_time_ = now + probe_interval_;
+}
+
+std::optional<MoveReason> RolePolicy::find_move_reason(const RequestWindow& window, NodeLoad load,
+                                                       bool has_opened, TimePoint now) const {
+  // A role that makes every node slow stays where it is.
+  const bool is_slower_than_previous = now >= hold_end_ || load.delay / 2 > previous_delay_;
+  if (load.delay >= kSlowDelay && is_slower_than_previous) return MoveReason::kSlow;
+  if (!has_opened && !previous_delay_ && file_change_count_ >= kMinChangeCount)
+    return MoveReason::kNeverOpened;
+  const bool is_busy =
+      window.users.size() > 1 && window.remote_count >= std::max(kMinBusyRequestCount, window.local_count);
+  if (is_busy && load.idle_core_count < kMinIdleCoreCount) return MoveReason::kSaturated;
+  return std::nullopt;
+}
+
+std::optional<Incarnation> RolePolicy::select_target(const RequestWindow& window, MoveReason reason,
+                                                     NodeLoad load,
+                                                     const std::map<Incarnation, NodeLoad>& user_loads,
+                                                     TimePoint now) const {
+  std::optional<Incarnation> target;
+  for (const auto& [user, user_load] : user_loads) {
+    if (!window.users.contains(user) || !is_improvement(reason, load, user_load, now)) continue;
+    if (!target || user_load.idle_core_count > user_loads.at(*target).idle_core_count) target = user;
+  }
+  return target;
+}
+
+bool RolePolicy::is_improvement(MoveReason reason, NodeLoad load, NodeLoad user_load, TimePoint now) const {
+  if (reason == MoveReason::kSlow) return user_load.delay <= load.delay / kDelayDivisor;
+  if (user_load.delay > std::max(load.delay, kSlowDelay / kDelayDivisor)) return false;
+  const double min_gain = now < hold_end_ ? kMinHeldIdleCoreGain : kMinIdleCoreGain;
+  return reason == MoveReason::kNeverOpened || user_load.idle_core_count >= load.idle_core_count + min_gain;
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/types.h"
+
+// Decides when the metanode role of an inode moves, and to which node. See docs/internals/metanode-role.md.
+namespace gyrefs::fs {
+
+// For this long after a move, the role moves again only for a larger gain.
+constexpr Duration kRoleHoldDuration = 30s;
+
+struct NodeLoad {
+  double idle_core_count = 0;
+  // How long an event that arrives at a random time waits for the event loop, on average.
+  Duration delay{};
+};
+
+enum class RequestKind : uint8_t {
+  // Background work or forwarding, which does not make its sender a user of the inode.
+  kMaintenance,
+  kQuery,
+  kFileChange,
+  kDirectoryChange,
+};
+
+enum class MoveReason : uint8_t { kSlow, kSaturated, kNeverOpened };
+
+// The requests for one inode during one review interval.
+struct RequestWindow {
+  uint64_t local_count = 0;
+  uint64_t remote_count = 0;
+  // The senders of the remote requests.
+  std::set<Incarnation> users;
+};
+
+// What a metanode has observed about the use of one inode since it got the role.
+class RolePolicy {
+ public:
+  // Records a change of a directory, or of a file that this node has not opened. Returns true if `sender`
+  // is its only recent user.
+  bool record_change(Incarnation sender, RequestKind kind);
+  // The role has come from a node with `previous_delay`.
+  void record_move(Duration previous_delay, TimePoint now);
+  // Doubles the interval of is_probe_due, up to a limit.
+  void record_probe(TimePoint now);
+
+  bool is_probe_due(TimePoint now) const { return now >= next_probe_time_; }
+  std::optional<MoveReason> find_move_reason(const RequestWindow& window, NodeLoad load, bool has_opened,
+                                             TimePoint now) const;
+  // Returns the user with the most idle cores among those whose load justifies a move.
+  std::optional<Incarnation> select_target(const RequestWindow& window, MoveReason reason, NodeLoad load,
+                                           const std::map<Incarnation, NodeLoad>& user_loads,
+                                           TimePoint now) const;
+
+ private:
+  bool is_improvement(MoveReason reason, NodeLoad load, NodeLoad user_load, TimePoint now) const;
+
+  Incarnation last_sender_ = kNoIncarnation;
+  uint64_t consecutive_change_count_ = 0;
+  uint64_t file_change_count_ = 0;
+  // Set if the role has come through an offer.
+  std::optional<Duration> previous_delay_;
+  TimePoint hold_end_ = TimePoint::min();
+  TimePoint next_probe_time_ = TimePoint::min();
+  Duration probe_interval_ = 1s;
+};
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,182 @@
+// The metanode role moves to a node that uses the inode and has spare CPU.
+
+#include <sys/stat.h>
+
+#include "file_system_fixture.h"
+#include "fs/client/file_reader.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// `metanode_` is the first metanode of the root directory and of `log_`.
+class MetanodeRoleTest : public FileSystemFixture {
+ protected:
+  using Operation = std::function<Task<Status>(FileSystem&)>;
+
+  static constexpr uint64_t kRecordSize = 100;
+
+  void TearDown() override {
+    stop_loops();
+    EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  }
+
+  static bool is_metanode(const TestNode& node, InodeId inode) {
+    return node.get_instance().get_context().tokens.get_range_count({inode, token::TokenKind::kMetanode}) > 0;
+  }
+  uint64_t get_move_count() const { return simulator_.get_counter_total("metanode_move_count"); }
+  uint64_t get_handoff_count() const { return simulator_.get_counter_total("metanode_handoff_count"); }
+
+  Task<> run_loop(TestNode& node, Operation operation) {
+    while (!is_stopping_) {
+      EXPECT_OK(co_await node.get_node().run(operation));
+      ++operation_count_;
+      co_await node.get_process().sleep_for(5ms);
+    }
+    --loop_count_;
+  }
+  void start_loop(TestNode& node, Operation operation) {
+    ++loop_count_;
+    node.get_process().spawn(run_loop(node, std::move(operation)));
+  }
+  void start_appends(TestNode& node) {
+    start_loop(node, [file = node.get_handle(log_)](FileSystem& fs) -> Task<Status> {
+      co_return (co_await fs.append(file, Buffer::copy_from(std::string(kRecordSize, 'r')))).status();
+    });
+  }
+  void stop_loops() {
+    is_stopping_ = true;
+    wait_until([&] { return loop_count_ == 0; });
+  }
+  // Lets each of `nodes` run for 20 ms in every 320 ms.
+  void throttle_nodes(const std::vector<TestNode*>& nodes, Duration duration) {
+    for (int count = 0; count < duration / 320ms; ++count) {
+      for (TestNode* node : nodes) node->get_process().pause();
+      simulator_.run_for(300ms);
+      for (TestNode* node : nodes) node->get_process().resume();
+      simulator_.run_for(20ms);
+    }
+  }
+
+  TestNode& metanode_ = nodes_[0];
+  TestNode& first_user_ = nodes_[1];
+  TestNode& second_user_ = nodes_[2];
+  const InodeId log_ = first_user_.create_file("log");
+  uint64_t operation_count_ = 0;
+  uint64_t loop_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+TEST_F(MetanodeRoleTest, MovesToTheOnlyWriterOfAFileThatItsNodeNeverOpened) {
+  start_appends(first_user_);
+  wait_until([&] { return operation_count_ == 7; });
+  EXPECT_TRUE(is_metanode(metanode_, log_));
+  wait_until([&] { return operation_count_ == 12; });
+  EXPECT_TRUE(is_metanode(first_user_, log_));
+}
+
+TEST_F(MetanodeRoleTest, MovesToTheBestOfSeveralWritersOfAFileThatItsNodeNeverOpened) {
+  second_user_.get_process().set_external_cpu_load({.core_count = 4});
+  for (TestNode* node : {&first_user_, &second_user_}) start_appends(*node);
+  simulator_.run_for(10s);
+  EXPECT_TRUE(is_metanode(second_user_, log_));
+  EXPECT_EQ(get_handoff_count(), 1);
+}
+
+TEST_F(MetanodeRoleTest, StaysOnAnIdleNodeThatHasOpenedTheFile) {
+  metanode_.get_handle(log_);
+  second_user_.get_process().set_external_cpu_load({.core_count = 64});
+  for (TestNode* node : {&first_user_, &second_user_}) start_appends(*node);
+  simulator_.run_for(5s);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_load_query_count"), 0);
+  metanode_.get_process().pause();
+  simulator_.run_for(2s);
+  metanode_.get_process().resume();
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_handoff_count(), 0);
+}
+
+TEST_F(MetanodeRoleTest, LeavesASlowNodeTogetherWithTheCompactionBacklog) {
+  metanode_.get_handle(log_, OpenMode::kUnreadable);
+  for (TestNode* node : {&first_user_, &second_user_}) start_appends(*node);
+  simulator_.run_for(1s);
+  throttle_nodes({&metanode_}, 15s);
+  stop_loops();
+  metanode_.shut_down();
+  simulator_.run_for(2s);
+  // The other handoff is that of the root directory.
+  EXPECT_EQ(get_handoff_count(), 2);
+  EXPECT_EQ(get_move_count(), 1);
+  EXPECT_TRUE(first_user_.read_file(log_) == std::string(operation_count_ * kRecordSize, 'r'));
+  NodeInstance& instance = first_user_.get_instance();
+  const auto mappings = first_user_.get_process().run(
+      fetch_committed_mappings(instance.get_context(), *instance.get_inodes().get(log_), kWholeRange));
+  uint64_t inline_size = 0;
+  for (const Mapping& mapping : mappings.value()) inline_size += mapping.data.size();
+  EXPECT_LT(inline_size, 2 * space::kSectorPayloadSize);
+}
+
+TEST_F(MetanodeRoleTest, QueuedDirectoryChangesDoNotReturnItToASlowNode) {
+  uint64_t name_count = 0;
+  for (TestNode* node : {&first_user_, &second_user_}) {
+    start_loop(*node, [&](FileSystem& fs) -> Task<Status> {
+      const std::string name = std::to_string(++name_count);
+      co_return (co_await fs.create(kRootInode, name, {.mode = S_IFREG | 0644})).status();
+    });
+  }
+  throttle_nodes({&metanode_}, 8s);
+  stop_loops();
+  EXPECT_FALSE(is_metanode(metanode_, kRootInode));
+  EXPECT_EQ(get_handoff_count(), 1);
+}
+
+TEST_F(MetanodeRoleTest, RolesOfASaturatedNodeGoToDifferentUsers) {
+  const InodeId checkpoint = metanode_.create_file("checkpoint");
+  metanode_.get_process().set_external_cpu_load({.utilization = 1});
+  uint64_t offset = 0;
+  for (TestNode& node : nodes_) {
+    start_appends(node);
+    start_loop(node, [&, file = node.get_handle(checkpoint)](FileSystem& fs) {
+      return fs.write(file, offset++, Buffer::copy_from("c"));
+    });
+  }
+  simulator_.run_for(5s);
+  stop_loops();
+  EXPECT_EQ(get_move_count(), 2);
+  EXPECT_NE(is_metanode(first_user_, log_), is_metanode(first_user_, checkpoint));
+  EXPECT_NE(is_metanode(second_user_, log_), is_metanode(second_user_, checkpoint));
+  EXPECT_TRUE(metanode_.read_file(checkpoint) == std::string(offset, 'c'));
+}
+
+TEST_F(MetanodeRoleTest, StaysWhileEveryNodeIsSaturatedOrSlow) {
+  for (TestNode& node : nodes_) {
+    node.get_process().set_external_cpu_load({.utilization = &node == &metanode_ ? 1 : 0.9});
+    start_appends(node);
+  }
+  simulator_.run_for(10s);
+  throttle_nodes({&metanode_, &first_user_, &second_user_}, 60s);
+  EXPECT_EQ(get_move_count(), 0);
+  EXPECT_THAT(simulator_.get_counter_total("metanode_load_query_count"),
+              testing::AllOf(testing::Gt(3), testing::Lt(10)));
+}
+
+TEST(RolePolicyTest, LoadOfTheRoleItselfCausesNoMoveDuringTheHold) {
+  const RequestWindow window{.remote_count = 1000, .users = {7, 8}};
+  const NodeLoad load{.idle_core_count = 0, .delay = 30ms};
+  const TimePoint move_time(1h);
+  const TimePoint hold_end = move_time + kRoleHoldDuration;
+  RolePolicy policy;
+  policy.record_move(25ms, move_time);
+  const auto select_target = [&](double idle_core_count, TimePoint now) {
+    return policy.select_target(window, MoveReason::kSaturated, load, {{7, {idle_core_count}}, {9, {64}}},
+                                now);
+  };
+  EXPECT_EQ(policy.find_move_reason(window, load, true, move_time), MoveReason::kSaturated);
+  EXPECT_EQ(policy.find_move_reason(window, {.delay = 60ms}, true, move_time), MoveReason::kSlow);
+  EXPECT_EQ(policy.find_move_reason(window, load, true, hold_end), MoveReason::kSlow);
+  EXPECT_EQ(select_target(0.9, move_time), std::nullopt);
+  EXPECT_EQ(select_target(3, move_time), 7);
+  EXPECT_EQ(select_target(0.9, hold_end), 7);
+}
+
+}  // namespace
+}  // namespace gyrefs::fs
