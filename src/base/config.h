@@ -63,7 +63,7 @@ struct Config {
   // Number of failure groups that may fail together.
   uint32_t fault_tolerance = 0;
   // Upper bound of the data shards in a stripe. 1 selects replication.
-  uint32_t max_data_shards = 4;
+  uint32_t max_data_shards = 16;
 
   Duration lease_duration = kDefaultLeaseDuration;
   // Lets the block servers change their stored lease_duration from this value to the one above. 0 if unset.

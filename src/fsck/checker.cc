@@ -183,7 +183,7 @@ class Checker {
   Task<> check_space() {
     if (findings_.is_region_table_damaged) co_return;
     findings_.report.region_count = table_.regions.size();
-    add_problems(space::check_table_placement(view_.disk_table, table_));
+    add_problems(space::check_table_placement(view_.disk_table, context_.config.fault_tolerance, table_));
     RegionBytes live_bytes;
     for (const auto& [id, region] : table_.regions) live_bytes[id] = region.live_bytes;
     unreadable_bytes_ = inodes_.check_allocation(live_bytes);

@@ -44,7 +44,7 @@ bool is_layout_confirmed(const RegionLayout& layout, const EncodingSample& sampl
 }  // namespace
 
 std::optional<InferredLayout> infer_layout(RegionId id, const std::vector<SampledShard>& shards,
-                                           uint32_t parity_count, bool allows_replication) {
+                                           uint32_t fault_tolerance, bool allows_replication) {
   std::map<uint32_t, EncodingSample> samples;
   for (size_t position = 0; position < shards.size(); ++position) {
     for (const auto& [row, sector] : shards[position].sectors) {
@@ -60,8 +60,8 @@ std::optional<InferredLayout> infer_layout(RegionId id, const std::vector<Sample
     if (!sample.has_unmoved_shard) continue;
     const size_t last_index = sample.shard_positions.rbegin()->first;
     for (uint32_t count = allows_replication ? 1 : 2; count < sample.shard_positions.size(); ++count) {
-      const size_t width = count + parity_count;
-      if (width <= last_index || width > kMaxShardCount ||
+      const size_t width = std::max<size_t>(count + fault_tolerance, last_index + 1);
+      if (width > count + kMaxShardsPerGroup * fault_tolerance || width > kMaxShardCount ||
           !is_layout_confirmed({id, kMaxRowCount, count, seed, std::vector<Shard>(width)}, sample)) {
         continue;
       }

@@ -24,11 +24,13 @@ struct InferredLayout {
 
 // Derives the layout of region `id` from the sectors of `shards`, which are in ascending order of versions.
 // The trailers give the seed and the shard indexes. The data shard count is the one for which the parity
-// matches, so one shard more than that count is needed.
+// matches, so one shard more than that count is needed. A parity shard does not depend on the
+// number of the others, so the layout ends with the last shard that was found, or has `fault_tolerance` of
+// them.
 //
 // Returns nullopt unless the layout is certain and not packed, because a wrong one would read other bytes.
 // Equal shards count as replicas only if `allows_replication`. Thread-safe.
 std::optional<InferredLayout> infer_layout(RegionId id, const std::vector<SampledShard>& shards,
-                                           uint32_t parity_count, bool allows_replication);
+                                           uint32_t fault_tolerance, bool allows_replication);
 
 }  // namespace gyrefs::space

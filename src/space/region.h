@@ -15,8 +15,9 @@ struct Region {
   // The bytes that are neither freed nor dropped by a release. Those of an open region may be unwritten.
   // A row occupies its sectors if and only if it has a live byte.
   RangeSet live_bytes{};
-  // The stripe is narrower than the active disks allow, because one was down, failed or slow.
+  // The stripe is narrower than the full shape of its class, because a disk was down, failed or slow.
   bool is_narrowed = false;
+  StripeClass stripe_class = StripeClass::kWide;
   // The live bytes of the rows that had too few valid sectors, until they are seen to have enough again.
   RangeSet lost_bytes{};
 

@@ -11,6 +11,7 @@
 #include "proto/space.pb.h"
 #include "space/extent.h"
 #include "space/packed_ranges.h"
+#include "space/stripe_shape.h"
 
 namespace gyrefs::space {
 
@@ -74,6 +75,10 @@ struct RegionLayout {
 
   // A preallocation region has no shards, and its bytes are in no row. They keep as much space free.
   bool is_preallocation() const { return shards.empty(); }
+  // The region has shards.
+  StripeShape get_shape() const {
+    return {data_shard_count, static_cast<uint32_t>(shards.size()) - data_shard_count};
+  }
   uint64_t get_row_size() const { return data_shard_count * kSectorPayloadSize; }
   // Returns the end of the stored bytes.
   uint64_t get_size() const { return packing ? packing->get_logical_end() : row_count * get_row_size(); }

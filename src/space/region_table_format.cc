@@ -14,7 +14,10 @@ bool parse_record(const storage::ObjectEntry& entry, size_t disk_count, Region& 
   if (!record.ParseFromString(entry.value)) return false;
   Result<RegionLayout> layout = decode_layout(record.layout(), disk_count);
   if (!layout.ok() || layout->id != get_key_number(entry.key, 0) || layout->id == 0) return false;
-  region = {.layout = *std::move(layout), .owner = record.owner(), .is_narrowed = record.is_narrowed()};
+  region = {.layout = *std::move(layout),
+            .owner = record.owner(),
+            .is_narrowed = record.is_narrowed(),
+            .stripe_class = decode_stripe_class(record.stripe_class())};
   return true;
 }
 
@@ -102,6 +105,7 @@ std::string encode_region_record(const Region& region) {
   *record.mutable_layout() = encode_layout(region.layout);
   record.set_owner(region.owner);
   record.set_is_narrowed(region.is_narrowed);
+  record.set_stripe_class(get_class_index(region.stripe_class));
   return record.SerializeAsString();
 }
 

@@ -9,17 +9,24 @@
 namespace gyrefs::space {
 namespace {
 
-void check_placement(const DiskTable& disks, const Region& region, std::vector<std::string>& problems) {
+void check_placement(const DiskTable& disks, uint32_t fault_tolerance, const Region& region,
+                     std::vector<std::string>& problems) {
   const RegionId id = region.layout.id;
-  std::set<std::string> groups;
+  std::map<std::string, size_t> shard_counts;
+  std::set<DiskId> used_disks;
   for (const Shard& shard : region.layout.shards) {
     const DiskEntry& disk = disks.entries[shard.disk];
     if (disk.phase == DiskPhase::kRemoved) {
       problems.push_back(fmt::format("region {} has a shard on the removed disk {}", id, disk.name));
     }
-    if (!groups.insert(disk.failure_group).second) {
-      problems.push_back(fmt::format("region {} has two shards in failure group {}", id, disk.failure_group));
+    if (!used_disks.insert(shard.disk).second) {
+      problems.push_back(fmt::format("region {} has two shards on disk {}", id, disk.name));
     }
+    ++shard_counts[disk.failure_group];
+  }
+  for (const auto& [group, count] : shard_counts) {
+    if (count <= get_max_shards_per_group(region.layout.get_shape(), fault_tolerance)) continue;
+    problems.push_back(fmt::format("region {} has {} shards in failure group {}", id, count, group));
   }
 }
 
@@ -70,11 +77,12 @@ std::vector<std::string> check_table_consistency(const RegionTableContents& tabl
   return problems;
 }
 
-std::vector<std::string> check_table_placement(const DiskTable& disks, const RegionTableContents& table) {
+std::vector<std::string> check_table_placement(const DiskTable& disks, uint32_t fault_tolerance,
+                                               const RegionTableContents& table) {
   std::vector<std::string> problems;
   RegionCounters counters;
   for (const auto& [id, region] : table.regions) {
-    check_placement(disks, region, problems);
+    check_placement(disks, fault_tolerance, region, problems);
     counters.add_region(region);
   }
   for (DiskId disk = 0; disk < disks.entries.size(); ++disk) {

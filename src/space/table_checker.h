@@ -11,6 +11,7 @@ namespace gyrefs::space {
 std::vector<std::string> check_table_consistency(const RegionTableContents& table);
 // Finds shards on removed disks or in the failure group of another, and disks with more live rows than
 // sectors.
-std::vector<std::string> check_table_placement(const DiskTable& disks, const RegionTableContents& table);
+std::vector<std::string> check_table_placement(const DiskTable& disks, uint32_t fault_tolerance,
+                                               const RegionTableContents& table);
 
 }  // namespace gyrefs::space

@@ -49,7 +49,7 @@ void run_fuzz_case(FuzzInput& input) {
     GYREFS_CHECK(region.live_bytes.is_empty() || region.live_bytes.get_end() <= region.layout.get_size());
   }
   space::check_table_consistency(*table);
-  space::check_table_placement(disks, *table);
+  space::check_table_placement(disks, /*fault_tolerance=*/2, *table);
 }
 
 }  // namespace gyrefs

@@ -1,6 +1,6 @@
 #include "fs/client/run_packer.h"
 
-#include "space/region_placement.h"
+#include "space/region_layout.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -11,15 +11,13 @@ constexpr uint64_t kMaxPaddingDivisor = 8;
 }  // namespace
 
 RunPacker::RunPacker(const NodeContext& context)
-    : context_(context), batcher_(context, std::bind_front(&RunPacker::write_batch, this)) {}
+    : context_(context),
+      batcher_(context, std::bind_front(&RunPacker::write_batch, this)),
+      stripes_(context.config, context.membership.get_view().disk_table) {}
 
 uint64_t RunPacker::get_row_size() const {
-  const Config& config = context_.config;
-  const DiskTable& table = context_.membership.get_view().disk_table;
-  if (std::exchange(row_size_epoch_, table.epoch) == table.epoch) return row_size_;
-  const size_t width =
-      std::max<size_t>(space::compute_full_stripe_width(config, table), config.fault_tolerance + 1);
-  return row_size_ = (width - config.fault_tolerance) * space::kSectorPayloadSize;
+  return std::max(1U, stripes_.get_full_shape(space::StripeClass::kNarrow).data_shard_count) *
+         space::kSectorPayloadSize;
 }
 
 uint64_t RunPacker::get_packable_size(uint64_t size) const {

@@ -3,6 +3,7 @@
 #include "fs/mapping.h"
 #include "fs/node_context.h"
 #include "runtime/batcher.h"
+#include "space/stripe_policy.h"
 
 namespace gyrefs::fs {
 
@@ -11,7 +12,7 @@ class RunPacker {
  public:
   explicit RunPacker(const NodeContext& context);
 
-  // Returns the data bytes in one row of the widest stripe.
+  // Returns the data bytes in one row of the narrowest stripe class.
   uint64_t get_row_size() const;
   // Returns how many of `size` bytes can be written with little padding: all of them, or their whole rows.
   uint64_t get_packable_size(uint64_t size) const;
@@ -33,9 +34,7 @@ class RunPacker {
 
   NodeContext context_;
   Batcher<Request, space::SpaceClass> batcher_;
-  // The result of get_row_size, and the epoch of the disk table from which it was computed.
-  mutable uint64_t row_size_ = 0;
-  mutable std::optional<Epoch> row_size_epoch_;
+  space::StripePolicy stripes_;
 };
 
 }  // namespace gyrefs::fs

@@ -29,6 +29,7 @@ Task<bool> PieceWriter::write_piece(const Allocation& allocation, Buffer data, b
   RowBatch batch = co_await run_codec(environment_.runtime, data.size(), [layout, first_row, data] {
     return encode_rows(layout, first_row, data);
   });
+  environment_.count_event("written_piece_count");
   PieceProgress progress;
   Task<bool> writes = write_shards(region, std::move(batch), progress);
   if (!may_cancel || layout.shards.size() == 1) co_return co_await writes;

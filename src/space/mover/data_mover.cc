@@ -39,9 +39,8 @@ void DataMover::fill_status(proto::SpaceStatusReply& status) const {
   }
   const TableTotals& totals = context_.table.get_totals();
   status.set_degraded_region_count(std::min(shard_count, totals.region_count));
-  const uint64_t parity_count = context_.environment.config.fault_tolerance;
   const uint64_t data_shard_count =
-      std::max<uint64_t>(context_.placement.get_full_stripe_width(), parity_count + 1) - parity_count;
+      std::max(1U, context_.placement.get_full_shape(StripeClass::kWide).data_shard_count);
   status.set_repair_backlog_bytes(std::min(degraded_bytes * data_shard_count, totals.live_bytes) +
                                   scrubber_.count_reported_bytes());
   status.set_repair_remaining_seconds(rebuilds_.estimate_remaining_seconds(degraded_bytes));

@@ -38,16 +38,19 @@ std::optional<RegionLayout> MoverContext::place_narrower_layout(const Region& re
                                                                 DiskId removed_disk) const {
   DiskMask disks = get_target_disks();
   disks[removed_disk] = false;
-  const size_t width = placement.get_full_stripe_width(removed_disk);
+  const StripeClass stripe_class = region.stripe_class;
   // A narrower stripe takes more sectors, so a removal that cannot finish must not start to copy.
-  if (width >= region.layout.shards.size() || placement.get_stripe_width(disks) < width ||
+  if (placement.has_disks_for(region.layout.get_shape(), removed_disk) ||
+      placement.get_shape(stripe_class, disks).get_width() <
+          placement.get_full_shape(stripe_class, removed_disk).get_width() ||
       table.get_totals().live_bytes + placement.count_withheld_bytes() >
           placement.count_total_bytes(removed_disk)) {
     return std::nullopt;
   }
   std::shared_ptr<const PackedRanges> packing = pack_live_bytes(region);
   if (packing == nullptr) return std::nullopt;
-  std::optional<RegionLayout> target = placement.place_whole_region(disks, packing->get_packed_size());
+  std::optional<RegionLayout> target =
+      placement.place_whole_region(stripe_class, disks, packing->get_packed_size());
   if (target) target->packing = std::move(packing);
   return target;
 }
@@ -66,7 +69,8 @@ Task<bool> MoverContext::execute_packing(std::unique_ptr<RegionMove> move) const
   const RegionHandle region = move->get_region();
   if (co_await mover.probe_unrecovered_row(region)) co_return false;
   const uint64_t change_count = disk_watcher.get_change_count();
-  const bool is_narrowed = move->get_target().shards.size() < placement.get_full_stripe_width();
+  const bool is_narrowed =
+      move->get_target().shards.size() < placement.get_full_shape(region->stripe_class).get_width();
   const bool is_moved = co_await mover.execute_move(std::move(move), is_narrowed);
   if (!is_moved && change_count == disk_watcher.get_change_count()) {
     // This records the unreadable rows, which suspends the attempts.

@@ -35,7 +35,7 @@ struct MoverContext {
   // fails.
   Task<bool> move_shard(RegionHandle region, size_t shard_index, DiskMask disks) const;
   // Returns a packed layout for `region` without `removed_disk`, if the other active disks have too few
-  // failure groups for its present stripe, and space for their widest one.
+  // failure groups for its present stripe, and space for that of its class.
   std::optional<RegionLayout> place_narrower_layout(const Region& region, DiskId removed_disk) const;
   // Begins a move of the closed `region` to `target`, which has a packing.
   std::unique_ptr<RegionMove> begin_packing(const RegionHandle& region, RegionLayout target) const;

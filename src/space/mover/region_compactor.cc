@@ -15,11 +15,6 @@ constexpr size_t kMaxCandidateCount = 4096;
 // The candidates that one turn of the event loop places.
 constexpr size_t kCandidatesPerTurn = 32;
 
-// On disks that the widest stripe fills evenly, a narrower row displaces one of that stripe.
-bool saves_rows(const Region& region, const RegionLayout& target) {
-  return target.row_count < region.live_row_count;
-}
-
 }  // namespace
 
 RegionCompactor::RegionCompactor(const MoverContext& context)
@@ -145,15 +140,15 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
   // Other regions get their turn if this one cannot be compacted now.
   const bool has_room = candidates_.size() < kMaxCandidateCount;
   if (!target) return has_room;
-  if (saves_rows(region, *target)) {
+  if (is_improvement(region, *target)) {
     const std::shared_ptr<const PackedRanges> packing = pack_live_bytes(region);
     target = packing ? place_target(region, packing->get_packed_size()) : std::nullopt;
-    candidate.has_failed = !target || !saves_rows(region, *target);
+    candidate.has_failed = !target || !is_improvement(region, *target);
     if (candidate.has_failed) return has_room;
     target->packing = packing;
     jobs_.spawn(region.layout.id,
                 compact_region(region.layout.id, context_.begin_packing(candidate.region, *target)));
-  } else if (target->shards.size() >= context_.placement.get_full_stripe_width()) {
+  } else if (target->get_shape() == context_.placement.get_full_shape(region.stripe_class)) {
     context_.table.set_narrowed(candidate.region, false);
   }
   return true;
@@ -176,10 +171,21 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
 
 std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, uint64_t size) const {
   const DiskMask disks = context_.get_target_disks();
-  if (region.has_unreadable_rows() ||
-      context_.placement.get_stripe_width(disks) < region.layout.shards.size())
-    return std::nullopt;
-  return context_.placement.place_whole_region(disks, size);
+  const StripeShape shape = context_.placement.get_shape(region.stripe_class, disks);
+  const bool lacks_disks = shape != context_.placement.get_full_shape(region.stripe_class) &&
+                           shape.get_width() < region.layout.shards.size();
+  if (region.has_unreadable_rows() || lacks_disks) return std::nullopt;
+  return context_.placement.place_whole_region(region.stripe_class, disks, size);
+}
+
+bool RegionCompactor::is_improvement(const Region& region, const RegionLayout& target) const {
+  if (region.is_narrowed &&
+      target.get_shape().parity_shard_count > region.layout.get_shape().parity_shard_count)
+    return true;
+  // On disks that the narrowest class fills evenly, a narrower row displaces one of that class.
+  const size_t min_width = context_.placement.get_full_shape(StripeClass::kNarrow).get_width();
+  return target.row_count * std::max(min_width, target.shards.size()) <
+         region.live_row_count * std::max(min_width, region.layout.shards.size());
 }
 
 bool RegionCompactor::hold_target_space(Candidate& candidate) {
@@ -187,7 +193,7 @@ bool RegionCompactor::hold_target_space(Candidate& candidate) {
   if (candidate.hold) return true;
   if (region.is_deleted || region.is_moving) return false;
   const std::optional<RegionLayout> target = place_target(region, region.live_bytes.get_total_length());
-  if (!target || !saves_rows(region, *target)) return false;
+  if (!target || !is_improvement(region, *target)) return false;
   candidate.hold.emplace(context_.table.hold_space(target->get_disks(), target->row_count));
   ++hold_count_;
   return true;

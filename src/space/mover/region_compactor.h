@@ -5,7 +5,7 @@
 namespace gyrefs::space {
 
 // Recovers the capacity that narrowed and sparse regions cost. It packs the live bytes of each into a new
-// layout of the widest stripe, its target.
+// layout with the full shape of its class, its target.
 //
 // The space of a target is held from the creation of a narrowed region if it fits, so writers cannot take
 // what the copy needs. A failed copy, or a region that stays open, releases it and tries again later.
@@ -45,8 +45,11 @@ class RegionCompactor {
   bool visit_candidate(Candidate& candidate);
   Task<> compact_region(RegionId id, std::unique_ptr<RegionMove> move);
 
-  // Returns the disks and the row count for `size` bytes of `region`, in a stripe that is at least as wide.
+  // Returns the disks and the row count for `size` bytes of `region`, unless disks that are down would narrow
+  // it.
   std::optional<RegionLayout> place_target(const Region& region, uint64_t size) const;
+  // Returns true if `target` takes less space than `region`, or restores the parity of its class.
+  bool is_improvement(const Region& region, const RegionLayout& target) const;
   bool hold_target_space(Candidate& candidate);
   // Tries that for a bounded number of the closed candidates that have no hold and have not failed.
   void hold_further_targets(bool includes_sparse_regions);

@@ -60,6 +60,7 @@ RecordRecovery::RecordRecovery(const Environment& environment, cluster::Membersh
       objects_(objects),
       object_(object),
       absent_shard_(absent_shard),
+      policy_(environment.config, view_.disk_table),
       blocks_(environment, membership.get_rpc_client()) {}
 
 Task<Status> RecordRecovery::run() {
@@ -103,7 +104,8 @@ Task<Status> RecordRecovery::recover_region(RegionId id, std::vector<SampledShar
     environment_.count_event(layout ? "probe_space_record_recovered" : "probe_space_record_unrecoverable");
     if (!layout) co_return Status();
     region.layout = *std::move(layout);
-    // The compactor clears this unless a wider stripe saves rows.
+    region.stripe_class = policy_.find_class(region.layout.data_shard_count);
+    // The compactor clears this unless the full shape of the class is better.
     region.is_narrowed = true;
   }
   const RegionLayout& layout = region.layout;
@@ -175,22 +177,24 @@ Task<std::optional<RegionLayout>> RecordRecovery::recover_layout(RegionId id,
     for (SampledShard& shard : shards) reads.push_back(read_sector(id, shard, row));
   }
   co_await run_all(environment_.runtime, std::move(reads));
-  const uint32_t parity_count = environment_.config.fault_tolerance;
+  const uint32_t fault_tolerance = environment_.config.fault_tolerance;
   const bool allows_replication = environment_.config.max_data_shards == 1;
   const std::optional<InferredLayout> inferred = co_await run_on_worker(
-      environment_.runtime, [=] { return infer_layout(id, shards, parity_count, allows_replication); });
+      environment_.runtime, [=] { return infer_layout(id, shards, fault_tolerance, allows_replication); });
   if (!inferred) co_return std::nullopt;
 
-  RegionLayout layout{id, 0, inferred->data_shard_count, inferred->checksum_seed,
-                      std::vector<Shard>(inferred->shards.size(), absent_shard_)};
-  std::set<std::string> used_groups;
+  const StripeShape shape = complete_shape(*inferred, shards);
+  RegionLayout layout{id, 0, shape.data_shard_count, inferred->checksum_seed,
+                      std::vector<Shard>(shape.get_width(), absent_shard_)};
+  std::vector<DiskId> used_disks;
   std::vector<Shard*> absent_shards;
-  for (size_t index = 0; const std::optional<size_t>& position : inferred->shards) {
-    Shard& shard = layout.shards[index++];
-    // The old copy of a shard that has moved may share a failure group with another shard.
-    if (position &&
-        used_groups.insert(view_.disk_table.entries[shards[*position].disk].failure_group).second) {
-      shard.disk = shards[*position].disk;
+  for (size_t index = 0; index < layout.shards.size(); ++index) {
+    Shard& shard = layout.shards[index];
+    const std::optional<size_t> position =
+        index < inferred->shards.size() ? inferred->shards[index] : std::nullopt;
+    // The old copy of a shard that has moved may be in a failure group that has all its shards.
+    if (position && can_add_disk(shape, used_disks, shards[*position].disk)) {
+      shard.disk = used_disks.emplace_back(shards[*position].disk);
       shard.version = shards[*position].version;
       layout.row_count = std::max(layout.row_count, shards[*position].allocated_rows.get_end());
     } else {
@@ -198,19 +202,48 @@ Task<std::optional<RegionLayout>> RecordRecovery::recover_layout(RegionId id,
     }
   }
   for (Shard* shard : absent_shards) {
-    const std::optional<DiskId> disk = select_spare_disk(used_groups);
+    const std::optional<DiskId> disk = select_spare_disk(shape, used_disks);
     if (!disk) co_return std::nullopt;
-    shard->disk = *disk;
-    used_groups.insert(view_.disk_table.entries[*disk].failure_group);
+    shard->disk = used_disks.emplace_back(*disk);
   }
   co_return layout;
 }
 
-std::optional<DiskId> RecordRecovery::select_spare_disk(const std::set<std::string>& used_groups) const {
+StripeShape RecordRecovery::complete_shape(const InferredLayout& inferred,
+                                           const std::vector<SampledShard>& shards) const {
+  const uint32_t data_shard_count = inferred.data_shard_count;
+  const StripeShape shape{data_shard_count, static_cast<uint32_t>(inferred.shards.size()) - data_shard_count};
+  const uint32_t fault_tolerance = environment_.config.fault_tolerance;
+  const StripeShape paired_shape{data_shard_count, kMaxShardsPerGroup * fault_tolerance};
+  const GroupSpace space(list_failure_groups(view_.disk_table), fault_tolerance, [&](DiskId disk) {
+    return view_.disk_table.entries[disk].phase == DiskPhase::kRemoved ? 0 : 1;
+  });
+  if (space.get_max_width(paired_shape) < paired_shape.get_width()) return shape;
+  if (space.get_max_width(shape) < shape.get_width()) return paired_shape;
+  std::vector<DiskId> used_disks;
+  for (const std::optional<size_t>& position : inferred.shards) {
+    if (!position) continue;
+    if (!can_add_disk(shape, used_disks, shards[*position].disk)) return paired_shape;
+    used_disks.push_back(shards[*position].disk);
+  }
+  return shape;
+}
+
+bool RecordRecovery::can_add_disk(StripeShape shape, const std::vector<DiskId>& used_disks,
+                                  DiskId disk) const {
+  const std::vector<DiskEntry>& entries = view_.disk_table.entries;
+  const size_t shard_count = std::ranges::count_if(
+      used_disks, [&](DiskId other) { return entries[other].failure_group == entries[disk].failure_group; });
+  return shard_count < get_max_shards_per_group(shape, environment_.config.fault_tolerance) &&
+         std::ranges::count(used_disks, disk) == 0;
+}
+
+std::optional<DiskId> RecordRecovery::select_spare_disk(StripeShape shape,
+                                                        const std::vector<DiskId>& used_disks) const {
   std::optional<DiskId> best;
   for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
-    const DiskEntry& entry = view_.disk_table.entries[disk];
-    if (entry.phase == DiskPhase::kRemoved || used_groups.contains(entry.failure_group)) continue;
+    if (view_.disk_table.entries[disk].phase == DiskPhase::kRemoved || !can_add_disk(shape, used_disks, disk))
+      continue;
     if (!best || free_sector_counts_[disk] > free_sector_counts_[*best]) best = disk;
   }
   return best;

@@ -4,6 +4,7 @@
 #include "cluster/membership.h"
 #include "space/layout_inference.h"
 #include "space/region_table_format.h"
+#include "space/stripe_policy.h"
 
 namespace gyrefs::space {
 
@@ -34,13 +35,19 @@ class RecordRecovery {
   Task<Result<T>> call_disk(DiskId disk, std::function<Task<Result<T>>()> call);
   Task<std::optional<RegionLayout>> recover_layout(RegionId id, std::vector<SampledShard> shards);
   // Returns the emptiest disk outside the failure groups in `used_groups`.
-  std::optional<DiskId> select_spare_disk(const std::set<std::string>& used_groups) const;
+  std::optional<DiskId> select_spare_disk(StripeShape shape, const std::vector<DiskId>& used_disks) const;
+  // Returns true if a stripe of `shape` that has shards on `used_disks` may have one on `disk`.
+  bool can_add_disk(StripeShape shape, const std::vector<DiskId>& used_disks, DiskId disk) const;
+  // Returns the shape of `inferred`. If its shards share failure groups, that includes the parity shards
+  // which permit this, even if they were not found.
+  StripeShape complete_shape(const InferredLayout& inferred, const std::vector<SampledShard>& shards) const;
 
   Environment environment_;
   const cluster::ClusterView& view_;
   storage::ObjectStore& objects_;
   storage::Object& object_;
   const Shard absent_shard_;
+  StripePolicy policy_;
   block::BlockClient blocks_;
   std::vector<uint64_t> free_sector_counts_ = std::vector<uint64_t>(kMaxDiskCount);
 };

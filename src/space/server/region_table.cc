@@ -94,13 +94,16 @@ uint64_t RegionTable::get_available_sectors(DiskId disk) const {
   return Range{held_sector_counts_[disk], get_unoccupied_sectors(disk)}.get_length();
 }
 
-RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed) {
+RegionHandle RegionTable::create_region(RegionLayout layout, Incarnation owner, bool is_narrowed,
+                                        StripeClass stripe_class) {
   layout.id = std::max(header_.next_region(), get_first_table_number(leader_));
   header_.set_next_region(layout.id + 1);
   layout.checksum_seed = environment_.runtime.get_random_number();
   for (Shard& shard : layout.shards) shard.version = kFirstShardVersion;
-  RegionHandle handle =
-      cache_.insert_region({.layout = std::move(layout), .owner = owner, .is_narrowed = is_narrowed});
+  RegionHandle handle = cache_.insert_region({.layout = std::move(layout),
+                                              .owner = owner,
+                                              .is_narrowed = is_narrowed,
+                                              .stripe_class = stripe_class});
   Region& region = cache_.start_change(handle);
   region.live_row_count = region.layout.get_rows({0, region.layout.get_size()}).get_length();
   update_ranges(TablePrefix::kRegion, region.layout.id, region.live_bytes, {0, region.layout.get_size()},

@@ -110,7 +110,8 @@ class RegionTable {
   }
 
   // Assigns the id, the checksum seed and the versions of the shards.
-  RegionHandle create_region(RegionLayout layout, Incarnation owner, bool is_narrowed);
+  RegionHandle create_region(RegionLayout layout, Incarnation owner, bool is_narrowed,
+                             StripeClass stripe_class = StripeClass::kWide);
   // Ignores dead bytes. Deletes a closed region without live bytes.
   void free_bytes(const RegionHandle& region, std::span<const Range> ranges);
   // Frees all bytes except `kept_bytes`.

@@ -11,13 +11,9 @@ namespace {
 // leaked.
 class MoverFaultScenario {
  public:
-  explicit MoverFaultScenario(uint64_t seed)
-      : disk_count_(6 + seed % 4),
-        cluster_({.seed = seed,
-                  .disk_count = disk_count_,
-                  .disk_size = 12 * kMiB,
-                  .data_cache_size = seed % 3 * kMiB}) {
-    if (seed % 5 == 0) simulator_.enable_random_delays();
+  explicit MoverFaultScenario(const SpaceClusterOptions& options)
+      : disk_count_(options.disk_count), cluster_(options) {
+    if (options.seed % 5 == 0) simulator_.enable_random_delays();
   }
 
   uint64_t get_count(std::string_view counter) const { return cluster_.get_count(counter); }
@@ -166,11 +162,23 @@ TEST(MoverFaultTest, LosesAndLeaksNothing) {
                                          {"probe_space_move_failed", 0}};
   for (const uint64_t seed : list_seeds(0, 16)) {
     SCOPED_TRACE(seed);
-    MoverFaultScenario scenario(seed);
+    MoverFaultScenario scenario({.seed = seed,
+                                 .disk_count = 6 + seed % 4,
+                                 .disk_size = 12 * kMiB,
+                                 .data_cache_size = seed % 3 * kMiB});
     EXPECT_NO_THROW(scenario.run());
     for (auto& [name, total] : totals) total += scenario.get_count(name);
   }
   expect_probe_coverage(totals);
+}
+
+TEST(MoverFaultTest, LosesAndLeaksNothingInWideStripes) {
+  for (const uint64_t seed : list_seeds(0, 4)) {
+    SCOPED_TRACE(seed);
+    SpaceClusterOptions options = seed % 2 == 0 ? make_grouped_options(21, 21) : make_grouped_options(16, 10);
+    options.seed = seed;
+    EXPECT_NO_THROW(MoverFaultScenario(options).run());
+  }
 }
 
 }  // namespace

@@ -26,6 +26,9 @@ class RandomFaultScenario {
                   .data_cache_size = seed % 2 * kMiB,
                   .page_cache_size = seed % 3 == 0 ? 4 * kKiB : 64 * kMiB}) {}
 
+  // The last disk of `options` fails too in each round if it is data-only.
+  explicit RandomFaultScenario(const SpaceClusterOptions& options) : cluster_(options) {}
+
   Simulator& get_simulator() { return simulator_; }
 
   // Returns the number of simulator events.
@@ -35,6 +38,8 @@ class RandomFaultScenario {
       std::vector<SimulatedDisk::Snapshot> snapshots;
       for (const auto& disk : simulator_.get_disks()) snapshots.push_back(disk->take_snapshot());
       run_workload(1s);
+      if (simulator_.get_config().block_servers.back().is_data_only)
+        fail_disk(snapshots.size() - 1, snapshots.back());
       for (uint32_t count = 0; count < simulator_.get_config().fault_tolerance; ++count) {
         const DiskId disk = simulator_.get_random_below(snapshots.size());
         fail_disk(disk, snapshots[disk]);
@@ -153,6 +158,23 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 TEST_P(RandomFaultTest, LosesAndLeaksNothing) { RandomFaultScenario(GetParam()).run(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::ValuesIn(list_seeds(0, 60)));
+
+class WideRandomFaultTest : public testing::TestWithParam<uint64_t> {};
+
+// File data survives a third disk. Metadata does not, so that disk holds none.
+TEST_P(WideRandomFaultTest, LosesAndLeaksNothingWithThreeFailedDisks) {
+  SpaceClusterOptions options =
+      GetParam() % 2 == 0 ? make_grouped_options(21, 21) : make_grouped_options(16, 10);
+  options.seed = GetParam();
+  options.node_count = kNodeCount;
+  options.configure_block_server = [options](DiskId disk, BlockServerConfig& server) {
+    options.configure_block_server(disk, server);
+    server.is_data_only = disk + 1 == options.disk_count;
+  };
+  RandomFaultScenario(options).run();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WideRandomFaultTest, testing::ValuesIn(list_seeds(0, 8)));
 
 TEST(RandomFaultDelayTest, LosesAndLeaksNothing) {
   for (const uint64_t seed : list_seeds(100, 8)) {

@@ -125,10 +125,11 @@ TEST_F(RegionTableFormatTest, DetectsInvalidPlacement) {
   add_region(oversized, {{0, oversized.get_size()}});
   add_region(make_layout(2, 1, 2), {});
   disks_.entries[1].failure_group = "a";
-  const std::vector<std::string> problems = check_table_placement(disks_, parse().value());
+  const std::vector<std::string> problems =
+      check_table_placement(disks_, /*fault_tolerance=*/2, parse().value());
   EXPECT_THAT(problems, Contains(HasSubstr("more live rows than sectors")));
   EXPECT_THAT(check(), Contains(HasSubstr("has no live bytes")));
-  EXPECT_THAT(problems, Contains(HasSubstr("two shards in failure group a")));
+  EXPECT_THAT(problems, Contains(HasSubstr("2 shards in failure group a")));
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ class TableCluster {
     RegionTableContents table = cluster_.read_stored_table();
     const DiskTable& disks = cluster_.get_fixture().get_node(0).get_membership().get_view().disk_table;
     EXPECT_THAT(check_table_consistency(table), IsEmpty());
-    EXPECT_THAT(check_table_placement(disks, table), IsEmpty());
+    EXPECT_THAT(check_table_placement(disks, /*fault_tolerance=*/2, table), IsEmpty());
     return table;
   }
 

@@ -60,6 +60,14 @@ Task<Result<RegionTableContents>> read_table(MemberContext context) {
 
 }  // namespace
 
+SpaceClusterOptions make_grouped_options(size_t disk_count, size_t group_count) {
+  return {.disk_count = disk_count,
+          .max_data_shards = Config().max_data_shards,
+          .configure_block_server = [=](DiskId disk, BlockServerConfig& server) {
+            server.failure_group = fmt::format("group-{}", disk % group_count);
+          }};
+}
+
 StoredData get_part(const StoredData& stored, uint64_t offset, uint64_t length) {
   const Extent& extent = stored.extents.front();
   const uint64_t padding = offset + length == extent.length ? extent.padding : 0;
@@ -223,7 +231,8 @@ void SpaceCluster::expect_consistent(const std::vector<StoredData>& writes) {
   for (const auto& [id, region] : table.regions) live_bytes[id] = region.live_bytes;
   EXPECT_THAT(list_extents(live_bytes), testing::ContainerEq(list_extents(expected_bytes)));
   EXPECT_THAT(check_table_consistency(table), testing::IsEmpty());
-  EXPECT_THAT(check_table_placement(fixture_.get_node(0).get_membership().get_view().disk_table, table),
+  EXPECT_THAT(check_table_placement(fixture_.get_node(0).get_membership().get_view().disk_table,
+                                    options_.fault_tolerance, table),
               testing::IsEmpty());
   EXPECT_THAT(data_problems, testing::IsEmpty());
   expect_readable(options_.node_count - 1, writes);

@@ -25,6 +25,9 @@ struct SpaceClusterOptions {
   std::function<Task<>(MemberContext, storage::ObjectStore&)> run_leader;
 };
 
+// Returns options with the default max_data_shards, which assign the disks to the failure groups in turn.
+SpaceClusterOptions make_grouped_options(size_t disk_count, size_t group_count);
+
 // A write whose extents are committed.
 struct StoredData {
   std::vector<Extent> extents;
