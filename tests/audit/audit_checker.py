@@ -8,8 +8,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import (CORRUPT_VALUE, INITIAL_VALUE, SEVERAL_CALLS, SHORT_COUNT, SPLIT_RING_READ, Call,
-                           Fault)
+from audit_history import (CORRUPT_VALUE, INITIAL_VALUE, LOCKED_APPEND, SEVERAL_CALLS, SHORT_COUNT,
+                           SPLIT_RING_READ, Call, Fault)
 
 STALL_LIMIT = 60
 # A call fails with EIO after 55 s, less a margin.
@@ -166,9 +166,10 @@ def check_positions(file: str, write_ends: list[tuple[Call, int]]) -> Iterator[s
     """Both bounds are equal if no other record lies between two appends through one descriptor."""
     record_ends = {append.value: end for append, end in write_ends}
     for append, end in write_ends:
-        if append.position is None or append.position >= SIZE_MARKER:
+        if append.position is None or append.position == SIZE_MARKER + (append.size or 0):
             continue
-        min_position = record_ends.get(append.previous_append, 0) + (append.size or 0)
+        min_position = (end if append.method == LOCKED_APPEND
+                        else record_ends.get(append.previous_append, 0) + (append.size or 0))
         if not min_position <= append.position <= end:
             yield f"B7 {file}: the position of {append} is not between {min_position} and {end}"
 

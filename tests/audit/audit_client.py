@@ -15,7 +15,7 @@ from typing import Self
 
 from audit_content import (decode_archive, decode_log, decode_record, draw_size, get_boundaries, make_archive,
                            make_record)
-from audit_history import CORRUPT_VALUE, SEVERAL_CALLS, SPLIT_RING_READ, Recorder
+from audit_history import CORRUPT_VALUE, LOCKED_APPEND, SEVERAL_CALLS, SPLIT_RING_READ, Recorder
 from audit_transfers import READ_FUNCTIONS, WRITE_FUNCTIONS, check_count, read_with_copy
 
 # The growing files are replaced this often during a run, so that they grow throughout it.
@@ -48,7 +48,7 @@ def list_resized_files(node_count: int) -> list[str]:
 def list_files() -> list[str]:
     growing = [f"{kind}-{number}" for kind in ("checkpoint", "log") for number in range(GENERATION_COUNT)]
     return [*OVERWRITTEN_FILES, *PUBLISHED_FILES, *ARCHIVE_FILES, *growing, "fragmented", "truncated",
-            "counter", "huge", "log-idle"]
+            "counter", "huge", "log-idle", "log-locked"]
 
 
 class Client:
@@ -146,6 +146,15 @@ class Client:
             self._read_log(file)
         else:
             self._read_size(file)
+
+    def append_under_lock(self) -> None:
+        file = "log-locked"
+        descriptor = self._open_file(file, os.O_APPEND)
+        with self._record("lock", file):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        self._append_to_log(file, draw_size(self._random, 1000), LOCKED_APPEND)
+        with self._record("unlock", file):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
 
     def truncate_file(self) -> None:
         """Each truncation sets a unique size, which makes the size a register."""
@@ -248,12 +257,13 @@ class Client:
         with self._record("unlock", "counter"):
             fcntl.lockf(descriptor, fcntl.LOCK_UN)
 
-    def _append_to_log(self, file: str, size: int) -> None:
+    def _append_to_log(self, file: str, size: int, method: str = "") -> None:
         descriptor, write_id = self._open_file(file, os.O_APPEND), self._create_id()
         data = make_record(file, 0, write_id, size)
         # Only appends move the position, so it is 0 for a new descriptor.
         previous_id = self._last_append_ids.get(file, 0) if os.lseek(descriptor, 0, os.SEEK_CUR) else 0
-        with self._record("append", file, value=write_id, size=size, previous_append=previous_id) as call:
+        with self._record("append", file, value=write_id, size=size, previous_append=previous_id,
+                          method=method) as call:
             check_count(os.write(descriptor, data), data)
             self._last_append_ids[file] = write_id
             call.position = os.lseek(descriptor, 0, os.SEEK_CUR)

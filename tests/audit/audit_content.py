@@ -14,6 +14,9 @@ HEADER = struct.Struct("<QII")
 # The segment count and the largest segment size, by the prefix of the file name.
 LAYOUTS = {"small": (48, 3000), "large": (40, 2 * MIB), "checkpoint": (96, 300_000),
            "fragmented": (12_000, 20_000), "huge": (200, 2 * MIB)}
+# The files "ring-*" have equal segments, after a first one that makes their offsets unaligned.
+RING_SEGMENT_SIZE = 32 << 10
+RING_SEGMENT_SIZES = [1000, *[RING_SEGMENT_SIZE] * 100]
 ARCHIVE_PIECE_COUNT = 8
 # File data that starts like the filler of a widened region must be returned unchanged.
 FILLER_PREFIX = b"GyreFS filler 01"
@@ -67,6 +70,8 @@ def draw_size(generator: random.Random, maximum: int) -> int:
 @functools.cache
 def get_boundaries(file: str) -> list[int]:
     """Returns the unaligned offsets that divide `file` into segments. Calls cover whole segments."""
+    if file.startswith("ring"):
+        return [0, *itertools.accumulate(RING_SEGMENT_SIZES)]
     segment_count, maximum = LAYOUTS[file.split("-")[0]]
     generator = random.Random(file)
     sizes = (max(draw_size(generator, maximum), draw_size(generator, maximum)) for _ in range(segment_count))

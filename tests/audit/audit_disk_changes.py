@@ -8,9 +8,7 @@ from typing import Any
 
 from audit_history import Fault
 
-# A stripe of 4 + 2 shards needs this many.
-MINIMUM_DISK_COUNT = 6
-MAXIMUM_DISK_COUNT = 8
+MAXIMUM_ADDED_DISK_COUNT = 2
 CHANGE_TIMEOUT = 120
 
 
@@ -20,6 +18,7 @@ class DiskChanger:
     def __init__(self, cluster: Any, generator: random.Random, faults: list[Fault]) -> None:
         self.draining_name: str | None = None
         self._cluster = cluster
+        self._initial_disk_count = len(cluster.get_names("block-server"))
         self._random = generator
         self._faults = faults
         self._command: subprocess.Popen[bytes] | None = None
@@ -31,7 +30,7 @@ class DiskChanger:
         if self.draining_name:
             return
         names = self._cluster.get_names("block-server")
-        if len(names) < self._random.randint(MINIMUM_DISK_COUNT + 1, MAXIMUM_DISK_COUNT):
+        if len(names) < self._initial_disk_count + self._random.randint(1, MAXIMUM_ADDED_DISK_COUNT):
             self._add_disk()
         else:
             name = self._random.choice([name for name in names if name not in protected_names])

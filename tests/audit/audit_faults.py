@@ -1,4 +1,4 @@
-"""Seeded faults within the fault model of a cluster with 6 block servers, which tolerates 2."""
+"""Seeded faults within the fault model of a cluster that tolerates 2 failed block servers."""
 
 import contextlib
 import json

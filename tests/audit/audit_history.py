@@ -18,6 +18,8 @@ CORRUPT_VALUE = -1
 SEVERAL_CALLS = "several"
 # The method of an io_uring read that needs several requests, each of which is atomic by itself.
 SPLIT_RING_READ = "split_io_uring"
+# The method of an append under a lock that all writers of the file take.
+LOCKED_APPEND = "locked"
 # The error of a split write that returned a short count. Such a write must have taken effect as a whole.
 SHORT_COUNT = "short count"
 

@@ -7,6 +7,7 @@ from typing import Any
 from audit_client import Client
 from audit_kernel_client import KernelClient
 from audit_metadata_client import MetadataClient
+from audit_ring_client import RING_REQUEST_SIZE, RingClient
 from audit_transfers import MINIMUM_REQUEST_SIZE
 
 
@@ -48,6 +49,10 @@ SCENARIOS = {
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],
                             settings={"fuse_request_size": "128KiB"},
                             single_request_size=MINIMUM_REQUEST_SIZE),
+    "ring-writes": Scenario([RingClient.access_ring_file] * 2, client_type=RingClient,
+                            settings={"fuse_request_size": RING_REQUEST_SIZE},
+                            single_request_size=MINIMUM_REQUEST_SIZE),
+    "locked-appends": Scenario([Client.append_under_lock] * 2),
     "huge-calls": Scenario([Client.overwrite_huge_range], disk_size="512MiB"),
     "timeouts": Scenario([*DEFAULT_WORKLOADS[1:7], KernelClient.resize_file, KernelClient.claim_task],
                          settings={"lease_duration": "3s", "operation_timeout": "12s"}),

@@ -51,6 +51,13 @@ def write_asynchronously(submit: Callable[..., int], descriptor: int, data: byte
     return get_count(submit(True, descriptor, buffer, len(data), offset))
 
 
+def write_aligned_buffer(descriptor: int, data: bytes, offset: int) -> int:
+    """Writes `data` with io_uring from a page-aligned buffer. Returns the count or a negated errno value."""
+    buffer = (ctypes.c_char * len(data)).from_buffer(mmap.mmap(-1, len(data), mmap.MAP_PRIVATE))
+    ctypes.memmove(buffer, data, len(data))
+    return int(system_calls.submit_io_uring(True, descriptor, buffer, len(data), offset))
+
+
 def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:
     with open(os.memfd_create("output"), "rb", buffering=0) as output:
         size = 0

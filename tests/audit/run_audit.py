@@ -23,13 +23,15 @@ from typing import Any
 import audit_counters
 from audit_checker import STALL_LIMIT, check_history, list_node_faults
 from audit_client import Schedule
-from audit_faults import MIXES, FaultInjector
+from audit_faults import FAULT_TOLERANCE, MIXES, FaultInjector
 from audit_history import Call, Fault, load_calls, load_faults, save_faults
 from audit_kernel_client import KernelClient
 from audit_scenarios import SCENARIOS
 from audit_system import namespace_cluster, old_kernel
 
 PRINTED_VIOLATION_COUNT = 5
+# A stripe of 4 + 2 shards needs this many.
+MINIMUM_BLOCK_SERVER_COUNT = 6
 # Open regions of the nodes count as used space.
 LEAK_LIMIT = 64 << 20
 # Writes of 1 MiB occupy 1.01 times their size, and the manager may refuse the last 1/256 of the capacity.
@@ -183,7 +185,8 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
         library_path = old_kernel.compile_library(arguments.output_directory / "old_kernel.so")
         cluster.command_prefixes["block-server"] = ["env", f"LD_PRELOAD={library_path}"]
     try:
-        cluster.up(nodes=scenario.node_count, disk_size=scenario.disk_size,
+        cluster.up(nodes=scenario.node_count, block_servers=arguments.block_servers,
+                   disk_size=arguments.disk_size or scenario.disk_size, fault_tolerance=FAULT_TOLERANCE,
                    metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
         injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
         with (collect_counters(cluster, arguments.output_directory / "counters.json"),
@@ -226,10 +229,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--time-scale", type=float, default=1,
                         help="multiplies the duration of the faults and of the intervals between them")
     parser.add_argument("--scenario", choices=SCENARIOS, default="default")
+    parser.add_argument("--block-servers", type=int, default=MINIMUM_BLOCK_SERVER_COUNT,
+                        help="the initial number of block servers, each of which is a failure group")
+    parser.add_argument("--disk-size", help="replaces the disk size of the scenario, for example 128MiB")
     parser.add_argument("--lose-data", action="store_true",
                         help="finally exceed the fault tolerance, and check the loss report and its repair")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.block_servers < MINIMUM_BLOCK_SERVER_COUNT:
+        parser.error(f"--block-servers must be at least {MINIMUM_BLOCK_SERVER_COUNT}")
+    if arguments.lose_data and arguments.block_servers != MINIMUM_BLOCK_SERVER_COUNT:
+        parser.error(f"--lose-data needs {MINIMUM_BLOCK_SERVER_COUNT} block servers, which every stripe uses")
+    return arguments
 
 
 def main() -> int:

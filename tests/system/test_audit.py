@@ -10,7 +10,7 @@ import pytest
 AUDIT_DIRECTORY = Path(__file__).parents[1] / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
 
-from audit_checker import check_history  # noqa: E402
+from audit_checker import SIZE_MARKER, check_history  # noqa: E402
 from audit_content import decode_archive, decode_log, decode_record, make_archive, make_record  # noqa: E402
 from audit_history import CORRUPT_VALUE, SHORT_COUNT, Call, Fault  # noqa: E402
 
@@ -146,6 +146,9 @@ def test_checker_accepts_valid_history():
     ("granted_probe", {"value": False, "method": "fchmod"}, "B6"),
     ("second_append", {"position": 20}, "B7"),
     ("second_append", {"position": 37, "previous_append": 0}, "B7"),
+    ("second_append", {"position": 20, "previous_append": 0, "method": "locked"}, "B7"),
+    ("second_append", {"position": SIZE_MARKER + 21}, "B7"),
+    ("third_write", {"kind": "unsent_write"}, "P3"),
     ("failed_append", {"error": SHORT_COUNT}, "P1/P2"),
     ("third_write", {"error": SHORT_COUNT}, "A6"),
     ("read_during_expulsion", {"is_read_only": True}, "C1"),
