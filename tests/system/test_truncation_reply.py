@@ -10,6 +10,8 @@ from delayed_processes import occupy_processor, run_delayed_process
 from harness import open_descriptor, run_concurrently
 
 ROUND_COUNT = 20
+# Below the limit of 65,000, at which link fails with EMLINK.
+MAX_LINK_COUNT = 30_000
 APPEND_COUNT = 300
 TRUNCATED_SIZE = 10
 FINAL_CONTENTS = b"a" * 8 + b"PPPP"
@@ -77,9 +79,17 @@ def test_reply_that_overtakes_an_announcement_zeroes_no_later_append(make_cluste
         for _ in range(APPEND_COUNT):
             os.write(writer, b"a")
 
+    link_paths = []
+
+    def add_link():
+        path = local_path.with_name(uuid.uuid4().hex)
+        os.link(local_path, path)
+        link_paths.append(path)
+        if len(link_paths) > MAX_LINK_COUNT:
+            link_paths.pop().unlink()
+
     operations = {"fstat": lambda: os.fstat(reader), "stat": local_path.stat,
-                  "utime": lambda: os.utime(reader),
-                  "link": lambda: os.link(local_path, local_path.with_name(uuid.uuid4().hex))}
+                  "utime": lambda: os.utime(reader), "link": add_link}
     with (open_descriptor(local_path, os.O_RDONLY) as reader,
           open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
           open_descriptor(other_remote_path, os.O_WRONLY | os.O_APPEND) as other_writer):
