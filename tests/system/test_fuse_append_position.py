@@ -22,6 +22,10 @@ def get_position(descriptor):
     return os.lseek(descriptor, 0, os.SEEK_CUR)
 
 
+def append_with_flag(descriptor, data):
+    return os.pwritev(descriptor, [data], -1, os.RWF_APPEND)
+
+
 def test_position_is_exact_after_seek_end(cluster):
     local, remote = cluster.get_paths("log")
     with open_descriptor(local, APPEND_FLAGS) as descriptor:
@@ -31,8 +35,12 @@ def test_position_is_exact_after_seek_end(cluster):
         assert get_position(descriptor) == len(b"remotelocal")
 
 
-@pytest.mark.parametrize("is_inspected", [True, False], ids=["inspected", "uninspected"])
-def test_second_append_after_a_remote_append_has_an_exact_position(cluster, is_inspected):
+@pytest.mark.parametrize("mode", ["inspected", "uninspected", "congested"])
+def test_second_append_after_a_remote_append_has_an_exact_position(make_cluster, mode):
+    relay_threshold = 1 if mode == "congested" else 64
+    cluster = make_cluster(nodes=2, disk_size="128MiB", fuse_request_size="128KiB",
+                           append_relay_threshold=relay_threshold)
+    is_inspected = mode != "uninspected"
     if not is_inspected:
         cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("log")
@@ -40,9 +48,12 @@ def test_second_append_after_a_remote_append_has_an_exact_position(cluster, is_i
         size = 0
         for length in (10, 300 * KIB if is_inspected else 30 * KIB):
             size += os.write(other, b"b" * 100) + os.write(descriptor, b"a" * length)
-            for _ in range(2):
-                size += os.write(descriptor, b"a" * length)
+            for append in (os.write, append_with_flag, os.write):
+                size += append(descriptor, b"a" * length)
                 assert get_position(descriptor) == size
+        os.write(other, b"b")
+        os.pwrite(descriptor, b"a", 0)
+        assert get_position(descriptor) == size
 
 
 def test_positions_after_racing_appends_under_a_lock_name_their_records(cluster):

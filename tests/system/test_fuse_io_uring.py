@@ -4,11 +4,12 @@ import ctypes
 import errno
 import os
 import random
+import re
 import subprocess
 import sys
 
 import pytest
-from harness import KIB, MIB, open_descriptor
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_WRITEV,
                           IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring,
                           get_address, make_ring_entry, make_vector, submit_io_uring)
@@ -57,6 +58,26 @@ def test_read_across_the_end_is_short(cluster):
                 # These calls look like the continuation of a short read.
                 for size in [read_size, read_size, read_size - file_size]:
                     assert os.pread(descriptor, size, 0) == data[:size]
+
+
+def test_read_across_the_end_is_torn_only_between_its_requests(cluster):
+    """Without the offset defect, io_uring continues a short read with a second request."""
+    local, remote = cluster.get_paths("file")
+    buffer = ctypes.create_string_buffer(100)
+    expected_pattern = b"a{5}|b*" if cluster.has_ring_offset_defect() else b"(a{5})?b*"
+    with open_descriptor(local) as reader, open_descriptor(remote) as writer:
+
+        def replace_contents():
+            for _ in range(100):
+                os.ftruncate(writer, 0)
+                os.pwrite(writer, b"a" * 5, 0)
+                os.pwrite(writer, b"b" * 100, 0)
+
+        def check_contents():
+            size = submit_io_uring(False, reader, buffer, len(buffer), 0)
+            assert size >= 0 and re.fullmatch(expected_pattern, buffer[:size])
+
+        run_concurrently([replace_contents], [check_contents])
 
 
 def test_large_write_stores_the_buffer_of_its_submission(cluster):

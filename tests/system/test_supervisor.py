@@ -19,6 +19,8 @@ from process_control import (Cgroup, get_system_call, run_to_device_call, run_to
 # The offsets are further apart than the kernel reads ahead.
 OFFSETS = [0, MIB, 2 * MIB, 3 * MIB]
 FILE_SIZE = 4 * MIB
+# The kernel's cached size while its node has no lease.
+SIZE_MARKER = 2**63 - 2**50 + 12345
 SETTINGS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": "3s"}
 
 
@@ -235,6 +237,7 @@ def test_size_is_exact_after_a_late_renewal(cluster, start_readers):
         wait_until(lambda: get_system_call(appender.native_id)[1:2] == [hex(descriptor)])
         cluster.resume(*reversed(cluster.pids))
         appender.join()
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) in (FILE_SIZE + 2, SIZE_MARKER + 1)
         assert os.lseek(descriptor, 0, os.SEEK_END) == FILE_SIZE + 2
     assert reader.get_result() == "EOF"
     assert reader.run("sendfile", FILE_SIZE) == "ab"
