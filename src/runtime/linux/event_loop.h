@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -25,6 +27,8 @@ class EventLoop {
 
   asio::io_context& get_context() { return context_; }
   asio::io_context& get_worker_context() { return worker_context_; }
+  // False if the process started with one usable CPU, where a handoff to a worker only adds context switches.
+  bool has_parallel_workers() const { return has_parallel_workers_; }
 
   // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
@@ -55,6 +59,7 @@ class EventLoop {
   size_t deferred_count_ = 0;
   std::vector<std::thread> workers_;
 
+  const bool has_parallel_workers_;
   Duration spin_duration_;
   // The last wait ended within spin_duration_, so the next one probably does too.
   bool was_wait_short_ = false;
@@ -64,6 +69,9 @@ class EventLoop {
 
 // Returns the event loop's context. `runtime` is a LinuxRuntime.
 asio::io_context& get_io_context(Runtime& runtime);
+
+// Returns the affinity of the calling thread, or an empty set if the machine has more cores than a set holds.
+cpu_set_t get_usable_cores();
 
 // Starts a thread that runs `context` with all signals blocked.
 std::thread start_context_thread(asio::io_context& context, const char* name);

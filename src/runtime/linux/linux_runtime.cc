@@ -119,8 +119,7 @@ void LinuxRuntime::fill_secure_random_bytes(std::span<uint8_t> bytes) {
 Network& LinuxRuntime::get_network() { return state_->network; }
 
 CpuTimes LinuxRuntime::read_cpu_times() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
+  const cpu_set_t cores = get_usable_cores();
   std::ifstream statistics("/proc/stat");
   return parse_cpu_times(statistics, cores);
 }

@@ -1,4 +1,6 @@
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <random>
 
@@ -53,19 +55,32 @@ TEST(FrameCodecTest, ToleratesAnySplitOfTheStream) {
   EXPECT_ERROR(EBADMSG, decoder.copy_from(std::vector<uint8_t>(sizeof(FrameDescriptor), 0xFF), frames));
 }
 
-enum class Transport : uint8_t { kControlLane, kBulkLane, kLocal };
+enum class Transport : uint8_t { kControlLane, kBulkLane, kBulkLaneWithOneCpu, kLocal };
+
+// The runtime reads the affinity of its thread only during its construction.
+LinuxRuntime create_runtime(bool has_one_cpu) {
+  cpu_set_t original_cpus;
+  EXPECT_EQ(sched_getaffinity(0, sizeof original_cpus, &original_cpus), 0);
+  const absl::Cleanup restore_affinity = [&] { sched_setaffinity(0, sizeof original_cpus, &original_cpus); };
+  cpu_set_t one_cpu{};
+  CPU_SET(sched_getcpu(), &one_cpu);
+  EXPECT_EQ(sched_setaffinity(0, sizeof one_cpu, has_one_cpu ? &one_cpu : &original_cpus), 0);
+  return LinuxRuntime();
+}
 
 class LinuxNetworkTest : public testing::TestWithParam<Transport> {
  protected:
   void SetUp() override {
     listener = runtime.get_network().listen({"localhost", 0}).value();
     Network& network = GetParam() == Transport::kLocal ? runtime.get_network() : remote_network;
-    const Lane lane = GetParam() == Transport::kBulkLane ? Lane::kBulk : Lane::kControl;
+    const Lane lane = GetParam() == Transport::kControlLane || GetParam() == Transport::kLocal
+                          ? Lane::kControl
+                          : Lane::kBulk;
     client = runtime.run(network.connect({"localhost", listener->get_port()}, lane)).value();
     server = runtime.run(listener->accept());
   }
 
-  LinuxRuntime runtime;
+  LinuxRuntime runtime = create_runtime(GetParam() == Transport::kBulkLaneWithOneCpu);
   // It does not know the listener, so it connects through the kernel.
   TcpNetwork remote_network{runtime, runtime.get_event_loop()};
   std::unique_ptr<Listener> listener;
@@ -73,7 +88,8 @@ class LinuxNetworkTest : public testing::TestWithParam<Transport> {
   std::unique_ptr<Connection> server;
 };
 INSTANTIATE_TEST_SUITE_P(Transports, LinuxNetworkTest,
-                         testing::Values(Transport::kControlLane, Transport::kBulkLane, Transport::kLocal));
+                         testing::Values(Transport::kControlLane, Transport::kBulkLane,
+                                         Transport::kBulkLaneWithOneCpu, Transport::kLocal));
 
 TEST_P(LinuxNetworkTest, DeliversBacklogInOrderInBothDirections) {
   constexpr uint64_t kFrameCount = 400;
