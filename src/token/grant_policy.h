@@ -25,6 +25,8 @@ class GrantPolicy {
 
   void record_request(Incarnation client, TokenMode mode, TimePoint now);
   void record_conflict(TokenMode mode, TimePoint now);
+  // The last writer has released its ranges without a revoke, as it does when it closes the file.
+  void record_end_of_writes() { written_until_ = TimePoint::min(); }
   // True from a conflict until the file is quiet.
   bool is_contended(TimePoint now) const { return now < contended_until_; }
 

@@ -56,7 +56,13 @@ void TokenQueue::release_range(Incarnation client, Range range, TokenMode retain
   const auto entry = holders_.find(client);
   if (entry == holders_.end() || retained_mode == TokenMode::kWrite) return;
   Holder& holder = entry->second;
+  const bool is_voluntary_write_release =
+      holder.revoked_writes.is_empty() && table_.get_end(client, TokenMode::kWrite) > 0;
   table_.lower_mode(client, range, retained_mode);
+  if (is_voluntary_write_release && table_.get_end(client, TokenMode::kWrite) == 0 &&
+      !table_.find_conflict({client, TokenMode::kRead, kWholeRange})) {
+    policy_.record_end_of_writes();
+  }
   holder.revoked_writes.erase(range);
   if (retained_mode == TokenMode::kNone) holder.revoked_reads.erase(range);
   const bool is_last_range = !table_.has_holder(client);

@@ -119,5 +119,18 @@ TEST(GrantPolicyTest, GrantsWidenAgainWhenFileIsQuiet) {
             (Range{forecast.file_size, kInfinity}));
 }
 
+TEST(GrantPolicyTest, ReadGrantsWidenOnceTheLastWriterHasReleased) {
+  ForecastPattern forecast;
+  forecast.write_steps(2);
+  for (size_t node = 0; node < kWriterCount; ++node) {
+    forecast.run(node, forecast.get_node(node).tokens.release(kDataKey));
+    forecast.simulator.run_for(100ms);
+    const Range range{forecast.file_size + 2 * node, forecast.file_size + 2 * node + 1};
+    forecast.use_range(kMonitor, kRead, range);
+    EXPECT_EQ(forecast.get_node(kMonitor).tokens.get_held_range(kDataKey, kRead, range.begin),
+              node + 1 < kWriterCount ? range : kWholeRange);
+  }
+}
+
 }  // namespace
 }  // namespace gyrefs::token
