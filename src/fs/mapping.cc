@@ -118,6 +118,17 @@ std::vector<Mapping> MappingSet::get_mappings(Range window) const {
   return mappings;
 }
 
+std::vector<Mapping> MappingSet::get_prefix(Range window, uint64_t max_end) const {
+  std::vector<Mapping> mappings;
+  for (auto entry = mapping_by_end_.upper_bound(window.begin);
+       !window.is_empty() && entry != mapping_by_end_.end() && entry->second.range.begin <= window.begin;
+       ++entry) {
+    mappings.push_back(entry->second.get_slice({window.begin, std::min(entry->first, max_end)}));
+    window.begin = entry->first;
+  }
+  return mappings;
+}
+
 std::vector<Range> MappingSet::get_gaps(Range window) const {
   std::vector<Range> gaps;
   for (auto entry = mapping_by_end_.upper_bound(window.begin);

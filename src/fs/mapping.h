@@ -61,6 +61,9 @@ class MappingSet {
   // Both return parts of `window`, in ascending order.
   std::vector<Mapping> get_mappings(Range window = kWholeRange) const;
   std::vector<Range> get_gaps(Range window) const;
+  // Returns the mappings from window.begin up to the first gap. The last one may exceed `window`, up to
+  // `max_end`.
+  std::vector<Mapping> get_prefix(Range window, uint64_t max_end) const;
   // An estimate of the memory in use.
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/access_pattern.h"
 #include "fs/client/flusher.h"
 
 namespace gyrefs::fs {
@@ -11,11 +12,15 @@ Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context,
 Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
                                                             Range range);
 
-// Detects sequential and strided reads through one handle.
+// The read-ahead of data and mappings for one handle.
 struct ReadAheadState {
-  uint64_t expected_offset = 0;
-  uint64_t window_size = 0;
-  uint64_t prefetched_end = 0;
+  AccessPattern pattern;
+  // The file ranges that wait for their mappings. One coroutine serves them in order while there are any.
+  std::vector<Range> pending_ranges;
+  uint64_t max_extension_size = 0;
+  // The range whose mappings that coroutine is loading into the cache.
+  Range loading_range;
+  Condition mappings_loaded;
   // The file bytes that the last full reply of the metanode mapped.
   uint64_t map_reply_span = kInfinity;
   // Consecutive reads that skipped forward over more than that span.
@@ -27,7 +32,7 @@ struct ReadAheadState {
 class FileReader {
  public:
   FileReader(const NodeContext& context, WriteLog& log, Flusher& flusher)
-      : context_(context), log_(log), flusher_(flusher) {}
+      : context_(context), log_(log), flusher_(flusher), tasks_(context.tasks) {}
 
   Task<Result<BufferList>> read(InodeReference inode, Range range,
                                 std::shared_ptr<ReadAheadState> read_ahead);
@@ -39,11 +44,16 @@ class FileReader {
   Task<Result<uint64_t>> fetch_exact_size(InodeReference inode);
   Task<Result<uint64_t>> flush_writers(InodeReference inode, uint64_t offset);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
-  void start_read_ahead(const CachedInode& inode, Range range, ReadAheadState& state);
+  void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,
+                        const std::shared_ptr<ReadAheadState>& state);
+  Task<> prefetch_speculatively(std::vector<space::Extent> extents);
+  Task<> prefetch_pending_ranges(InodeReference inode, std::shared_ptr<ReadAheadState> state);
+  Task<std::vector<Mapping>> predict_mappings(InodeReference inode, Range range, ReadAheadState& state);
 
   NodeContext context_;
   WriteLog& log_;
   Flusher& flusher_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::fs

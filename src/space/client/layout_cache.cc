@@ -34,6 +34,11 @@ void LayoutCache::erase(RegionId id) {
   layouts_.erase(position.mapped());
 }
 
+const RegionLayout* LayoutCache::find(RegionId id) const {
+  const auto position = positions_.find(id);
+  return position == positions_.end() ? nullptr : &*position->second;
+}
+
 Task<Result<RegionLayout>> LayoutCache::get(Extent extent) {
   const auto position = positions_.find(extent.region);
   if (position == positions_.end()) co_return co_await fetch(extent);

@@ -37,5 +37,25 @@ TEST_F(MappingFetchTest, OnlyLongStridesFetchSingleMappings) {
   EXPECT_EQ(read_with_stride(nodes_[2], 100), 10 * 256);
 }
 
+TEST_F(MappingFetchTest, ReadOfMoreMappingsThanTheCacheKeepsMakesProgress) {
+  TestNode& node = nodes_[1];
+  const FileHandle file = node.get_handle(inode_);
+  const InodeReference inode = node.get_instance().get_inodes().get(inode_);
+  const auto data = node.start([=](FileSystem& fs) { return fs.read(file, 0, 2 * kMappingCount); });
+  wait_until([&] {
+    // As each concurrent read does, with a higher limit.
+    inode->contents.trim_mappings(1000 * sizeof(Mapping), inode->dirty, 0);
+    return data->has_value();
+  });
+  std::string expected(2 * kMappingCount - 1, '\0');
+  for (uint64_t index = 0; index < kMappingCount; ++index)
+    expected.replace(2 * index, 1, get_contents(index));
+  EXPECT_EQ(concatenate_buffers(data->value().value()).get_view(), expected);
+  EXPECT_GT(inode->contents.trim_count, 1);
+  // A trim discards only the reply in flight.
+  EXPECT_LE(simulator_.get_counter_total("fetched_mapping_count"),
+            kMappingCount + 256 * inode->contents.trim_count);
+}
+
 }  // namespace
 }  // namespace gyrefs::fs

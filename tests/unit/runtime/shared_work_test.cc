@@ -116,5 +116,55 @@ TEST_F(RangeCacheTest, FailureAffectsOnlyCallersOfItsBytesAndIsNotCached) {
   EXPECT_EQ(read_text({0, 6}), "abcdef");
 }
 
+class StreamingCacheTest : public SharedWorkTest {
+ protected:
+  Task<Result<RangeCache::Blocks>> load_blocks(uint64_t, Range range) {
+    ++load_count_;
+    co_return RangeCache::Blocks{data_.get_slice(0, range.get_length())};
+  }
+  // Reads each of the 1 MiB blocks `indexes` `read_count` times in a row. Returns the number of loads.
+  uint64_t read_blocks(Range indexes, int read_count = 1) {
+    for (uint64_t index = indexes.begin; index < indexes.end; ++index) {
+      for (int count = 0; count < read_count; ++count)
+        EXPECT_OK(simulator_.run(cache_.read(1, {index * kMiB, (index + 1) * kMiB})));
+    }
+    return std::exchange(load_count_, 0);
+  }
+
+  const Buffer data_ = Buffer::allocate(kMiB);
+  uint64_t load_count_ = 0;
+  RangeCache cache_{
+      environment_, {.capacity = 64 * kMiB}, std::bind_front(&StreamingCacheTest::load_blocks, this)};
+};
+
+TEST_F(StreamingCacheTest, ScanDoesNotEvictBlocksWithTwoReaders) {
+  EXPECT_EQ(read_blocks({0, 40}, 2), 40);
+  EXPECT_EQ(read_blocks({100, 400}), 300);
+  EXPECT_EQ(read_blocks({0, 40}), 0);
+}
+
+TEST_F(StreamingCacheTest, RepeatedScanIsLoadedAtMostTwice) {
+  EXPECT_EQ(read_blocks({0, 40}), 40);
+  EXPECT_EQ(read_blocks({0, 40}), 32);
+  EXPECT_EQ(read_blocks({0, 40}), 0);
+}
+
+TEST_F(StreamingCacheTest, CapacityGrowsToTheDistanceOfASecondReader) {
+  uint64_t reload_count = 0;
+  read_blocks({0, 20});
+  for (uint64_t index = 0; index < 500; ++index) {
+    read_blocks({index + 20, index + 21});
+    reload_count += read_blocks({index, index + 1});
+  }
+  EXPECT_LE(reload_count, 20);
+}
+
+TEST_F(StreamingCacheTest, InvalidatedBlocksDoNotCountAsReused) {
+  read_blocks({0, 40});
+  cache_.invalidate(1, {0, 40 * kMiB});
+  EXPECT_EQ(read_blocks({0, 40}), 40);
+  EXPECT_EQ(read_blocks({0, 1}), 1);
+}
+
 }  // namespace
 }  // namespace gyrefs

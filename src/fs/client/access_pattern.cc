@@ -1,0 +1,109 @@
+#include "fs/client/access_pattern.h"
+
+#include <cmath>
+
+namespace gyrefs::fs {
+namespace {
+
+// The window holds what the reader consumes in this time, within the two bounds. In a saturated cluster, a
+// larger one only lengthens the queues.
+constexpr std::chrono::duration<double> kReadAheadDuration = 250ms;
+constexpr uint64_t kMinWindowLimit = 8 * kMiB;
+constexpr uint64_t kMaxWindowLimit = 32 * kMiB;
+// Below this size, the number of requests limits a reader that is not sequential, and not their latency.
+constexpr uint64_t kMinNonsequentialReadSize = 32 * kKiB;
+constexpr size_t kMaxRegionCursorCount = 8;
+// One adjacent extent is common by chance where several writers share a node.
+constexpr uint64_t kMinConsecutiveExtentCount = 2;
+
+}  // namespace
+
+ReadAheadPlan AccessPattern::plan_read_ahead(Range range, const std::vector<Mapping>& mappings,
+                                             uint64_t file_size, uint64_t max_window_size, TimePoint now) {
+  const uint64_t size = range.get_length();
+  const Duration idle_time = now - std::exchange(last_read_time_, now);
+  recent_bytes_ = recent_bytes_ * std::exp(-idle_time / kReadAheadDuration) + static_cast<double>(size);
+  const Range previous = std::exchange(last_range_, range);
+  const bool may_be_strided = range.begin > previous.end && size == previous.get_length();
+  const uint64_t previous_stride = std::exchange(stride_, may_be_strided ? range.begin - previous.begin : 0);
+  if (stride_ != previous_stride) prefetched_end_ = 0;
+
+  if (range.begin == previous.end) {
+    grow_window(size, max_window_size);
+    return plan_sequential_reads(range, file_size);
+  }
+  if (size >= kMinNonsequentialReadSize && may_be_strided && stride_ == previous_stride) {
+    grow_window(size, max_window_size);
+    return plan_strided_reads(range, file_size);
+  }
+  prefetched_end_ = 0;
+  if (size >= kMinNonsequentialReadSize && advance_region_cursors(mappings)) {
+    grow_window(size, max_window_size);
+    return plan_region_reads();
+  }
+  window_size_ = 0;
+  return {};
+}
+
+void AccessPattern::grow_window(uint64_t read_size, uint64_t max_window_size) {
+  const auto limit =
+      static_cast<uint64_t>(std::clamp<double>(recent_bytes_, kMinWindowLimit, kMaxWindowLimit));
+  // The second bound keeps the work for a short sequence proportional to its bytes.
+  window_size_ =
+      std::min({std::max(2 * window_size_, read_size), window_size_ + 8 * read_size, limit, max_window_size});
+}
+
+ReadAheadPlan AccessPattern::plan_sequential_reads(Range range, uint64_t file_size) {
+  const Range window{std::max(prefetched_end_, range.end), range.end + window_size_};
+  // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
+  if (window.get_length() <= window_size_ / 4 || window.begin >= file_size) return {};
+  prefetched_end_ = std::min(window.end, file_size);
+  return {.file_ranges = {{window.begin, prefetched_end_}}, .max_extension_size = window_size_};
+}
+
+ReadAheadPlan AccessPattern::plan_strided_reads(Range range, uint64_t file_size) {
+  constexpr uint64_t kMaxRangeCount = 16;
+  const uint64_t size = std::min(range.get_length(), window_size_);
+  const uint64_t range_count = size == 0 ? 0 : std::min(kMaxRangeCount, window_size_ / size);
+  ReadAheadPlan plan;
+  uint64_t offset = range.begin + stride_;
+  for (uint64_t index = 0; index < range_count && offset < file_size; ++index, offset += stride_) {
+    if (offset < prefetched_end_) continue;
+    prefetched_end_ = std::min(offset + size, file_size);
+    plan.file_ranges.push_back({offset, prefetched_end_});
+  }
+  return plan;
+}
+
+// The successive writes of one writer are adjacent in its regions, whatever their offsets in the file.
+bool AccessPattern::advance_region_cursors(const std::vector<Mapping>& mappings) {
+  bool is_consecutive = false;
+  for (const Mapping& mapping : mappings) {
+    if (mapping.kind != Mapping::Kind::kExtent) continue;
+    RegionCursor cursor{mapping.region};
+    if (const auto previous = std::ranges::find(cursors_, mapping.region, &RegionCursor::region);
+        previous != cursors_.end()) {
+      cursor = *previous;
+      cursors_.erase(previous);
+    }
+    // The later mappings of a long read can be adjacent to its own earlier ones.
+    if (&mapping == &mappings.front()) is_consecutive = cursor.expected_offset == mapping.region_offset;
+    if (cursor.expected_offset != mapping.region_offset) cursor.prefetched_end = 0;
+    cursor.expected_offset = space::get_padded_range(mapping.get_extent()).end;
+    if (cursors_.size() == kMaxRegionCursorCount) cursors_.erase(cursors_.begin());
+    cursors_.push_back(cursor);
+  }
+  consecutive_read_count_ = is_consecutive ? consecutive_read_count_ + 1 : 0;
+  return consecutive_read_count_ >= kMinConsecutiveExtentCount;
+}
+
+ReadAheadPlan AccessPattern::plan_region_reads() {
+  RegionCursor& cursor = cursors_.back();
+  const Range window{std::max(cursor.prefetched_end, cursor.expected_offset),
+                     cursor.expected_offset + window_size_};
+  if (window.get_length() <= window_size_ / 4) return {};
+  cursor.prefetched_end = window.end;
+  return {.speculative_extents = {space::make_extent(cursor.region, window)}};
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,109 @@
+#include "file_system_fixture.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// Nodes 0 and 1 write alternating records of one file, and node 2 reads them.
+class ReadAheadTest : public FileSystemFixture {
+ protected:
+  static constexpr uint64_t kRecordCount = 24;
+  static constexpr uint64_t kRecordSize = 300 * kKiB;
+
+  // Each record is `size_increment` bytes longer than the previous one.
+  void write_records(uint64_t size_increment = 0) {
+    for (uint64_t index = 0; index < kRecordCount; ++index) {
+      const uint64_t offset = records_.empty() ? 0 : records_.back().end;
+      records_.push_back({offset, offset + kRecordSize + index * size_increment});
+      write_record(index, 'a');
+    }
+  }
+
+  std::string make_contents(uint64_t index, char version) const {
+    return fmt::format("{:<{}}", fmt::format("{}{}", version, index), records_[index].get_length());
+  }
+
+  void write_record(uint64_t index, char version) {
+    nodes_[index % 2].write(inode_, records_[index].begin, make_contents(index, version));
+  }
+
+  void close_writers() {
+    for (TestNode* node : {&nodes_[0], &nodes_[1]}) {
+      const FileHandle file = node->get_handle(inode_);
+      EXPECT_OK(node->run([&](FileSystem& fs) { return fs.close(file); }));
+    }
+    simulator_.run_for(100ms);
+  }
+
+  // Returns true if the read took no time, because its mappings and its data were cached. Then lets the
+  // read-ahead finish.
+  bool read_record(uint64_t index, char version = 'a') {
+    const FileHandle file = nodes_[2].get_handle(inode_);
+    const Range range = records_[index];
+    const TimePoint start_time = simulator_.get_time();
+    const auto data =
+        nodes_[2].run([&](FileSystem& fs) { return fs.read(file, range.begin, range.get_length()); });
+    const bool was_cached = simulator_.get_time() == start_time;
+    EXPECT_TRUE(concatenate_buffers(data.value()).get_view() == make_contents(index, version))
+        << "record " << index;
+    simulator_.run_for(50ms);
+    return was_cached;
+  }
+
+  const InodeId inode_ = nodes_[0].create_file("file");
+  std::vector<Range> records_;
+};
+
+TEST_F(ReadAheadTest, SequentialReaderIsServedAheadRightAfterTheWritersClose) {
+  write_records();
+  close_writers();
+  for (uint64_t index = 0; index < kRecordCount; ++index) EXPECT_EQ(read_record(index), index > 0) << index;
+}
+
+TEST_F(ReadAheadTest, StridedReaderIsServedAheadAndLoadsOnlyItsRecords) {
+  write_records();
+  close_writers();
+  for (uint64_t index = 1; index < kRecordCount; index += 3)
+    EXPECT_EQ(read_record(index), index > 7) << index;
+  EXPECT_LT(simulator_.get_counter_total("disk_read_bytes"), (kRecordCount / 3 + 1) * kRecordSize);
+}
+
+TEST_F(ReadAheadTest, ReaderOfOneWriterIsServedAheadWithoutAStride) {
+  write_records(1000);
+  close_writers();
+  int cached_count = 0;
+  for (uint64_t index = 1; index < kRecordCount; index += 2) cached_count += read_record(index) ? 1 : 0;
+  EXPECT_GE(cached_count, 4);
+  EXPECT_EQ(simulator_.get_counter_total("probe_space_invalid_sector_read"), 0);
+}
+
+TEST_F(ReadAheadTest, ReadAheadWithoutATokenRevokesNothingAndHidesNoLaterWrite) {
+  write_records();
+  for (TestNode* node : {&nodes_[0], &nodes_[1]}) {
+    const FileHandle file = node->get_handle(inode_);
+    EXPECT_OK(node->run([&](FileSystem& fs) { return fs.seek(file, 0, SeekTarget::kData); }));
+  }
+  read_record(10);
+  const uint64_t revoke_count = simulator_.get_counter_total("revoke_count");
+  read_record(11);
+  EXPECT_GE(simulator_.get_counter_total("disk_read_bytes"), 3 * kRecordSize);
+  write_record(12, 'b');
+  EXPECT_EQ(simulator_.get_counter_total("revoke_count"), revoke_count + 1);
+  read_record(12, 'b');
+}
+
+TEST(AccessPatternTest, WindowFollowsTheRateOfTheReader) {
+  for (const auto& [interval, expected_size] : {std::pair(200ms, 8 * kMiB), std::pair(1ms, 32 * kMiB)}) {
+    AccessPattern pattern;
+    TimePoint now;
+    uint64_t max_size = 0;
+    for (Range range{0, kMiB}; range.end < 200 * kMiB;
+         range = {range.end, range.end + kMiB}, now += interval) {
+      for (const Range& planned : pattern.plan_read_ahead(range, {}, kGiB, kGiB, now).file_ranges)
+        max_size = std::max(max_size, planned.end - range.end);
+    }
+    EXPECT_EQ(max_size, expected_size);
+  }
+}
+
+}  // namespace
+}  // namespace gyrefs::fs

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "space_cluster.h"
+
+namespace gyrefs::space {
+namespace {
+
+Duration measure_read(SpaceCluster& cluster, const StoredData& stored) {
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  cluster.expect_readable(1, {stored});
+  return cluster.get_simulator().get_time() - start_time;
+}
+
+std::vector<StoredData> write_equal_extents(SpaceCluster& cluster, size_t count, uint64_t size) {
+  std::vector<StoredData> writes(count);
+  for (StoredData& stored : writes) stored = cluster.write(0, size);
+  return writes;
+}
+
+TEST(ShardReadTest, SpeculationCachesWrittenRowsAndNoUnwrittenOnes) {
+  SpaceCluster cluster({.data_cache_size = 8 * kMiB});
+  constexpr uint64_t kSize = 16 * kSectorPayloadSize;
+  const StoredData first = cluster.write(0, kSize);
+  const Extent next_extent{first.extents.front().region, kSize, kSize};
+  for (const Extent& extent : {first.extents.front(), next_extent})
+    cluster.get_store(1).prefetch(extent, true);
+  cluster.get_simulator().run_for(1s);
+  EXPECT_EQ(cluster.get_count("probe_space_speculative_read_failed"), 1);
+  EXPECT_EQ(measure_read(cluster, first), 0s);
+
+  const StoredData second = cluster.write(0, kSize);
+  ASSERT_THAT(second.extents, testing::ElementsAre(next_extent));
+  // The read shares this load, which fails because its second half is unwritten.
+  cluster.get_store(1).prefetch({next_extent.region, kSize, 2 * kSize}, true);
+  cluster.expect_readable(1, {second});
+  EXPECT_EQ(cluster.get_count("probe_space_speculative_read_failed"), 2);
+  EXPECT_EQ(cluster.get_count("probe_space_invalid_sector_read"), 0);
+  EXPECT_EQ(cluster.get_count("probe_space_read_retried"), 0);
+}
+
+TEST(ShardReadTest, ReplacesTheSlowestDataShardByParityWithoutHedging) {
+  for (DiskId slow_disk = 0; slow_disk < 6; ++slow_disk) {
+    SpaceCluster cluster;
+    const std::vector<StoredData> writes = write_equal_extents(cluster, 40, 100 * kKiB);
+    cluster.get_fixture().get_disk(slow_disk).get_options() = {.minimum_latency = 20ms,
+                                                               .maximum_latency = 20ms};
+    EXPECT_LE(std::ranges::count_if(
+                  writes, [&](const StoredData& stored) { return measure_read(cluster, stored) >= 20ms; }),
+              8);
+    EXPECT_EQ(cluster.get_count("probe_space_read_hedged"), 0);
+  }
+}
+
+TEST(ShardReadTest, BudgetLimitsHedgingWhenAllDisksAreLate) {
+  SpaceCluster cluster({.disk_size = 128 * kMiB});
+  std::vector<Task<Status>> reads;
+  for (const StoredData& stored : write_equal_extents(cluster, 48, kMiB))
+    reads.push_back(cluster.verify_data(1, stored));
+  for (DiskId disk = 0; disk < 6; ++disk)
+    cluster.get_fixture().get_disk(disk).get_options() = {.minimum_latency = 50ms, .maximum_latency = 50ms};
+  SimulatedProcess& process = cluster.get_process(1);
+  EXPECT_THAT(process.run(collect_all(process, std::move(reads))), testing::Each(Status()));
+  cluster.get_simulator().run_for(1s);
+  // Both parity shards of every read would make it 72 MiB.
+  EXPECT_LT(cluster.get_count("served_read_bytes"), 56 * kMiB);
+}
+
+TEST(ShardReadTest, ExhaustedBudgetOnlyDelaysTheHedgeOfAHungDisk) {
+  SpaceCluster cluster({.disk_size = 128 * kMiB});
+  std::vector<Task<Status>> reads;
+  for (const StoredData& stored : write_equal_extents(cluster, 48, kMiB))
+    reads.push_back(cluster.verify_data(1, stored));
+  for (const DiskId disk : {0, 3}) cluster.get_fixture().get_disk(disk).set_hung(true);
+  SimulatedProcess& process = cluster.get_process(1);
+  EXPECT_THAT(process.run(collect_all(process, std::move(reads)), 200ms), testing::Each(Status()));
+  EXPECT_GT(cluster.get_count("probe_space_hedge_refused"), 0);
+}
+
+}  // namespace
+}  // namespace gyrefs::space
