@@ -7,8 +7,8 @@ namespace {
 
 // The window holds what the reader consumes in this time, within the two bounds. In a saturated cluster, a
 // larger one only lengthens the queues.
-constexpr std::chrono::duration<double> kReadAheadDuration = 250ms;
-constexpr uint64_t kMinWindowLimit = 8 * kMiB;
+constexpr std::chrono::duration<double> kReadAheadDuration = 60ms;
+constexpr uint64_t kMinWindowLimit = 4 * kMiB;
 constexpr uint64_t kMaxWindowLimit = 32 * kMiB;
 // Below this size, the number of requests limits a reader that is not sequential, and not their latency.
 constexpr uint64_t kMinNonsequentialReadSize = 32 * kKiB;
@@ -21,9 +21,10 @@ constexpr uint64_t kMinConsecutiveExtentCount = 2;
 ReadAheadPlan AccessPattern::plan_read_ahead(Range range, const std::vector<Mapping>& mappings,
                                              uint64_t file_size, uint64_t max_window_size, TimePoint now) {
   const uint64_t size = range.get_length();
-  const Duration idle_time = now - std::exchange(last_read_time_, now);
-  recent_bytes_ = recent_bytes_ * std::exp(-idle_time / kReadAheadDuration) + static_cast<double>(size);
+  const Duration read_interval = now - std::exchange(last_read_time_, now);
   const Range previous = std::exchange(last_range_, range);
+  recent_bytes_ += static_cast<double>(previous.get_length());
+  recent_bytes_ *= std::exp(-read_interval / kReadAheadDuration);
   const bool may_be_strided = range.begin > previous.end && size == previous.get_length();
   const uint64_t previous_stride = std::exchange(stride_, may_be_strided ? range.begin - previous.begin : 0);
   if (stride_ != previous_stride) prefetched_end_ = 0;

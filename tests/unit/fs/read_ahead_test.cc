@@ -92,7 +92,7 @@ TEST_F(ReadAheadTest, ReadAheadWithoutATokenRevokesNothingAndHidesNoLaterWrite) 
 }
 
 TEST(AccessPatternTest, WindowFollowsTheRateOfTheReader) {
-  for (const auto& [interval, expected_size] : {std::pair(200ms, 8 * kMiB), std::pair(1ms, 32 * kMiB)}) {
+  for (const auto& [interval, expected_size] : {std::pair(200ms, 4 * kMiB), std::pair(1ms, 32 * kMiB)}) {
     AccessPattern pattern;
     TimePoint now;
     uint64_t max_size = 0;
