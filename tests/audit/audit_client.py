@@ -202,16 +202,22 @@ class Client:
         parent, path = self._open_file("."), f"temporary/directory-{self._random.randrange(2)}"
         with self._record("make_directory", path), contextlib.suppress(FileExistsError):
             os.mkdir(path, dir_fd=parent)
-        with self._record("use_directory", path) as call, contextlib.ExitStack() as stack:
+        with self._record("open", path):
             try:
                 descriptor = self._open_path(path, os.O_DIRECTORY)
             except FileNotFoundError:
                 return
-            stack.callback(os.close, descriptor)
-            with contextlib.suppress(FileNotFoundError):
+        try:
+            with self._record("remove_directory", path), contextlib.suppress(FileNotFoundError):
                 os.rmdir(path, dir_fd=parent)
             time.sleep(self._random.uniform(0, 1))
-            call.value = os.fstat(descriptor).st_nlink + len(os.listdir(descriptor))
+            with self._record("use_directory", path, method="fstat") as call:
+                call.value = os.fstat(descriptor).st_nlink
+            with self._record("use_directory", path, method="listdir") as call:
+                call.value = len(os.listdir(descriptor))
+        finally:
+            with self._record("close", path):
+                os.close(descriptor)
 
     def change_entries(self) -> None:
         """All clients compete for the same name with O_EXCL, and unlink some of the names that they won."""

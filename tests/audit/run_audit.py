@@ -34,8 +34,10 @@ PRINTED_VIOLATION_COUNT = 5
 MINIMUM_BLOCK_SERVER_COUNT = 6
 # Open regions of the nodes count as used space.
 LEAK_LIMIT = 64 << 20
-# Writes of 1 MiB occupy 1.01 times their size, and the manager may refuse the last 1/256 of the capacity.
-MINIMUM_FILL_FRACTION = 0.97
+# A whole number of rows with 4, 8 and 16 data shards, so these writes need no padding.
+FILL_WRITE_SIZE = 1020 << 10
+# The manager may refuse the last 1/256 of the capacity.
+MINIMUM_FILL_FRACTION = 0.982
 LOST_FILE_SIZE = 16 << 20
 INVALID_ROWS = re.compile(r"region \d+, rows \[(\d+), (\d+)\): shard \d+ on disk (\d+) has a wrong checksum")
 # The faults damage single sectors at random. A longer range shows writes that the disk has missed.
@@ -74,7 +76,7 @@ def check_capacity(mount: Path) -> Iterator[str]:
     with open(mount / "filler", "wb", buffering=0) as output:
         try:
             while True:
-                size += output.write(bytes(1 << 20))
+                size += output.write(bytes(FILL_WRITE_SIZE))
         except OSError as error:
             if error.errno != errno.ENOSPC:
                 raise
