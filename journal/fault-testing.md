@@ -287,3 +287,63 @@ These runs used that check, and passed. Seeds 701 and 709 were not repeated.
 | `58d857e` | `relays` | `devices` 712, with B10 and C7 | 24 | 79,493 |
 | `58d857e` | `hot-reads` | `disk-changes` 713 | 32 | 65,443 |
 | `58d857e` | `kernel-data` | `all` 707, whose scrub repaired the damaged sectors | 22 | 211,573 |
+
+## The audit after the removal of the harmful corrections
+
+A model that wrote none of the product compared [the promises](../tests/audit/promises.md) with the documents. Two new ones had no workload:
+
+| Promise | Scenario |
+|---|---|
+| Each request of an io_uring write is atomic. | `ring-writes`. The kernel splits a page-aligned buffer at multiples of the request size, so the client gives each request its own write id, and the checker needs no allowance. A client that claimed atomicity for two requests got 86 violations in 25 s. |
+| The position after an append under a lock is exact. | `locked-appends` |
+
+Seeds up to 8120 ran on `e9996ed` with 120 s of load (7203: 150 s). The others ran on a development build of `7d838f4`, which has wide stripes, with 90 s
+(8124: 60 s). The time scale was 0.6 and the disks were on tmpfs. The load average was 105 to 170 on 32 cores, so the runs made far fewer calls than earlier ones.
+
+| Scenario | Mix and seed | Block servers | Faults | Calls |
+|---|---|---|---|---|
+| `kernel-names` | `supervisors` 7203 | 6 | 22 | 53,953 |
+| `default` | `all` 8101 | 6 | 26 | 26,456 |
+| `long-lived` | `disk-changes` 8102 | 6 | 26 | 18,325 |
+| `timeouts` | `processes` 8103 | 6 | 14 | 23,649 |
+| `read-only` | `nodes` 8104 | 6 | 19 | 48,704 |
+| `full` | `rotation` 8105 | 6 | 8 | 20,490 |
+| `metadata-pages` | `disks` 8106 | 6 | 18 | 32,456 |
+| `default` | `devices` 8107 | 6 | 25 | 26,231 |
+| `relays` | `network` 8108 | 6 | 21 | 18,081 |
+| `metadata-full` | `all` 8109 | 6 | 18 | 34,530 |
+| `huge-calls` | `stalls` 8110 | 6 | 14 | 1,853 |
+| `hot-reads` | `messages` 8111 | 6 | 25 | 16,821 |
+| `no-io-uring` | `outages` 8112 | 6 | 13 | 15,824 |
+| `kernel-names` | `all` 8113 | 6 | 16 | 68,072 |
+| `ring-writes` | `nodes` 8114 | 6 | 15 | 6,851 |
+| `kernel-data` | `supervisors` 8115 | 6 | 22 | 61,441 |
+| `split-calls` | `all` 8116 | 6 | 18 | 27,501 |
+| `locked-appends` | `all` 8117 | 6 | 17 | 30,132 |
+| `long-lived` | `disk-changes` 8118 | 24 | 24 | 19,957 |
+| `kernel-data` | `all` 8119 | 6 | 10 | 77,811 |
+| `default` | `rotation` 8120 | 24 | 12 | 34,782 |
+| `huge-calls` | `disks` 8121 | 24 | 14 | 2,911 |
+| `long-lived` | `disk-changes` 8122 | 24 | 31 | 21,121 |
+| `default` | `rotation` 8123 | 24 | 12 | 53,174 |
+| `metadata-full` | `nodes` 8124 | 6 | 10 | 34,416 |
+
+These 25 runs had 450 faults and 775,542 calls, and found no violation. Seed 8101 checked B10 and C7.
+
+Four of the seeds had failed first, because of two errors in the audit:
+
+- Seed 8112 had a record of 63.6 s. It covered all calls from `open` to `close` on a removed directory, across five outages. The other records
+  of that node ended between the outages, and the longest took 34.3 s. Each of those calls now has its own record.
+- Seeds 8121 to 8123 got `ENOSPC` at 94.5% of the free space in `df`, where 97% was required. A write of 1 MiB is 16.06 rows of 16 data shards and
+  takes 17, which explains the whole difference. The check looks for pinned space, so it now writes whole rows, and requires 98.2%: the old limit
+  without the old padding.
+
+### Findings outside the random runs
+
+| Finding on `e9996ed` | Evidence |
+|---|---|
+| An append under `flock` on an `O_RDWR` descriptor, which starts during a late lease renewal, leaves the size marker plus its length as the position. | A directed test got 9222246136947945530, and 2 on `8f8e13f`. `test_size_is_exact_after_a_late_renewal` had been changed from `SEEK_CUR` to `SEEK_END`, which led to it. |
+| Readers in `SCHED_IDLE` that poll with `splice` beside busy loops delay the appends of other nodes. | In an emulated Linux 6.12 with `preempt=full`, on the loaded host, one append failed with EIO. Ten appends of a second test took 0.5 to 25.2 s, and no reader of that test got zeros. The wait and its timeout are a documented limit. |
+
+A model-labelled review of the changed tests restored three assertions that the documents still imply: a short io_uring read is torn only between
+its two requests; a lone appender's position is exact with `RWF_APPEND` and under congestion; and `pwrite` does not move that position.
