@@ -54,6 +54,15 @@ Task<> wait_for_recovery(Environment environment, std::vector<Incarnation> incar
   }
 }
 
+Task<> release_lease(Environment environment, LeaseHolder holder) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  proto::ReleaseLeaseRequest request;
+  request.set_incarnation(holder.incarnation);
+  request.set_join_id(holder.join_id);
+  std::ignore = co_await call_cluster_manager<proto::ReleaseLeaseReply>(environment, rpc, request,
+                                                                        environment.config.lease_duration);
+}
+
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
   using Reply = proto::FetchClusterViewReply;
   std::vector<Task<Result<Reply>>> calls;

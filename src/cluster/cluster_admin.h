@@ -34,6 +34,10 @@ Task<Result<ClusterView>> fetch_cluster_view(Environment environment, rpc::RpcCl
 // Returns once the cluster manager shows all of `incarnations` as recovered. It has no timeout.
 Task<> wait_for_recovery(Environment environment, std::vector<Incarnation> incarnations);
 
+// Declares that nothing uses the lease of `holder` or ever will, so that it is expelled at once. Returns when
+// that is committed, or after lease_duration, when the lease has ended by itself.
+Task<> release_lease(Environment environment, LeaseHolder holder);
+
 // Asks each manager once, and returns true if one answers as the cluster manager. Unlike the other requests,
 // it does not wait for managers that refuse the connection, or for an election.
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout = 2s);

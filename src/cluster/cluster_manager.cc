@@ -19,6 +19,7 @@ class ClusterManager::Implementation {
     add_method<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
     add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
+    add_method<proto::ReleaseLeaseRequest, proto::ReleaseLeaseReply>();
     add_method<proto::ChangeDiskRequest, proto::ChangeDiskReply>();
     add_method<proto::UpdateDamageRequest, proto::UpdateDamageReply>();
     // An alert on the increase of a counter needs a sample from before the first event.

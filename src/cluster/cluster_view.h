@@ -42,6 +42,12 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// Identifies the lease of one incarnation, also among clusters with the same name and key.
+struct LeaseHolder {
+  Incarnation incarnation = kNoIncarnation;
+  uint64_t join_id = 0;
+};
+
 struct TokenShard {
   // An active manager, or kNoIncarnation while there is none. Changes only when the previous server is
   // expelled.

@@ -40,6 +40,7 @@ class LeaderTerm final : private ViewPolicy {
   Task<Result<proto::RenewDiskLeaseReply>> handle(const proto::RenewDiskLeaseRequest& request);
   Task<Result<proto::FetchClusterViewReply>> handle(const proto::FetchClusterViewRequest& request);
   Task<Result<proto::ExpelMemberReply>> handle(const proto::ExpelMemberRequest& request);
+  Task<Result<proto::ReleaseLeaseReply>> handle(const proto::ReleaseLeaseRequest& request);
   Task<Result<proto::ChangeDiskReply>> handle(const proto::ChangeDiskRequest& request);
   Task<Result<proto::UpdateDamageReply>> handle(const proto::UpdateDamageRequest& request);
 
@@ -59,7 +60,8 @@ class LeaderTerm final : private ViewPolicy {
 
   // Returns the granted duration.
   Duration accept_renewal(const proto::RenewMemberLeaseRequest& request);
-  // Returns false if the term ends first.
+  // Both return false if the term ends first.
+  Task<bool> wait_for_expulsion(Incarnation incarnation);
   Task<bool> wait_for_old_disk_leases();
   TimePoint get_poll_deadline(int64_t max_wait_time) const;
 

@@ -128,13 +128,29 @@ Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::Fetch
   co_return reply;
 }
 
-Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMemberRequest& request) {
-  expel_member(request.incarnation(), "an administrator has requested it");
-  while (view_.find_active_member(request.incarnation()) != nullptr) {
-    if (committer_.has_ended()) co_return make_not_leader_error();
+Task<bool> LeaderTerm::wait_for_expulsion(Incarnation incarnation) {
+  while (view_.find_active_member(incarnation) != nullptr) {
+    if (committer_.has_ended()) co_return false;
     co_await committer_.get_change_condition().wait();
   }
+  co_return true;
+}
+
+Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMemberRequest& request) {
+  expel_member(request.incarnation(), "an administrator has requested it");
+  if (!co_await wait_for_expulsion(request.incarnation())) co_return make_not_leader_error();
   co_return proto::ExpelMemberReply();
+}
+
+Task<Result<proto::ReleaseLeaseReply>> LeaderTerm::handle(const proto::ReleaseLeaseRequest& request) {
+  const Member* member = view_.find_active_member(request.incarnation());
+  // A cluster that has been formatted again reuses the incarnation numbers, and may have the same key.
+  if (member != nullptr && (member->join_id == request.join_id() || !GYREFS_GUARD(release_join_id))) {
+    environment_.count_event("lease_release_count");
+    expel_member(request.incarnation(), "its daemon has exited", /*has_member_lease=*/false);
+    if (!co_await wait_for_expulsion(request.incarnation())) co_return make_not_leader_error();
+  }
+  co_return proto::ReleaseLeaseReply();
 }
 
 Task<Result<proto::UpdateDamageReply>> LeaderTerm::handle(const proto::UpdateDamageRequest& request) {

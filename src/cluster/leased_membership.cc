@@ -48,6 +48,7 @@ class LeasedMembership final : public Membership {
   ~LeasedMembership() override { withdraw_incarnation(); }
 
   Incarnation get_incarnation() const override { return incarnation_; }
+  uint64_t get_join_id() const override { return join_id_; }
   rpc::RpcClient& get_rpc_client() override { return rpc_; }
   const ClusterView& get_view() const override { return view_; }
   Condition& get_view_condition() override { return view_changed_; }

@@ -31,6 +31,8 @@ class Membership {
   virtual ~Membership() = default;
 
   virtual Incarnation get_incarnation() const = 0;
+  // Returns Member::join_id.
+  virtual uint64_t get_join_id() const = 0;
   // The client whose requests carry this incarnation.
   virtual rpc::RpcClient& get_rpc_client() = 0;
 

@@ -57,6 +57,10 @@ Incarnation Node::get_incarnation() const {
   return instance_ == nullptr ? kNoIncarnation : instance_->get_context().membership.get_incarnation();
 }
 
+uint64_t Node::get_join_id() const {
+  return instance_ == nullptr ? 0 : instance_->get_context().membership.get_join_id();
+}
+
 Task<> Node::wait_until_ready() {
   const auto get_root = [](FileSystem& file_system) { return file_system.get_attributes(kRootInode); };
   Backoff backoff(environment_.runtime, kPeerRetry);

@@ -28,6 +28,8 @@ class Node {
   void set_lease_listener(cluster::LeaseListener* listener);
   // Returns kNoIncarnation while the node is no member.
   Incarnation get_incarnation() const;
+  // Returns Member::join_id of that incarnation, or 0.
+  uint64_t get_join_id() const;
   // Waits until the node has joined and the root directory exists.
   Task<> wait_until_ready();
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.

@@ -180,10 +180,16 @@ class Scenario {
     const Environment environment = process.get_environment();
     const auto server = create_server(process);
     Incarnation incarnation = kNoIncarnation;
+    cluster::LeaseHolder lease_holder;
     KernelSizes kernel(simulator_, process);
     fs::Node node(environment, *server, process.get_host(), cluster::MemberRole::kNode,
-                  [&](fs::NodeInstance& instance) { return observe_incarnation(instance, incarnation); });
+                  [&](fs::NodeInstance& instance) {
+                    const cluster::Membership& membership = instance.get_context().membership;
+                    lease_holder = {membership.get_incarnation(), membership.get_join_id()};
+                    return observe_incarnation(instance, incarnation);
+                  });
     node.set_kernel_cache_listener(&kernel);
+    const absl::Cleanup report_exit = [&] { schedule_lease_release(lease_holder); };
     co_await node.wait_until_ready();
     std::deque<Client> clients;
     for (uint64_t count = nodes_.size() > 3 ? 1 : 2; count > 0; --count) {
@@ -235,6 +241,16 @@ class Scenario {
                                          simulator_.get_random_duration(1us, delay));
     }
     client.has_short_timeouts = false;
+  }
+
+  // The supervisor of a dead daemon releases its lease, unless it has died too. Its request can be so late
+  // that it arrives after the recovery, or after the next daemon has joined.
+  void schedule_lease_release(cluster::LeaseHolder holder) {
+    if (phase_ != Phase::kLoad || simulator_.get_random_bool(0.4)) return;
+    const auto max_delay = pick<Duration>({1ms, 50ms, 2 * simulator_.get_config().lease_duration});
+    simulator_.schedule_after(simulator_.get_random_duration(0s, max_delay), [this, holder] {
+      simulator_.get_driver().spawn(cluster::release_lease(simulator_.get_environment(), holder));
+    });
   }
 
   // The mount's supervisor fails the calls of a dead daemon once their request leases have ended, and the

@@ -1,6 +1,7 @@
 // The end of a lease on the holder's side: its listener, and machines whose clock has stood still.
 
 #include "block/client/block_client.h"
+#include "cluster/cluster_admin.h"
 #include "cluster_scenario.h"
 #include "simulator/assertions.h"
 
@@ -25,8 +26,13 @@ class LeaseEndTest : public ClusterScenario {
 
   bool is_node_active() const { return checker_.get_view().find_active_member(incarnation_) != nullptr; }
 
+  void start_release(LeaseHolder holder) {
+    simulator_.get_driver().spawn(release_lease(simulator_.get_environment(), holder));
+  }
+
   MemberProcess& node_ = cluster_.get_node(0);
   const Incarnation incarnation_ = node_.get_incarnation();
+  const uint64_t join_id_ = node_.get_membership().get_join_id();
   RecordingLeaseListener listener_;
 };
 
@@ -46,6 +52,32 @@ TEST_P(LeaseEndTest, LeaseIsGivenUpOnlyAfterTheListenerHasReturned) {
   EXPECT_TRUE(is_node_active());
   listener_.may_return.set();
   EXPECT_LT(checker_.run_until([&] { return !is_node_active(); }, 60s), 1s);
+}
+
+TEST_P(LeaseEndTest, ReleasedLeaseIsNotAwaited) {
+  node_.get_process().crash();
+  start_release({incarnation_, join_id_});
+  EXPECT_LT(measure_time_to_fence(incarnation_), 300ms);
+  EXPECT_EQ(get_expulsion_count(), 1);
+}
+
+TEST_P(LeaseEndTest, ReleaseReachesTheNextLeader) {
+  get_leader().get_process().crash();
+  node_.get_process().crash();
+  start_release({incarnation_, join_id_});
+  EXPECT_LT(measure_time_to_fence(incarnation_), simulator_.get_config().lease_duration);
+}
+
+TEST_P(LeaseEndTest, ReleaseAffectsNoOtherIncarnation) {
+  node_.get_process().crash();
+  node_.get_process().restart();
+  ASSERT_LT(checker_.run_until([&] { return node_.is_joined(); }, 60s), 60s);
+  const Incarnation successor = node_.get_incarnation();
+  start_release({incarnation_, join_id_});
+  start_release({successor, join_id_});
+  checker_.run_for(30s);
+  EXPECT_EQ(node_.get_incarnation(), successor);
+  EXPECT_EQ(get_expulsion_count(), 1);
 }
 
 TEST_P(LeaseEndTest, ListenerLearnsOfAPauseWithoutAnyMessage) {
