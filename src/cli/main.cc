@@ -3,9 +3,9 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "cli/cluster_task.h"
 #include "cli/command.h"
 #include "cli/mount_helper.h"
-#include "cli/recovery_waiter.h"
 #include "fuse/supervisor/supervisor_process.h"
 
 namespace {
@@ -58,7 +58,7 @@ int main(int argument_count, char** arguments) {
       return gyrefs::cli::run_mount_helper(argument_count, arguments);
     }
     if (argument_count > 0 && std::string_view(arguments[0]) == gyrefs::fuse::kSupervisorProgramName) {
-      return gyrefs::fuse::run_supervisor(argument_count, arguments, gyrefs::cli::block_until_recovered);
+      return gyrefs::fuse::run_supervisor(argument_count, arguments, gyrefs::cli::run_cluster_task);
     }
     return run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

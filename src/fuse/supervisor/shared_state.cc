@@ -57,6 +57,8 @@ struct SharedState::Layout {
   std::atomic<TimePoint> lease_end;
   // The newest is first. kNoIncarnation marks a free entry.
   std::array<std::atomic<Incarnation>, kMaxIncarnationCount> incarnations;
+  // That of the newest incarnation.
+  std::atomic<uint64_t> join_id;
   std::atomic<uint64_t> marker_step_count;
   std::atomic<TimePoint> marker_write_time;
   std::atomic<TimePoint> earliest_marker_time;
@@ -140,11 +142,16 @@ std::multimap<TimePoint, uint64_t> SharedState::list_requests() const {
   return requests;
 }
 
-void SharedState::record_incarnation(Incarnation incarnation) {
+void SharedState::record_lease_holder(cluster::LeaseHolder holder) {
   auto& entries = layout_->incarnations;
-  if (incarnation == kNoIncarnation || incarnation == entries.front()) return;
+  if (holder.incarnation == kNoIncarnation || holder.incarnation == entries.front()) return;
   for (size_t index = entries.size() - 1; index > 0; --index) entries[index] = entries[index - 1].load();
-  entries.front() = incarnation;
+  entries.front() = holder.incarnation;
+  layout_->join_id = holder.join_id;
+}
+
+cluster::LeaseHolder SharedState::get_lease_holder() const {
+  return {layout_->incarnations.front(), layout_->join_id};
 }
 
 std::vector<Incarnation> SharedState::list_incarnations() const {

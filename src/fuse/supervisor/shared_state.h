@@ -13,6 +13,7 @@
 
 #include "base/range.h"
 #include "base/types.h"
+#include "cluster/cluster_view.h"
 #include "fuse/channel/request.h"
 
 namespace gyrefs::fuse {
@@ -98,7 +99,9 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   std::multimap<TimePoint, uint64_t> list_requests() const;
 
   // Records the node's current incarnation. The daemon's event loop only.
-  void record_incarnation(Incarnation incarnation);
+  void record_lease_holder(cluster::LeaseHolder holder);
+  // Returns the last one. If the daemon died while it recorded that, the result identifies no lease.
+  cluster::LeaseHolder get_lease_holder() const;
   // Returns the last kMaxIncarnationCount recorded incarnations.
   std::vector<Incarnation> list_incarnations() const;
 

@@ -78,7 +78,7 @@ Task<> Supervisor::stop() {
 }
 
 void Supervisor::set_lease_end(TimePoint end) {
-  state_->record_incarnation(node_.get_incarnation());
+  state_->record_lease_holder({node_.get_incarnation(), node_.get_join_id()});
   if (end > environment_.runtime.get_time()) {
     are_caches_empty_ = false;
     ++renewal_count_;

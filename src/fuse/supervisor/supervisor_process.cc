@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/timeouts.h"
+#include "cluster/cluster_admin.h"
 #include "fuse/channel/child_process.h"
 #include "fuse/channel/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
@@ -36,27 +37,32 @@ bool is_readable(int descriptor) {
 
 class SupervisorProcess {
  public:
-  SupervisorProcess(const SupervisorArguments& arguments, const std::shared_ptr<SharedState>& state)
+  SupervisorProcess(const SupervisorArguments& arguments, const std::shared_ptr<SharedState>& state,
+                    ClusterTaskRunner run_cluster_task)
       : arguments_(arguments),
+        run_cluster_task_(std::move(run_cluster_task)),
         timing_(Duration(arguments.lease_nanoseconds)),
         state_(state),
         memory_(std::make_unique_for_overwrite<char[]>(arguments.max_request_size)),
         buffer_(memory_.get(), arguments.max_request_size),
         invalidator_(arguments.device, state) {}
 
-  void run(const RecoveryWaiter& wait_for_recovery) {
+  void run() {
     while (wait_for_lease_end()) {
       if (!has_lease()) invalidate_until_renewal();
     }
     requests_ = state_->list_requests();
     if (requests_.upper_bound(get_boot_time()) != requests_.end()) {
       is_replay_pending_ = true;
-      recovery_thread_ = std::jthread([this, wait_for_recovery](const std::stop_token& stop_token) {
-        is_replay_pending_ =
-            !wait_for_recovery(arguments_.config_path, state_->list_incarnations(), stop_token);
+      recovery_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+        const auto wait_for_recovery = [this](Environment environment) {
+          return cluster::wait_for_recovery(environment, state_->list_incarnations());
+        };
+        is_replay_pending_ = !run_cluster_task_(arguments_.config_path, wait_for_recovery, stop_token);
       });
     }
     invalidate_after_exit();
+    if (release_thread_.joinable()) release_thread_.join();
   }
 
  private:
@@ -100,21 +106,42 @@ class SupervisorProcess {
       fail_requests();
       const TimePoint now = get_boot_time();
       invalidator_.advance(now);
-      const bool has_daemon_ended =
-          getppid() != arguments_.daemon_process_id || now > exit_time + kDaemonExitTimeout;
-      if (invalidator_.is_idle() && has_daemon_ended && !must_wait_for_changes(now - exit_time)) break;
+      const bool has_daemon_ended = getppid() != arguments_.daemon_process_id;
+      if (invalidator_.is_idle() && (has_daemon_ended || now > exit_time + kDaemonExitTimeout)) {
+        // After the end of the connection, the kernel refuses invalidations and keeps its pages.
+        if (has_daemon_ended && is_connected()) start_lease_release();
+        if (!must_wait_for_changes(now - exit_time)) break;
+      }
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
     close(arguments_.device);
   }
 
+  // The device reports POLLERR once the connection has ended, and no call is left then.
+  bool is_connected() const {
+    pollfd connection{.fd = arguments_.device};
+    return TEMP_FAILURE_RETRY(poll(&connection, 1, 0)) == 0;
+  }
+
+  // The fence stops the messages of the daemon that are still in flight, as after any expulsion.
+  void start_lease_release() {
+    if (release_thread_.joinable()) return;
+    const auto release_lease = [holder = state_->get_lease_holder()](Environment environment) {
+      return cluster::release_lease(environment, holder);
+    };
+    try {
+      release_thread_ =
+          std::jthread(run_cluster_task_, arguments_.config_path, release_lease, std::stop_token());
+    } catch (const std::system_error&) {
+      // The machine is out of threads. The lease ends by itself, and the changes must not fail early.
+      return;
+    }
+  }
+
   // A change must not take effect after its call has failed (I14). A metanode applies it until its request
   // lease ends, and a logged write whose report was lost becomes visible only with the replay.
   bool must_wait_for_changes(Duration time_since_exit) const {
-    // The device reports POLLERR once the connection has ended, and no call is left then.
-    pollfd connection{.fd = arguments_.device};
-    return !requests_.empty() && (is_replay_pending_ || time_since_exit < timing_.request) &&
-           poll(&connection, 1, 0) <= 0;
+    return !requests_.empty() && (is_replay_pending_ || time_since_exit < timing_.request) && is_connected();
   }
 
   // The other requests that the daemon has read fail when this process closes the device.
@@ -134,6 +161,7 @@ class SupervisorProcess {
   }
 
   const SupervisorArguments arguments_;
+  const ClusterTaskRunner run_cluster_task_;
   const LeaseTiming timing_;
   const std::shared_ptr<SharedState> state_;
   const std::unique_ptr<char[]> memory_;
@@ -143,6 +171,7 @@ class SupervisorProcess {
   std::multimap<TimePoint, uint64_t> requests_;
   std::atomic<bool> is_replay_pending_ = false;
   std::jthread recovery_thread_;
+  std::jthread release_thread_;
 };
 
 }  // namespace
@@ -153,7 +182,7 @@ std::vector<std::string> SupervisorArguments::format_command_line() const {
   });
 }
 
-int run_supervisor(int argument_count, char** arguments, const RecoveryWaiter& wait_for_recovery) {
+int run_supervisor(int argument_count, char** arguments, const ClusterTaskRunner& run_cluster_task) {
   SupervisorArguments parsed;
   const bool is_parsed = visit_fields(parsed, [&](auto&... fields) {
     return argument_count == 2 + sizeof...(fields) && (absl::SimpleAtoi(*++arguments, &fields) && ...);
@@ -169,7 +198,7 @@ int run_supervisor(int argument_count, char** arguments, const RecoveryWaiter& w
   prctl(PR_SET_NAME, kSupervisorProgramName);
   std::ignore = chdir("/");
   close_other_descriptors(parsed.list_descriptors());
-  SupervisorProcess(parsed, *state).run(wait_for_recovery);
+  SupervisorProcess(parsed, *state, run_cluster_task).run();
   return EXIT_SUCCESS;
 }
 

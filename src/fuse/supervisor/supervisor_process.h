@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "runtime/environment.h"
 
 namespace gyrefs::fuse {
 
@@ -36,14 +36,14 @@ struct SupervisorArguments {
   std::string config_path;
 };
 
-// Blocks until the cluster manager shows `incarnations` as recovered, and returns true. Returns false after a
-// stop request, or if the configuration cannot be loaded.
-using RecoveryWaiter =
-    std::function<bool(const std::string& config_path, std::vector<Incarnation> incarnations,
-                       const std::stop_token& stop_token)>;
+using ClusterTaskFactory = std::function<Task<>(Environment)>;
+// Runs a task as a client of the cluster in `config_path`, and returns true when it has finished. Returns
+// false after a stop request, or if the configuration or the cluster key cannot be loaded.
+using ClusterTaskRunner = std::function<bool(
+    const std::string& config_path, const ClusterTaskFactory& make_task, const std::stop_token& stop_token)>;
 
 // The main function of the supervisor. Returns its exit code after the daemon has exited. It logs nothing,
 // because a write to a full log pipe would stop it along with the daemon.
-int run_supervisor(int argument_count, char** arguments, const RecoveryWaiter& wait_for_recovery);
+int run_supervisor(int argument_count, char** arguments, const ClusterTaskRunner& run_cluster_task);
 
 }  // namespace gyrefs::fuse

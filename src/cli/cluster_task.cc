@@ -1,8 +1,7 @@
-#include "cli/recovery_waiter.h"
+#include "cli/cluster_task.h"
 
 #include "cli/config_file.h"
 #include "cli/process_context.h"
-#include "cluster/cluster_admin.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::cli {
@@ -10,8 +9,8 @@ namespace {
 
 constexpr Duration kStopRequestPollInterval = 20ms;
 
-Task<bool> report_recovery(Environment environment, std::vector<Incarnation> incarnations) {
-  co_await cluster::wait_for_recovery(environment, std::move(incarnations));
+Task<bool> report_completion(Task<> task) {
+  co_await task;
   co_return true;
 }
 
@@ -22,18 +21,18 @@ Task<bool> wait_for_stop_request(Runtime& runtime, std::stop_token stop_token) {
 
 }  // namespace
 
-bool block_until_recovered(const std::string& config_path, std::vector<Incarnation> incarnations,
-                           const std::stop_token& stop_token) try {
+bool run_cluster_task(const std::string& config_path, const fuse::ClusterTaskFactory& make_task,
+                      const std::stop_token& stop_token) try {
   const Result<Config> config = load_config(config_path);
   if (!config.ok()) return false;
   ProcessContext context(*config, fuse::kSupervisorProgramName);
   context.get_environment().logger.set_level(spdlog::level::off);
   LinuxRuntime& runtime = context.get_runtime();
-  const bool is_recovered = runtime.run(
-      run_until_first(runtime, report_recovery(context.get_environment(), std::move(incarnations)),
-                      wait_for_stop_request(runtime, stop_token)));
+  const bool has_finished =
+      runtime.run(run_until_first(runtime, report_completion(make_task(context.get_environment())),
+                                  wait_for_stop_request(runtime, stop_token)));
   context.cancel_tasks();
-  return is_recovered;
+  return has_finished;
 } catch (const std::runtime_error&) {
   // The cluster key is unreadable. The supervisor must still empty the caches.
   return false;
