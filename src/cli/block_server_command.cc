@@ -21,6 +21,7 @@ Status serve_disk(const BlockServerOptions& options) {
   ASSIGN_OR_RETURN(const DiskId disk_id, find_block_server(config, options.name));
   const BlockServerConfig& server_config = config.block_servers[disk_id];
   ProcessContext context(config, options.name);
+  raise_event_loop_priority();
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));

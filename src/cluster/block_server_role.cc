@@ -27,6 +27,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
   Epoch table_epoch = 0;
   const LeasePeriod period = LeaseTiming(environment.config).disk;
   rpc::RpcClient rpc(environment, kNoIncarnation);
+  rpc.raise_priority();
   LeaderClient leader(environment, rpc);
   block::Lease lease(environment.runtime);
   Epoch applied_epoch = 0;

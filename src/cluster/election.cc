@@ -18,6 +18,7 @@ Election::Election(const Environment& environment, rpc::RpcServer& server, std::
                  rpc_, record_},
       votes_(environment, rpc_, candidate_.id),
       tasks_(environment.tasks) {
+  rpc_.raise_priority();
   tasks_.spawn(run_campaigns());
   tasks_.spawn(run_table_fetches());
 }

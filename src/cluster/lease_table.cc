@@ -77,6 +77,12 @@ bool LeaseTable::is_isolated(Incarnation local_member,
          silent_groups.size() > config.fault_tolerance;
 }
 
+void LeaseTable::record_renewal(LeaseState& lease) {
+  if (lease.has_renewed) max_renewal_interval_ = std::max(max_renewal_interval_, lease.silence);
+  lease.silence = {};
+  lease.has_renewed = true;
+}
+
 Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end) {
   const auto entry = members_.find(incarnation);
   if (entry == members_.end()) return {};
@@ -88,8 +94,7 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   const bool is_bounded = lease.role == MemberRole::kManager;
   const Duration duration = is_bounded ? leader_lease_end - now : timing_.node.duration;
   lease.end = std::max(lease.end, now + add_drift_margin(duration));
-  lease.silence = {};
-  lease.has_renewed = true;
+  record_renewal(lease);
   return duration;
 }
 
@@ -101,8 +106,7 @@ Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fen
   if (!is_granted) return {};
   GYREFS_CHECK_INVARIANT(I2, fence_epoch >= completed_fence_epoch_);
   lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
-  lease.silence = {};
-  lease.has_renewed = true;
+  record_renewal(lease);
   return timing_.disk.duration;
 }
 

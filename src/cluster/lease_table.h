@@ -75,6 +75,7 @@ class LeaseTable {
   };
 
   void add_member(Incarnation incarnation, const ClusterView& view, Epoch acknowledged_epoch);
+  void record_renewal(LeaseState& lease);
   bool is_ready_for_expulsion(const MemberLease& lease) const;
   // Returns the highest epoch that every active member, and every block server with a lease, has applied.
   Epoch get_enforced_epoch() const;
@@ -91,6 +92,10 @@ class LeaseTable {
   std::map<Incarnation, Fence> fences_;
   // The members that this term has expelled, and that are not yet recovered.
   std::map<Incarnation, TimePoint> expulsion_times_;
+  // The longest time between two renewals of one member or block server.
+  Duration max_renewal_interval_{};
+  const GaugeRegistration gauges_ = environment_.metrics.register_gauges(
+      [this](GaugeList& gauges) { gauges.add("max_renewal_interval_seconds", max_renewal_interval_); });
 };
 
 }  // namespace gyrefs::cluster

@@ -15,7 +15,9 @@ namespace {
 // delay a renewal.
 struct LeaderChannel {
   explicit LeaderChannel(const Environment& environment)
-      : rpc(environment, kNoIncarnation), client(environment, rpc) {}
+      : rpc(environment, kNoIncarnation), client(environment, rpc) {
+    rpc.raise_priority();
+  }
 
   rpc::RpcClient rpc;
   LeaderClient client;

@@ -43,6 +43,8 @@ Task<Status> ClientChannel::connect() {
   hello.set_lane(static_cast<uint32_t>(lane));
   hello.set_connection_number(++client_.connection_count_);
   hello.set_incarnation(client_.incarnation_);
+  hello.set_has_priority(client_.has_priority_);
+  if (client_.has_priority_) connection_->raise_priority();
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));
   if (!status.ok()) client_.handshake_errors_[address] = status;
   if (has_error(status, EACCES)) {

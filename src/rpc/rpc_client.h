@@ -43,6 +43,9 @@ class RpcClient {
 
   Incarnation get_incarnation() const { return incarnation_; }
 
+  // Applies Connection::raise_priority to both ends of each later connection. For the renewals of leases.
+  void raise_priority() { has_priority_ = true; }
+
   // Serializes `request` at once, and sends it when the Task is awaited. Fails with EMSGSIZE if a message or
   // payload exceeds Frame::kMaxPartSize, and with EBADMSG if a message does not parse.
   template <typename Reply, typename Request>
@@ -84,6 +87,7 @@ class RpcClient {
   Incarnation incarnation_;
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
+  bool has_priority_ = false;
   ConnectionLog connection_log_{environment_};
   std::map<Address, Status> handshake_errors_;
   // The channels that have not failed. Each is owned by its coroutine.

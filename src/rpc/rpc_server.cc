@@ -51,6 +51,7 @@ Task<> RpcServer::serve_connection(Connection* connection) {
   if (!client || !client->ok()) co_return;
   const auto accepted = attach_session((*client)->hello, *connection);
   if (!accepted.ok()) co_return send_refusal(*connection, accepted.status());
+  if ((*client)->hello.has_priority()) connection->raise_priority();
   send_acceptance(*connection, **client);
 
   ServerSession& session = **accepted;

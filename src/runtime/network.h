@@ -59,6 +59,8 @@ class Connection {
   // Lowers or restores Frame::kMaxPartSize for the frames that arrive from now on; none is read before the
   // first receive. A transport within one address space has no untrusted peer, and ignores it.
   virtual void limit_frame_size(size_t /*max_part_size*/) {}
+  // From now on, the small frames of this connection do not queue behind the work of other connections.
+  virtual void raise_priority() {}
   // For log messages and per-host limits.
   virtual std::string get_peer_host() const = 0;
 };
