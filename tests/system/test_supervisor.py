@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import shutil
 import signal
@@ -188,6 +189,41 @@ def test_killed_daemon_leaves_no_pages_and_no_waiting_call(cluster, start_reader
     assert blocked_reader.get_result() in ("ENOTCONN", "ECONNABORTED")
     assert sendfile_reader.run("sendfile", OFFSETS[1]) == "ENOTCONN"
     assert mapping_reader.run("mapping", OFFSETS[1]) == "SIGBUS"
+
+
+def list_active_members(cluster):
+    report = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+    return [member["name"] for member in report["members"] if member["state"] == "active"]
+
+
+@pytest.mark.sanitizer
+def test_lease_of_a_killed_daemon_is_released_after_its_pages_are_dropped(make_cluster, start_readers):
+    """The remote write would time out if it waited for the lease."""
+    cluster = make_cluster(**SETTINGS | {"lease_duration": "2m"})
+    reader, = start_readers(cluster, 1)
+    assert reader.run("mapping", OFFSETS[1]) == "old"
+    with stop_process_group(cluster.find_supervisor("node-0")):
+        cluster.kill("node-0")
+        assert reader.run("mapping", OFFSETS[1]) == "old"
+        assert "node-0" in list_active_members(cluster)
+    write_remotely(cluster)
+    assert reader.run("mapping", OFFSETS[1]) == "SIGBUS"
+    assert "its daemon has exited" in cluster.read_logs()["manager-0"]
+
+
+def test_lease_is_not_released_if_the_kernel_refuses_the_invalidation(make_cluster, start_readers):
+    cluster = make_cluster(**SETTINGS | {"lease_duration": "2m"})
+    # fsck would wait for the lease.
+    cluster.expects_clean_fsck = False
+    reader, = start_readers(cluster, 1)
+    assert reader.run("mapping", OFFSETS[1]) == "old"
+    supervisor = cluster.find_supervisor("node-0")
+    with stop_process_group(supervisor):
+        cluster.kill("node-0")
+        subprocess.run(["umount", "--force", "--lazy", "--no-canonicalize", cluster.mounts[0]], check=True)
+    assert os.waitpid(supervisor, 0)[1] == 0
+    assert "node-0" in list_active_members(cluster)
+    cluster.kill_all()
 
 
 @pytest.mark.sanitizer
