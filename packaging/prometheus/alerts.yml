@@ -1,5 +1,5 @@
 # Example alert rules. docs/operations.md describes the metrics, and what to do about each state.
-# The thresholds assume the default lease_duration of 10 s.
+# The thresholds assume the default lease_duration of 4 s.
 groups:
   - name: gyrefs
     rules:
@@ -78,7 +78,7 @@ groups:
         annotations:
           summary: "The recovery of an expelled member does not finish. Run gyrefs status."
       - alert: GyreFSLeaseMarginLow
-        expr: gyrefs_lease_margin_seconds{role="node"} < 4
+        expr: gyrefs_lease_margin_seconds{role="node"} < 2
         for: 30s
         labels: {severity: warning}
         annotations:

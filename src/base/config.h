@@ -44,8 +44,11 @@ enum class TokenPolicy : uint8_t { kAdaptive, kClassic };
 using ClusterKey = std::array<uint8_t, 32>;
 
 // timeouts.h shows how these two add up to the limit of a system call.
-constexpr Duration kDefaultLeaseDuration = 10s;
+constexpr Duration kDefaultLeaseDuration = 4s;
 constexpr Duration kDefaultOperationTimeout = 55s;
+// The default with disk formats 1 and 2. The change to kDefaultLeaseDuration needs no
+// previous_lease_duration.
+constexpr Duration kFormerDefaultLeaseDuration = 10s;
 
 // The configuration of one process. config_keys.cc lists the settings that all processes must share.
 struct Config {
@@ -68,6 +71,11 @@ struct Config {
   Duration lease_duration = kDefaultLeaseDuration;
   // Lets the block servers change their stored lease_duration from this value to the one above. 0 if unset.
   Duration previous_lease_duration{};
+  // Returns the stored values that lease_duration may replace. 0 stands for none.
+  std::array<Duration, 2> list_previous_lease_durations() const {
+    return {previous_lease_duration,
+            lease_duration == kDefaultLeaseDuration ? kFormerDefaultLeaseDuration : 0s};
+  }
   // A file system call fails with EIO after this time.
   Duration operation_timeout = kDefaultOperationTimeout;
   // Maximum age of a dirty write before its flush starts.

@@ -20,9 +20,7 @@ constexpr Duration kMaxGracePeriod = 2s;
 constexpr Duration kStallReportDuration = 500ms;
 // A watcher that has not fetched the size this long after that report suspends its kernel's size.
 constexpr Duration kSizeSuspensionDelay = 50ms;
-// A connection breaks after this time without any frame from the peer, which answers a ping each second.
-constexpr Duration kPeerTimeout = 4s;
-// A connection of the bulk lane also breaks after this time without a frame of its own.
+// A connection of the bulk lane breaks after this time without a frame, even if its peer answers pings.
 constexpr Duration kBulkStallTimeout = 30s;
 // An append or announcement bypasses a relay that has not answered after this time.
 constexpr Duration kRelayTimeout = 1s;
@@ -95,29 +93,35 @@ struct LeasePeriod {
   }
 };
 
-// The durations of the cluster protocols, which all scale with Config::lease_duration.
+// The durations of the cluster protocols, which all follow Config::lease_duration.
 struct LeaseTiming {
   explicit LeaseTiming(const Config& config) : LeaseTiming(config.lease_duration) {}
   constexpr explicit LeaseTiming(Duration lease_duration)
-      : node{lease_duration, lease_duration / 5},
-        disk{lease_duration / 2, lease_duration / 14},
-        leader{lease_duration / 3, lease_duration / 18},
+      : base_period(std::max(lease_duration, 2 * std::min(lease_duration, kDefaultLeaseDuration))),
+        node{lease_duration, lease_duration / 8},
+        disk{base_period / 2, base_period / 14},
+        leader{std::min(base_period / 3, lease_duration / 2),
+               std::min(base_period / 18, lease_duration / 12)},
         request(lease_duration / 3),
-        cache_margin(lease_duration / 10),
-        disk_down_timeout(lease_duration * 3 / 10),
-        long_disk_outage(2 * lease_duration),
-        probe_timeout(lease_duration / 5),
+        cache_margin(std::min(base_period / 10, lease_duration / 8)),
+        silence_threshold(base_period * 3 / 10),
+        peer_timeout(std::min<Duration>(base_period * 2 / 5, 4s)),
+        kernel_wait_timeout(std::min<Duration>(lease_duration, 4s)),
+        disk_down_timeout(base_period * 3 / 8),
+        long_disk_outage(2 * base_period),
+        probe_timeout(base_period / 5),
         watcher_timeout(2 * lease_duration),
-        writer_recall_interval(2 * lease_duration),
-        unreported_write_timeout(3 * lease_duration),
-        metadata_grace_period(lease_duration / 4),
-        preallocated_write_grace_period(3 * lease_duration),
-        disk_table_poll_interval(lease_duration / 10),
+        writer_recall_interval(2 * base_period),
+        unreported_write_timeout(3 * base_period),
+        metadata_grace_period(base_period / 4),
+        preallocated_write_grace_period(3 * base_period),
+        disk_table_poll_interval(base_period / 10),
         retry_interval(lease_duration / 100) {}
 
-  // Returns the time without a renewal after which a member has missed one.
-  Duration get_silence_threshold() const { return node.renewal_interval * 3 / 2; }
-
+  // The unit of the timeouts that a slow process must not reach. Every failure of a node costs a whole node
+  // lease, so that is shorter: base_period is twice lease_duration up to 8 s, and then equals it
+  // (journal/failover.md).
+  Duration base_period;
   LeasePeriod node;
   LeasePeriod disk;
   // The cluster manager's votes, and the upper bound of the lease of each manager member.
@@ -126,6 +130,12 @@ struct LeaseTiming {
   Duration request;
   // A node stops using its lease this long before the end, to leave time for emptying the kernel's caches.
   Duration cache_margin;
+  // A member without a renewal for this time has missed one.
+  Duration silence_threshold;
+  // A connection breaks after this time without any frame from the peer, which answers pings.
+  Duration peer_timeout;
+  // Bounds a wait for the local kernel or its callers that delays other nodes.
+  Duration kernel_wait_timeout;
   // A disk is down after this time without a renewal.
   Duration disk_down_timeout;
   // DiskState::is_long_outage is set after this time out of service.
@@ -153,6 +163,15 @@ struct LeaseTiming {
 
 constexpr int kMaxProbeFailureCount = 4;
 
+// Returns true if a node keeps its caches while a dead leader is replaced. Its pending long poll extends
+// nothing, so its lease may have started two renewal intervals before the failure.
+constexpr bool outlasts_election(const LeaseTiming& timing) {
+  return timing.node.duration - 2 * timing.node.renewal_interval - timing.cache_margin >
+         add_drift_margin(timing.leader.duration) + 8 * timing.retry_interval;
+}
+
+static_assert(outlasts_election(LeaseTiming(kDefaultLeaseDuration)));
+
 // The sum.
 
 // Returns the longest wait of a call for timeouts, if the leader, a node and a block server all fail, each at
@@ -160,18 +179,18 @@ constexpr int kMaxProbeFailureCount = 4;
 constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
   const Duration election = add_drift_margin(timing.leader.duration);
   // The leader arbitrates the report of an unreachable member in two further rounds of probes.
-  const Duration report =
-      std::max(kPeerTimeout + (kMaxProbeFailureCount + 2) * timing.probe_timeout, timing.watcher_timeout);
+  const Duration report = std::max(timing.peer_timeout + (kMaxProbeFailureCount + 2) * timing.probe_timeout,
+                                   timing.watcher_timeout);
   const Duration expulsion = add_drift_margin(timing.node.duration);
   const Duration fence = add_drift_margin(timing.disk.duration);
   const Duration disk_failover =
-      std::max(kPeerTimeout + kAdmissionTimeout + kCatchUpTimeout,
+      std::max(timing.peer_timeout + kAdmissionTimeout + kCatchUpTimeout,
                kHungDiskLatency + 2 * timing.disk.renewal_interval + kDiskStatePollInterval);
   return election + report + expulsion + fence + disk_failover;
 }
 
-// 3.5 + 20 + 10.6 + 5.3 + 8 = 47.5 s. So a call outlasts such a recovery, and otherwise fails within 55 + 4
-// s.
+// 2.1 + 12.8 + 4.3 + 4.3 + 7.2 = 30.7 s. So a call outlasts such a recovery, and otherwise fails within 55 +
+// 4 s.
 static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) < kDefaultOperationTimeout);
 static_assert(kDefaultOperationTimeout + 2 * kMaxGracePeriod < kMaxSystemCallDuration);
 static_assert(kMaxDiskLatency < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);

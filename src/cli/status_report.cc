@@ -117,7 +117,7 @@ class StatusCollector {
     if (!lease.expulsion_reason.empty()) {
       entry["state"] = "expelling";
       add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));
-    } else if (lease.silence >= LeaseTiming(config_).get_silence_threshold()) {
+    } else if (lease.silence >= LeaseTiming(config_).silence_threshold) {
       entry["state"] = "silent";
       add_problem(fmt::format("{} has not renewed its lease for {}", description,
                               format_seconds(entry["silence_seconds"])));

@@ -110,7 +110,7 @@ Task<> run_table_fetches(Environment environment, block::BlockServer& block_serv
 // True if a disk with `stored_duration` counts toward the majority that accepts the configured settings.
 bool supports_configured_lease(const Config& config, Duration stored_duration) {
   return stored_duration == 0s || stored_duration == config.lease_duration ||
-         stored_duration == config.previous_lease_duration;
+         std::ranges::count(config.list_previous_lease_durations(), stored_duration) > 0;
 }
 
 Status make_stored_lease_error(const Config& config, Duration stored_duration) {

@@ -1,5 +1,6 @@
 #include "cluster/cluster_manager.h"
 
+#include "base/timeouts.h"
 #include "cluster/election.h"
 #include "cluster/settings_service.h"
 
@@ -57,7 +58,8 @@ class ClusterManager::Implementation {
     std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
     if (term == nullptr && election_.is_eligible()) {
       // The request waits, so that it is answered as soon as this process wins an election.
-      const TimePoint deadline = environment_.runtime.get_time() + environment_.config.lease_duration / 10;
+      const TimePoint deadline =
+          environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period / 10;
       election_.poll_votes_until(deadline);
       term = co_await election_.wait_for_term(deadline);
     }

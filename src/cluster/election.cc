@@ -50,7 +50,7 @@ bool Election::is_eligible() const {
 
 void Election::note_manager_join(const std::string& name) {
   if (name != candidate_.name) return;
-  join_eligibility_end_ = environment_.runtime.get_time() + timing_.node.renewal_interval;
+  join_eligibility_end_ = environment_.runtime.get_time() + timing_.base_period / 5;
 }
 
 void Election::poll_votes_until(TimePoint deadline) {
@@ -104,9 +104,9 @@ void Election::report_changed_addresses(const DiskTable& disks) {
 }
 
 Task<> Election::wait_for_longer_leases(const RecordValue& record, const DiskTable& disks) {
-  const Config& config = environment_.config;
-  const LeaseTiming previous(record.lease_duration > 0s ? record.lease_duration
-                                                        : config.previous_lease_duration);
+  const LeaseTiming previous(record.lease_duration > 0s
+                                 ? record.lease_duration
+                                 : std::ranges::max(environment_.config.list_previous_lease_durations()));
   if (previous.node.duration <= timing_.node.duration) co_return;
   // The owner can renew the leases of nodes until its own lease ends, which those of managers never outlast.
   const Duration duration = record.owner == kNoCandidate ? 0s : previous.leader.duration;
@@ -133,7 +133,7 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
   const Epoch table_epoch = environment_.disk_directory.get_table().epoch;
   std::optional<Result<RecordValue>> record =
-      co_await run_with_timeout(environment_.runtime, timing_.node.duration, record_.reserve());
+      co_await run_with_timeout(environment_.runtime, timing_.base_period, record_.reserve());
   if (!record) co_return nullptr;
   // Only committed tables are published, so a record with an older one has been lost.
   if (record->ok() && ((*record)->may_be_outdated || (*record)->view.disk_table.epoch < table_epoch) &&
@@ -205,7 +205,7 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
   environment_.logger.warn(
       "too many members or block servers have stopped renewing; offering the cluster manager role to others");
   environment_.count_event("probe_leader_isolated");
-  co_await runtime.sleep_until(vote_dependency_end_ + timing_.node.duration / 10);
+  co_await runtime.sleep_until(vote_dependency_end_ + timing_.base_period / 10);
 }
 
 Task<> Election::run_campaigns() {

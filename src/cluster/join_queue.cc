@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/timeouts.h"
+
 namespace gyrefs::cluster {
 namespace {
 
@@ -37,7 +39,8 @@ bool JoinQueue::is_ready(const ClusterView& view) const {
   const auto has_manager = [](const auto& entry) { return is_active_manager(entry.second); };
   return std::ranges::any_of(view.members, has_manager) ||
          std::ranges::count_if(members_, has_manager) >= std::ssize(environment_.config.managers) ||
-         environment_.runtime.get_time() >= first_arrival_time_ + environment_.config.lease_duration / 10;
+         environment_.runtime.get_time() >=
+             first_arrival_time_ + LeaseTiming(environment_.config).base_period / 10;
 }
 
 void JoinQueue::admit_members(ClusterView& view) {

@@ -32,12 +32,12 @@ class LeaderClient {
     if (previous_index) {
       group.spawn(call_manager(*previous_index, make_request, search));
       co_await search.attempt_finished.wait_until(start_time + expected_wait_time +
-                                                  environment_.config.lease_duration / 10);
+                                                  LeaseTiming(environment_.config).base_period / 10);
     }
     for (size_t index = 0; !search.reply && index < environment_.config.managers.size(); ++index) {
       if (index != previous_index) group.spawn(call_manager(index, make_request, search));
     }
-    const Duration warning_delay = 2 * environment_.config.lease_duration;
+    const Duration warning_delay = 2 * LeaseTiming(environment_.config).base_period;
     TimePoint warning_time = start_time + warning_delay;
     while (!search.reply) {
       if (co_await search.attempt_finished.wait_until(warning_time)) continue;
@@ -59,7 +59,7 @@ class LeaderClient {
   template <typename Reply, typename MakeRequest>
   Task<> call_manager(size_t index, MakeRequest& make_request, Search<Reply>& search) {
     Runtime& runtime = environment_.runtime;
-    const Duration interval = LeaseTiming(environment_.config).retry_interval;
+    const Duration interval = LeaseTiming(environment_.config).base_period / 100;
     Backoff backoff(runtime, {interval, 10 * interval});
     while (true) {
       const TimePoint send_time = runtime.get_time();

@@ -91,7 +91,7 @@ void LeaderTerm::start_serving() {
 }
 
 Task<> LeaderTerm::run_timer() {
-  const Duration interval = 2 * timing_.retry_interval;
+  const Duration interval = timing_.base_period / 50;
   while (true) {
     // Only the planned interval counts as silence: renewals could not be received during any further delay.
     co_await environment_.runtime.sleep_for(interval);

@@ -42,7 +42,7 @@ void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Ep
 bool LeaseTable::is_renewing(Incarnation incarnation) const {
   const auto entry = members_.find(incarnation);
   return entry != members_.end() && entry->second.has_renewed && entry->second.expulsion_reason.empty() &&
-         entry->second.silence < timing_.get_silence_threshold();
+         entry->second.silence < timing_.silence_threshold;
 }
 
 bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
@@ -55,7 +55,7 @@ bool LeaseTable::is_isolated(Incarnation local_member,
   const Config& config = environment_.config;
   if (config.managers.size() < 2) return false;
   const auto is_silent = [&](const LeaseState& lease) {
-    return lease.silence >= timing_.node.duration * 2 / 5;
+    return lease.silence >= timing_.base_period * 2 / 5;
   };
   std::map<MemberRole, size_t> silent_counts;
   std::map<MemberRole, size_t> renewing_counts;

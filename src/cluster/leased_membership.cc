@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/timeouts.h"
 #include "block/lease.h"
 #include "cluster/leader_client.h"
 #include "cluster/membership.h"
@@ -87,7 +88,8 @@ class LeasedMembership final : public Membership {
       has_given_up_lease_ = true;
       restart_renewals();
     }
-    co_await expelled_.wait_until(environment_.runtime.get_time() + environment_.config.lease_duration / 2);
+    co_await expelled_.wait_until(environment_.runtime.get_time() +
+                                  LeaseTiming(environment_.config).base_period / 2);
   }
 
   Task<> wait_for_first_renewal() {

@@ -74,7 +74,7 @@ Task<bool> PeerMonitor::is_reachable(Incarnation peer) {
 
 Task<> PeerMonitor::monitor_peer(Incarnation peer) {
   // Failures are counted, and not timed, so that a pause of this process confirms nothing.
-  const Duration report_timeout = timing_.node.duration + kPeerTimeout;
+  const Duration report_timeout = timing_.base_period + timing_.peer_timeout;
   Suspect& suspect = suspects_.at(peer);
   for (int failure_count = 1;; ++failure_count) {
     const TimePoint start_time = runtime_.get_time();

@@ -1,5 +1,6 @@
 #include "cluster/record_restoration.h"
 
+#include "base/timeouts.h"
 #include "block/client/disk_table_fetch.h"
 #include "block/placement.h"
 #include "cluster/join_queue.h"
@@ -20,8 +21,9 @@ using SurveyResult = Result<proto::SurveyMetadataReply>;
 // Also adopts the server's disk table, if that is newer.
 Task<SurveyResult> survey_block_server(const Environment& environment, rpc::RpcClient& rpc, Address address) {
   CO_RETURN_IF_ERROR(co_await block::fetch_disk_table_from(environment, rpc, address));
-  co_return co_await rpc.call<proto::SurveyMetadataReply>(rpc::Peer{address}, proto::SurveyMetadataRequest(),
-                                                          {.timeout = environment.config.lease_duration});
+  co_return co_await rpc.call<proto::SurveyMetadataReply>(
+      rpc::Peer{address}, proto::SurveyMetadataRequest(),
+      {.timeout = LeaseTiming(environment.config).base_period});
 }
 
 // Surveys the block servers of `table` and of the configuration.

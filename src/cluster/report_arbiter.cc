@@ -38,7 +38,7 @@ void ReportArbiter::report_unreachable(Incarnation reporter, Incarnation peer) {
 
 void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
   if (!leases_.is_renewing(reporter) || !leases_.is_renewing(peer) ||
-      environment_.runtime.get_time() < last_impairment_time_ + timing_.node.duration) {
+      environment_.runtime.get_time() < last_impairment_time_ + timing_.base_period) {
     return;
   }
   // A member reports itself if it cannot reach the disks.
@@ -64,7 +64,7 @@ void ReportArbiter::record_cluster_health() {
   });
   if (!is_recovering) recovery_start_time_ = now;
   // A recovery that takes much longer than usual may itself be waiting for the stalled member.
-  const bool is_recent_recovery = is_recovering && now < recovery_start_time_ + 2 * timing_.node.duration;
+  const bool is_recent_recovery = is_recovering && now < recovery_start_time_ + 2 * timing_.base_period;
   if (is_recent_recovery || leases_.get_disks().count_impaired_groups() > environment_.config.fault_tolerance)
     last_impairment_time_ = now;
 }
@@ -88,7 +88,7 @@ std::vector<Incarnation> ReportArbiter::select_witnesses(Incarnation reporter, I
 Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   Runtime& runtime = environment_.runtime;
   // The investigation lasts long enough for a member that has died to stop counting as renewing.
-  const TimePoint end_time = runtime.get_time() + 2 * timing_.node.renewal_interval;
+  const TimePoint end_time = runtime.get_time() + timing_.silence_threshold * 4 / 3;
   const std::vector<Incarnation> ends{reporter, peer};
   std::vector<Incarnation> sources = select_witnesses(reporter, peer);
   sources.insert(sources.begin(), ends.begin(), ends.end());

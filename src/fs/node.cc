@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/invariant.h"
+#include "base/timeouts.h"
 #include "cluster/cluster_admin.h"
 #include "fs/node_instance.h"
 #include "runtime/backoff.h"
@@ -72,8 +73,8 @@ Task<> Node::shut_down() {
   instance_changed_.notify_all();
   // Recovery finishes what a handover that times out has left.
   if (instance_ != nullptr) {
-    co_await run_in_instance(instance_->hand_over(),
-                             environment_.runtime.get_time() + environment_.config.lease_duration / 2);
+    co_await run_in_instance(instance_->hand_over(), environment_.runtime.get_time() +
+                                                         LeaseTiming(environment_.config).base_period / 2);
   }
   if (instance_ != nullptr)
     co_await run_in_instance(instance_->get_context().membership.leave(), TimePoint::max());

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/timeouts.h"
 #include "cluster/disk_changes.h"
 #include "fsck/inode_checker.h"
 #include "fsck/namespace_checker.h"
@@ -79,7 +80,7 @@ class Checker {
 
   // A node that has died is a member until its lease ends, and its recovery follows.
   Task<Status> wait_until_quiet() {
-    const TimePoint deadline = context_.runtime.get_time() + context_.config.lease_duration * 3;
+    const TimePoint deadline = context_.runtime.get_time() + LeaseTiming(context_.config).base_period * 3;
     for (;; co_await context_.runtime.sleep_for(50ms)) {
       bool has_other_member = false;
       for (const auto& [incarnation, member] : view_.members) {

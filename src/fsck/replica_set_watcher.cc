@@ -1,5 +1,6 @@
 #include "fsck/replica_set_watcher.h"
 
+#include "base/timeouts.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/damage_reporting.h"
 #include "proto/block.pb.h"
@@ -15,15 +16,15 @@ Task<std::vector<Result<Reply>>> call_block_servers(const Environment& environme
   std::vector<Task<Result<Reply>>> calls;
   calls.reserve(environment.config.block_servers.size());
   for (const BlockServerConfig& server : environment.config.block_servers) {
-    calls.push_back(
-        rpc.call<Reply>(rpc::Peer{server.address}, request, {.timeout = environment.config.lease_duration}));
+    calls.push_back(rpc.call<Reply>(rpc::Peer{server.address}, request,
+                                    {.timeout = LeaseTiming(environment.config).base_period}));
   }
   return collect_all(environment.runtime, std::move(calls));
 }
 
 Task<bool> is_any_node_mounted(const Environment& environment, rpc::RpcClient& rpc) {
   const Result<cluster::ClusterView> view =
-      co_await cluster::fetch_cluster_view(environment, rpc, environment.config.lease_duration / 2);
+      co_await cluster::fetch_cluster_view(environment, rpc, LeaseTiming(environment.config).base_period / 2);
   co_return view.ok() && std::ranges::any_of(view->members, [](const auto& entry) {
     const cluster::Member& member = entry.second;
     return member.role == cluster::MemberRole::kNode && member.state == cluster::MemberState::kActive &&
@@ -37,7 +38,7 @@ Task<Status> watch_replica_sets(Environment environment, const RepairLog* repair
   rpc::RpcClient rpc(environment, kNoIncarnation);
   const proto::BlockServerStatusRequest status_request;
   const proto::SalvageMetadataRequest salvage_request;
-  for (;; co_await environment.runtime.sleep_for(environment.config.lease_duration / 10)) {
+  for (;; co_await environment.runtime.sleep_for(LeaseTiming(environment.config).base_period / 10)) {
     const auto replies =
         co_await call_block_servers<proto::BlockServerStatusReply>(environment, rpc, status_request);
     if (std::ranges::none_of(replies, [](const auto& reply) { return reply.ok() && reply->needs_salvage(); }))

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/timeouts.h"
 #include "cluster/cluster_view.h"
 #include "proto/cluster.pb.h"
 #include "proto/space.pb.h"
@@ -43,7 +44,7 @@ class DiskOperations {
   Task<Status> wait_until_rebuilt(std::string name);
   Task<Status> wait_until_removed(DiskId disk);
   // Returns the time for which an operation waits for a cluster manager, or for a blocked drain.
-  Duration get_timeout() const { return 3 * environment_.config.lease_duration; }
+  Duration get_timeout() const { return 3 * LeaseTiming(environment_.config).base_period; }
 
   Environment environment_;
   std::function<void(const DiskProgress&)> report_progress_;

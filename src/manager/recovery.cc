@@ -1,6 +1,7 @@
 #include "manager/recovery.h"
 
 #include "base/invariant.h"
+#include "base/timeouts.h"
 #include "fs/write_replay.h"
 #include "manager/lost_log.h"
 #include "manager/reservation_releaser.h"
@@ -60,7 +61,7 @@ Task<> Recovery::replay_writes(Members members) {
 // The cleanups that the leader has adopted make it a metanode again.
 Task<> Recovery::evict_inodes_periodically() {
   while (true) {
-    co_await context_.runtime.sleep_for(context_.config.lease_duration / 10);
+    co_await context_.runtime.sleep_for(LeaseTiming(context_.config).base_period / 10);
     co_await node_.get_inodes().evict_all();
   }
 }

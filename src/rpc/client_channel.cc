@@ -5,13 +5,16 @@
 namespace gyrefs::rpc {
 namespace {
 
-constexpr Duration kTickInterval = 1s;
+constexpr int kTicksPerPeerTimeout = 4;
 constexpr Duration kIdleTimeout = 60s;
 
 }  // namespace
 
 ClientChannel::ClientChannel(RpcClient& client, RpcClient::ChannelKey key)
-    : client_(client), key_(std::move(key)), tasks_(client.environment_.runtime) {
+    : client_(client),
+      key_(std::move(key)),
+      tick_interval_(LeaseTiming(client.environment_.config).peer_timeout / kTicksPerPeerTimeout),
+      tasks_(client.environment_.runtime) {
   client_.channels_[key_] = this;
 }
 
@@ -88,7 +91,7 @@ bool ClientChannel::handle_frame(Frame frame) {
 Task<> ClientChannel::monitor_peer() {
   Runtime& runtime = client_.environment_.runtime;
   while (!is_closed_) {
-    co_await closed_.wait_until(runtime.get_time() + kTickInterval);
+    co_await closed_.wait_until(runtime.get_time() + tick_interval_);
     if (is_closed_) break;
     if (!check_liveness()) {
       client_.environment_.count_event("probe_rpc_peer_timeout");
@@ -112,8 +115,8 @@ bool ClientChannel::check_liveness() {
   send_ping();
   // That ping may wait behind payloads, so the control lane shows whether the peer is alive.
   if (key_.second == Lane::kBulk) client_.get_channel({key_.first, Lane::kControl}).send_ping();
-  return peer_silent_tick_count_ < kPeerTimeout / kTickInterval &&
-         silent_tick_count_ < kBulkStallTimeout / kTickInterval;
+  return peer_silent_tick_count_ < kTicksPerPeerTimeout &&
+         silent_tick_count_ < kBulkStallTimeout / tick_interval_;
 }
 
 void ClientChannel::send_ping() {

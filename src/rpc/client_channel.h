@@ -43,6 +43,7 @@ class ClientChannel {
 
   RpcClient& client_;
   RpcClient::ChannelKey key_;
+  const Duration tick_interval_;
   std::unique_ptr<Connection> connection_;
   bool is_established_ = false;
   bool is_closed_ = false;

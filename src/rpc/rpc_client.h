@@ -31,7 +31,7 @@ struct CallOptions {
 //
 // Calls to one peer on one lane start their handlers in call order. A call is sent once and never retried.
 // It fails with kUnreachable, in doubt, if the connection is refused, breaks or carries a corrupt frame, if
-// the peer's event loop has been silent for kPeerTimeout (keepalives run while calls are outstanding), or if
+// the peer's event loop has been silent for peer_timeout (keepalives run while calls are outstanding), or if
 // the peer does not serve the method or the incarnation; and with ETIMEDOUT after CallOptions::timeout.
 // Otherwise it waits for the handler, however long that takes, and returns its reply or its error with the
 // errno value. Connections open on demand and close when idle. A call to the process's own server is allowed.

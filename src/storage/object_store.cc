@@ -319,7 +319,7 @@ uint64_t ObjectStore::get_unreadable_page_count() const { return context_->unrea
 
 // The rings and reservations of many idle nodes would otherwise fill the metadata areas.
 Task<> ObjectStore::checkpoint_after_delay() {
-  co_await context_->environment.runtime.sleep_for(context_->environment.config.lease_duration / 2);
+  co_await context_->environment.runtime.sleep_for(LeaseTiming(context_->environment.config).base_period / 2);
   is_delayed_checkpoint_pending_ = false;
   request_checkpoints();
 }

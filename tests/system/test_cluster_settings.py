@@ -284,7 +284,7 @@ def test_lease_duration_changes_only_with_previous_lease_duration(cluster):
 
 
 @pytest.mark.parametrize("change, pattern", [
-    (set_key("lease_duration", "2s"), "lease_duration is 10s in the cluster, but 2s "),
+    (set_key("lease_duration", "2s"), "lease_duration is 4s in the cluster, but 2s "),
     (exchange_servers, "name of entry 3 is block-server-2 in the cluster, but block-server-3 "),
 ], ids=["lease_duration", "order"])
 def test_one_host_cannot_define_the_settings_of_a_migration(make_cluster, change, pattern):

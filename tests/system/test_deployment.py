@@ -115,7 +115,7 @@ def write_config(deployment):
     """Enters the test's addresses and disks in the packaged example."""
     text = (deployment.package_root / "usr/share/gyrefs/gyrefs.toml").read_text()
     text = re.sub(r"/dev/disk/by-id/nvme-EXAMPLE_(\d)A", rf"{deployment.directory}/store\1/disk.img", text)
-    text = text.replace('# lease_duration = "10s"', 'lease_duration = "20s"')
+    text = text.replace('# lease_duration = "4s"', 'lease_duration = "20s"')
     deployment.config_path.write_text(text.replace("192.0.2.", "192.168.213.").replace("3500GiB", "384MiB"))
 
 

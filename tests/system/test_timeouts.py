@@ -16,10 +16,12 @@ from system_calls import expect_error
 
 # CallTimer counts a wait of 1 s as a stall.
 STALL_DURATION = 1.3
+# A node that is paused until a call has timed out must not be expelled.
+PAUSED_NODE_SETTINGS = {"nodes": 3, "operation_timeout": "2s", "lease_duration": "10s"}
 
 
 def test_append_that_timed_out_has_no_later_effect(make_cluster):
-    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
     sender_path, metanode_path, observer_path = cluster.get_paths("log")
     metanode_path.write_bytes(b"first ")
     # A change of the mode moves the metanode role.
@@ -64,7 +66,7 @@ def run_with_alternating_stalls(cluster, function):
 
 
 def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
-    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
     depth = 12
     cluster.mounts[1].joinpath(*["directory"] * depth).mkdir(parents=True)
     for index in range(1, depth + 1):
@@ -76,7 +78,7 @@ def test_stalls_of_one_path_resolution_share_its_timeout(make_cluster):
 
 def test_stalls_of_a_path_with_many_parent_components_share_its_timeout(make_cluster):
     """Between two stalls, the path has the requests of a loop of calls, and waits in another mount."""
-    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
     path = root = cluster.mounts[0]
     (root / "local").mkdir()
     for index in range(12):
@@ -108,7 +110,7 @@ def test_repeated_sendfile_gets_a_new_watch(make_cluster):
 
 
 def test_stalls_of_one_execve_share_its_timeout(make_cluster):
-    cluster = make_cluster(nodes=3, operation_timeout="2s")
+    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
     # Each script is the interpreter of the previous one. The kernel follows five.
     interpreter = shutil.which("true")
     for index in range(5):

@@ -223,10 +223,10 @@ def test_unit_with_another_lease_duration_fails_with_its_message(container, unit
     config_path = container.root / Path(CONFIG_PATH).relative_to("/")
     text = config_path.read_text()
     container.run(f"systemctl stop {unit}")
-    config_path.write_text(text.replace('# lease_duration = "10s"', 'lease_duration = "20s"'))
+    config_path.write_text(text.replace('# lease_duration = "4s"', 'lease_duration = "20s"'))
     try:
         assert not container.succeeds(f"systemctl start {unit}")
-        pattern = r"lease_duration is 10 ?s .*but 20 ?s in the configuration file"
+        pattern = r"lease_duration is 4 ?s .*but 20 ?s in the configuration file"
         wait_until(lambda: re.search(pattern, container.get_output(f"journalctl --boot --unit={unit}")), 20)
     finally:
         config_path.write_text(text)

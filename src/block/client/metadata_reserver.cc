@@ -1,6 +1,7 @@
 #include "block/client/metadata_reserver.h"
 
 #include "base/guard.h"
+#include "base/timeouts.h"
 #include "block/store_key.h"
 #include "runtime/combinators.h"
 
@@ -175,7 +176,7 @@ Task<> MetadataReserver::lower_stored_bytes(Account& account) {
 Task<> MetadataReserver::maintain_account(Account& account) {
   Runtime& runtime = environment_.runtime;
   const UsageMonitor& monitor = quorum_.get_usage_monitor();
-  const Duration idle_time = environment_.config.lease_duration / 4;
+  const Duration idle_time = LeaseTiming(environment_.config).base_period / 4;
   while (account.stored_bytes > 0) {
     const TimePoint deadline = runtime.get_time() + idle_time;
     while (!(monitor.is_congested() && account.held_bytes < account.stored_bytes) &&

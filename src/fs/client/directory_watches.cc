@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/timeouts.h"
 #include "fs/client/holder_call.h"
 #include "runtime/combinators.h"
 
@@ -10,7 +11,6 @@ namespace {
 
 // A notice that takes longer may be waiting for the kernel locks of a local call.
 constexpr Duration kDeadlockCheckInterval = 20ms;
-constexpr Duration kPermitSharingDuration = 4s;
 
 constexpr token::TokenKey get_location_key(InodeId inode) { return {inode, token::TokenKind::kLocation}; }
 constexpr token::TokenKey get_rename_key(InodeId inode) { return {inode, token::TokenKind::kRename}; }
@@ -159,7 +159,7 @@ std::shared_ptr<MovePermit> DirectoryWatches::make_permit(std::vector<token::Tok
                                                           MovableDirectories directories) {
   auto permit = std::make_shared<MovePermit>();
   permit->directories = std::move(directories);
-  permit->sharing_end_time = context_.runtime.get_time() + kPermitSharingDuration;
+  permit->sharing_end_time = context_.runtime.get_time() + LeaseTiming(context_.config).kernel_wait_timeout;
   if (!permit->directories) {
     move_permit_ = permit;
     changed_.notify_all();
@@ -206,7 +206,7 @@ Task<Result<proto::DirectoryNoticeReply>> DirectoryWatches::answer_notice(
   const std::shared_ptr<Event> finished =
       listener->start_directory_update(notice.inode(), {notice.names().begin(), notice.names().end()});
   // A local call that waits for the recovery of a dead node blocks a notice for a shorter time.
-  const TimePoint stall_time = wait.start_time + context_.config.lease_duration * 3 / 2;
+  const TimePoint stall_time = wait.start_time + LeaseTiming(context_.config).base_period * 3 / 2;
   while (!co_await finished->wait_until(context_.runtime.get_time() + kDeadlockCheckInterval)) {
     if (notice.names().empty()) continue;
     ++blocked_notice_count_;

@@ -199,7 +199,8 @@ Task<bool> KernelCache::try_to_synchronize_size(NodeReference node) {
 // update_mutex is free between the attempts, because an announcement may need it to end the unstable state.
 Task<Status> KernelCache::retry_while_size_is_unstable(NodeReference node, TimePoint deadline,
                                                        Attempt attempt) {
-  const TimePoint refresh_deadline = environment_.runtime.get_time() + kRefreshTimeout;
+  const TimePoint refresh_deadline =
+      environment_.runtime.get_time() + LeaseTiming(environment_.config).kernel_wait_timeout;
   Backoff backoff(environment_.runtime, kRedirectRetry);
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_corrected,
@@ -314,7 +315,8 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
     node->size.begin_refresh();
     co_await wait_for_unapplied_replies(*node, SizeEffect::kRaise);
     const uint64_t permission_version = node->attributes.permission_version;
-    if (!deadline) deadline = environment_.runtime.get_time() + kRefreshTimeout;
+    if (!deadline)
+      deadline = environment_.runtime.get_time() + LeaseTiming(environment_.config).kernel_wait_timeout;
     const auto stat = std::make_shared<PendingStat>();
     const Result<AgentResult> cached = co_await stat_through_agent(node, stat, *deadline);
     if (has_error(cached, ClusterError::kConflict)) continue;

@@ -126,7 +126,6 @@ class KernelCache {
   void forget_pages(InodeId inode) { pages_.forget_pages(inode); }
 
  private:
-  static constexpr Duration kRefreshTimeout = 4s;
   // A correction that takes longer may be blocked by the page of a pending READ.
   static constexpr Duration kBlockedCorrectionDelay = 1ms;
 

@@ -217,7 +217,7 @@ Task<Result<BufferList>> KernelCache::read_checked_pages(NodeReference node, Ran
 
     const uint64_t failure_count = node->size.refresh_failure_count;
     const std::shared_ptr<Event> corrected = start_synchronization(node);
-    if (!deadline) deadline = runtime.get_time() + kRefreshTimeout;
+    if (!deadline) deadline = runtime.get_time() + LeaseTiming(environment_.config).kernel_wait_timeout;
     co_await corrected->wait_until(*deadline);
     if (end >= node->size.get_upper_bound()) continue;
     if (node->size.refresh_failure_count != failure_count || runtime.get_time() >= *deadline) break;

@@ -141,7 +141,7 @@ Task<> DirectoryTracker::run_removal_agent(InodeId inode) {
 
 Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> names) {
   const Mutex::Permit lock = co_await update_mutex_.acquire();
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.config.lease_duration;
+  const TimePoint deadline = environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period;
   Status status;
   do {
     if (nodes_.find_current_node(inode) == nullptr) co_return;

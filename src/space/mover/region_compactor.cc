@@ -1,5 +1,6 @@
 #include "space/mover/region_compactor.h"
 
+#include "base/timeouts.h"
 #include "space/space_client.h"
 
 namespace gyrefs::space {
@@ -123,7 +124,7 @@ bool RegionCompactor::visit_candidate(Candidate& candidate) {
   if (region.is_deleted || (!region.is_narrowed && !region.is_sparse())) return false;
   if (now < candidate.due_time || region.is_moving) return true;
   if (region.is_open()) {
-    const Duration closure_timeout = 2 * context_.environment.config.lease_duration;
+    const Duration closure_timeout = 2 * LeaseTiming(context_.environment.config).base_period;
     if (now > std::min(candidate.closure_deadline, candidate.due_time + closure_timeout))
       release_hold(candidate);
     return true;

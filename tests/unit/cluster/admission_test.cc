@@ -5,6 +5,8 @@ namespace {
 
 class AdmissionTest : public ClusterScenario {
  protected:
+  AdmissionTest() : ClusterScenario(/*lease_duration=*/10s) {}
+
   // Returns the time until node_ has a lease as a newer incarnation than `previous`.
   Duration measure_time_to_join(Incarnation previous) {
     return checker_.run_until([&] { return node_.get_incarnation() > previous; }, 200s);

@@ -14,7 +14,8 @@ class ClusterScenario : public testing::TestWithParam<uint64_t> {
   static constexpr size_t kNodeCount = 3;
   static constexpr DiskId kDiskCount = 4;
 
-  ClusterScenario() {
+  explicit ClusterScenario(Duration lease_duration = kDefaultLeaseDuration)
+      : simulator_(GetParam(), {.lease_duration = lease_duration}) {
     cluster_.start();
     for (size_t index = 0; index < kNodeCount; ++index) cluster_.add_node();
     cluster_.wait_until_ready();
@@ -45,7 +46,7 @@ class ClusterScenario : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  Simulator simulator_{GetParam()};
+  Simulator simulator_;
   ClusterFixture cluster_{simulator_, {.block_server_count = kDiskCount, .removes_fenced_members = true}};
   InvariantChecker checker_{simulator_, cluster_};
 };

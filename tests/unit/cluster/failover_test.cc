@@ -50,7 +50,7 @@ TEST_P(FailoverTest, LeaderAndNodeDieTogether) {
   cluster_.get_node(0).get_process().crash(CrashKind::kPowerLoss);
   checker_.run_for(simulator_.get_random_duration(0s, 8s));
   get_leader().get_process().crash(CrashKind::kPowerLoss);
-  EXPECT_LT(measure_time_to_fence(node), 16s);
+  EXPECT_LT(measure_time_to_fence(node), 7s);
 }
 
 TEST_P(FailoverTest, PausedLeaderIsReplacedAndRejoins) {

@@ -5,9 +5,12 @@ namespace {
 
 class LeaseChangeTest : public ClusterScenario {
  protected:
+  LeaseChangeTest() : ClusterScenario(kFormerDefaultLeaseDuration) {}
+
   // Restarts every process with `lease_duration`, except the first node, which is cut off and keeps its
   // lease.
-  void change_lease_duration(Duration lease_duration) {
+  void change_lease_duration(Duration lease_duration,
+                             Duration previous_lease_duration = kFormerDefaultLeaseDuration) {
     SimulatedProcess& survivor = cluster_.get_node(0).get_process();
     std::vector<SimulatedProcess*> processes;
     processes.reserve(kDiskCount + cluster_.get_members().size());
@@ -19,7 +22,8 @@ class LeaseChangeTest : public ClusterScenario {
       process->crash();
     }
     Config& config = simulator_.get_config();
-    config.previous_lease_duration = std::exchange(config.lease_duration, lease_duration);
+    config.lease_duration = lease_duration;
+    config.previous_lease_duration = previous_lease_duration;
     for (SimulatedProcess* process : processes) process->restart();
   }
 };
@@ -36,6 +40,18 @@ TEST_P(LeaseChangeTest, ShorterLeaseTakesEffectAfterTheOldLeasesHaveEnded) {
   const Incarnation leader = get_leader().get_incarnation();
   get_leader().get_process().crash();
   EXPECT_LT(measure_time_to_fence(leader), 2s);
+}
+
+TEST_P(LeaseChangeTest, FormerDefaultChangesWithoutASetting) {
+  const Incarnation survivor = cluster_.get_node(0).get_incarnation();
+  change_lease_duration(kDefaultLeaseDuration, /*previous_lease_duration=*/0s);
+  EXPECT_LT(measure_time_to_fence(survivor), 22s);
+
+  checker_.run_for(2s);
+  const Incarnation node = cluster_.get_node(1).get_incarnation();
+  ASSERT_NE(node, kNoIncarnation);
+  cluster_.get_node(1).get_process().crash(CrashKind::kPowerLoss);
+  EXPECT_LT(measure_time_to_fence(node), 4500ms);
 }
 
 TEST_P(LeaseChangeTest, LongerLeaseNeedsNoExtraWait) {

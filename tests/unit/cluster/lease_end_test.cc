@@ -42,7 +42,8 @@ TEST_P(LeaseEndTest, ListenerHasTheMarginBeforeTheExpulsion) {
   node_.get_process().pause();
   checker_.run_until([&] { return !is_node_active(); }, 60s);
   EXPECT_FALSE(is_node_active());
-  EXPECT_GE(node_.get_process().get_time() - listener_.end, 1500ms);
+  EXPECT_GE(node_.get_process().get_time() - listener_.end,
+            simulator_.get_config().lease_duration * 18 / 100);
 }
 
 TEST_P(LeaseEndTest, LeaseIsGivenUpOnlyAfterTheListenerHasReturned) {

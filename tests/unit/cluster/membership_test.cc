@@ -21,12 +21,18 @@ class MembershipTest : public ClusterScenario {
   }
 };
 
+class LongLeaseTest : public ClusterScenario {
+ protected:
+  LongLeaseTest() : ClusterScenario(/*lease_duration=*/10s) {}
+};
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipTest, kScenarioSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, LongLeaseTest, kScenarioSeeds);
 
 TEST_P(MembershipTest, CrashedNodeIsFencedAfterItsLease) {
   const Incarnation incarnation = cluster_.get_node(0).get_incarnation();
   cluster_.get_node(0).get_process().crash(CrashKind::kPowerLoss);
-  EXPECT_LT(measure_time_to_fence(incarnation), 11s);
+  EXPECT_LT(measure_time_to_fence(incarnation), 4500ms);
   EXPECT_EQ(get_expulsion_count(), 1);
 }
 
@@ -42,7 +48,7 @@ TEST_P(MembershipTest, DeadBlockServerIsMarkedDownAndDoesNotDelayFencing) {
   EXPECT_NE(checker_.get_view().disks[1].boot_id, boot_id);
 }
 
-TEST_P(MembershipTest, FenceWaitsForTheLeaseOfAnUnreachableBlockServer) {
+TEST_P(LongLeaseTest, FenceWaitsForTheLeaseOfAnUnreachableBlockServer) {
   const Incarnation incarnation = cluster_.get_node(0).get_incarnation();
   get_network().partition(get_leader().get_host(), cluster_.get_block_server(1).get_host());
   cluster_.get_node(0).leave();
@@ -61,10 +67,21 @@ TEST_P(MembershipTest, PausedNodeLosesItsLeaseAndRejoins) {
   EXPECT_LT(checker_.run_until([&] { return node.get_incarnation() > incarnation; }, 60s), 1s);
 }
 
-TEST_P(MembershipTest, ShortPausesExpelNobody) {
+TEST_P(LongLeaseTest, ShortPausesExpelNobody) {
   for (const auto& process : simulator_.get_processes()) {
     process->pause();
     checker_.run_for(process->get_host().starts_with("node") ? 7s : 2s);
+    process->resume();
+    checker_.run_for(1s);
+  }
+  EXPECT_EQ(get_expulsion_count(), 0);
+  EXPECT_EQ(simulator_.get_counter_total("probe_disk_down"), 0);
+}
+
+TEST_P(MembershipTest, PausesBelowTheDefaultTimeoutsExpelNobody) {
+  for (const auto& process : simulator_.get_processes()) {
+    process->pause();
+    checker_.run_for(process->get_host().starts_with("node") ? 3500ms : 1500ms);
     process->resume();
     checker_.run_for(1s);
   }
@@ -147,9 +164,8 @@ TEST(ClusterScaleTest, ManyNodesJoinInFewCommitsAndIdleCheaply) {
 
   simulator.run_for(10s);
   const uint64_t event_count = simulator.get_event_count();
-  simulator.run_for(10s);
-  EXPECT_LT((simulator.get_event_count() - event_count) / 10 / kNodeCount, 20)
-      << "events per node and second";
+  simulator.run_for(simulator.get_config().lease_duration);
+  EXPECT_LT((simulator.get_event_count() - event_count) / kNodeCount, 120) << "events per node and lease";
 
   const Incarnation leader = cluster.find_leader()->get_incarnation();
   cluster.find_leader()->get_process().crash(CrashKind::kPowerLoss);

@@ -50,7 +50,7 @@ TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
   const auto expect_verdicts = [&] {
     EXPECT_TRUE(poll_servers(simulator_.get_environment()).value());
     EXPECT_THAT(poll_servers(misconfigured).status().ToString(),
-                testing::HasSubstr("lease_duration is 10s in the cluster, but 2s"));
+                testing::HasSubstr("lease_duration is 4s in the cluster, but 2s"));
   };
   // Only two of four groups remain, which have two of the three replicas of the cluster record.
   const block::Placement placement(config_);

@@ -346,7 +346,7 @@ TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
   for (const SimulatedProcess* server : cluster_.block_servers)
     network_.partition_one_way(first_writer_.get_host(), server->get_host());
   start_write(first_writer_, 200);
-  simulator_.run_for(simulator_.get_config().lease_duration + 100ms);
+  simulator_.run_for(LeaseTiming(simulator_.get_config()).writer_recall_interval / 2 + 100ms);
   const auto stat = start_stat(watcher_);
   simulator_.run_for(100ms);
   network_.heal_all();

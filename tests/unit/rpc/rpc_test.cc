@@ -8,6 +8,8 @@
 namespace gyrefs::rpc {
 namespace {
 
+constexpr Duration kDefaultPeerTimeout = LeaseTiming(kDefaultLeaseDuration).peer_timeout;
+
 using testing::ElementsAre;
 
 class RpcFixture {
@@ -62,16 +64,16 @@ TEST_P(RpcLaneTest, DetectsPausedPeer) {
   ASSERT_OK(run_call("first", {}, {.lane = GetParam()}));
   server_process.pause();
   const Duration delay = measure_failure(GetParam());
-  EXPECT_GE(delay, kPeerTimeout);
-  EXPECT_LE(delay, kPeerTimeout + 1s);
+  EXPECT_GE(delay, kDefaultPeerTimeout);
+  EXPECT_LE(delay, kDefaultPeerTimeout + 1s);
   server_process.resume();
   EXPECT_OK(run_call("again", {}, {.lane = GetParam()}));
 }
 
 TEST_P(RpcLaneTest, DetectsPowerLossAndReconnects) {
   simulator.schedule_after(10s, [&] { server_process.crash(CrashKind::kPowerLoss); });
-  EXPECT_LE(measure_failure(GetParam()), 11s + kPeerTimeout);
-  EXPECT_LE(measure_failure(GetParam()), kPeerTimeout);
+  EXPECT_LE(measure_failure(GetParam()), 11s + kDefaultPeerTimeout);
+  EXPECT_LE(measure_failure(GetParam()), kDefaultPeerTimeout);
   server_process.restart();
   EXPECT_OK(run_call("again", {}, {.lane = GetParam()}));
 }
