@@ -17,7 +17,7 @@ from audit_system import faulty_disk, harness
 
 FAULT_TOLERANCE = 2
 SECTOR_SIZE = 4096
-# Below, near and above the default lease of 10 s.
+# Below, near and above the default lease of 4 s.
 DURATIONS = [0.1, 1, 4, 9, 11, 14, 25]
 PROCESS_FAULTS = ["kill", "pause", "terminate"]
 NETWORK_FAULTS = ["isolate", "partition"]
