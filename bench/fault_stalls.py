@@ -30,7 +30,6 @@ ROLES = {
     "block-server": ["block-server-0"],
     "leader+metanode": ["leader", "node-0"],
 }
-STALL_LIMIT_SECONDS = 15
 WARM_UP_SECONDS = 2
 
 
@@ -41,6 +40,13 @@ class Trial:
     private_stall: float
     error_count: int
     mb_per_second: float
+
+
+def get_stall_limit(role: str, fault: str) -> int:
+    """Returns the longest acceptable call, in seconds."""
+    if len(ROLES[role]) > 1:
+        return 10
+    return 2 if fault == "kill" and role in ("metanode", "writer") else 6
 
 
 def run_trial(role: str, fault: str, options: argparse.Namespace) -> Trial:
@@ -66,7 +72,7 @@ def run_trial(role: str, fault: str, options: argparse.Namespace) -> Trial:
         time.sleep(WARM_UP_SECONDS)
         (cluster.kill if fault == "kill" else cluster.pause)(*victims)
         # The fault outlasts the limit, so that its end cannot hide a stall that is too long.
-        time.sleep(STALL_LIMIT_SECONDS * len(victims) + 3)
+        time.sleep(get_stall_limit(role, fault) + 3)
         cluster.up()
         time.sleep(WARM_UP_SECONDS)
         for recording in recordings:
@@ -112,8 +118,7 @@ def main() -> int:
             print(f"| {role} | {fault} | {format_distribution(shared_stalls)} "
                   f"| {format_distribution(private_stalls)} | {error_count} "
                   f"| {statistics.median(trial.mb_per_second for trial in trials):.0f} |", flush=True)
-            stall_limit = STALL_LIMIT_SECONDS * len(ROLES[role])
-            if error_count > 0 or max(shared_stalls + private_stalls) > stall_limit:
+            if error_count > 0 or max(shared_stalls + private_stalls) > get_stall_limit(role, fault):
                 exit_code = 1
     return exit_code
 

@@ -60,8 +60,10 @@ def inject_fault(options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, convert in {"binary": str, "config": Path, "index": int, "count": int, "start_time": int}.items():
-        parser.add_argument(name, type=convert)
+    parser.add_argument("binary")
+    parser.add_argument("config", type=Path)
+    for name in "index", "count", "start_time":
+        parser.add_argument(name, type=int)
     parser.add_argument("fault", choices=["kill", "pause"])
     parser.add_argument("machines", nargs="*", help="the index of each failing machine, or `leader`")
     options = parser.parse_args()
