@@ -108,7 +108,7 @@ struct LeaseTiming {
         peer_timeout(std::min<Duration>(base_period * 2 / 5, 4s)),
         kernel_wait_timeout(std::min<Duration>(lease_duration, 4s)),
         disk_down_timeout(base_period * 3 / 8),
-        long_disk_outage(2 * base_period),
+        long_disk_outage(base_period * 5 / 2),
         probe_timeout(base_period / 5),
         watcher_timeout(2 * lease_duration),
         writer_recall_interval(2 * base_period),
