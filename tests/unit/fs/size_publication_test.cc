@@ -453,6 +453,8 @@ class StreamingWriterTest : public SizePublicationTest {
   static constexpr uint64_t kWriteSize = 300 * kKiB;
 
   void SetUp() override {
+    // The role would leave a node that has never opened the file.
+    metanode_.get_handle(inode_, OpenMode::kUnreadable);
     watcher_.get_handle(inode_);
     second_writer_.get_process().set_wall_clock_offset(1h);
     // Only the queries of watcher_ are recent afterwards.
