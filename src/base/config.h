@@ -114,6 +114,10 @@ struct Config {
   // Number of nodes that share a relay.
   uint64_t append_group_size = 64;
   bool use_direct_io = true;
+  // A node stops watching a file that grows frequently, so that O_RDWR writers wait for no size announcement
+  // and reach the rate of O_WRONLY. It is off because a few calls then see a marker in place of the size
+  // (docs/compatibility.md). Set it where many nodes extend one file (journal/size-marker.md).
+  bool use_size_marker = false;
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
 };
 

@@ -72,6 +72,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"append_relay_threshold"},
     {"append_group_size"},
     {"use_direct_io"},
+    {"use_size_marker"},
     {"token_policy"},
 });
 

@@ -87,6 +87,9 @@ class Mount::Session : public fs::KernelCacheListener {
     return cache_.update_size(inode, generation, size);
   }
   Task<> suspend_size(InodeId inode) override { return cache_.suspend_size(inode); }
+  Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) override {
+    return cache_.try_to_suspend_size(inode, cause);
+  }
   void resume_size(InodeId inode) override { cache_.resume_size(inode); }
   std::shared_ptr<Event> start_receiving_closes() override {
     return reader_.start_draining(std::bind_front(&RequestServer::may_have_withheld_releases, &server_));
@@ -104,7 +107,7 @@ class Mount::Session : public fs::KernelCacheListener {
   TaskGroup background_tasks_{environment_.tasks};
   Environment background_ = environment_.with_tasks(background_tasks_);
   CallTracker calls_;
-  LinuxKernel kernel_{environment_, device_->get_descriptor(), pool_, calls_, files_, launcher_};
+  LinuxKernel kernel_{environment_, *device_, pool_, calls_, files_, launcher_};
   KernelCache cache_{environment_, nodes_, kernel_};
   EntryTracker entries_ = EntryTracker(background_, node_, nodes_, calls_, cache_, launcher_,
                                        [this](fs::FileHandle file) { retain_file(context_, file); });

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "fs/file_system.h"
 #include "fs/size_version.h"
@@ -21,6 +20,8 @@ class KernelSizes : public fs::KernelCacheListener {
   // Excludes what the node has recorded for its own calls.
   fs::SizeVersion get_announced_version(InodeId inode) { return announced_versions_[inode]; }
   bool is_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
+  // Stands for a call that depends on the size of the suspended `inode`.
+  void request_exact_size(InodeId inode) { suspended_inodes_.at(inode)->set(); }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range /*range*/) override { co_return; }
   std::shared_ptr<Event> start_directory_update(InodeId, std::vector<std::string>) override {
@@ -32,8 +33,12 @@ class KernelSizes : public fs::KernelCacheListener {
   Task<> update_permissions(InodeId, uint64_t, fs::Permissions) override { co_return; }
   void end_incarnation() override { suspended_inodes_.clear(); }
   Task<> suspend_size(InodeId inode) override {
-    suspended_inodes_.insert(inode);
+    suspended_inodes_.emplace(inode, std::make_shared<Event>());
     co_return;
+  }
+  Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause) override {
+    co_await suspend_size(inode);
+    co_return suspended_inodes_.at(inode);
   }
   void resume_size(InodeId inode) override { suspended_inodes_.erase(inode); }
   std::shared_ptr<Event> start_receiving_closes() override {
@@ -62,7 +67,7 @@ class KernelSizes : public fs::KernelCacheListener {
   Runtime& runtime_;
   std::map<InodeId, fuse::CachedSize> sizes_;
   std::map<InodeId, fs::SizeVersion> announced_versions_;
-  std::set<InodeId> suspended_inodes_;
+  std::map<InodeId, std::shared_ptr<Event>> suspended_inodes_;
 };
 
 }  // namespace gyrefs

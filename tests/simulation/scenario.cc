@@ -74,6 +74,7 @@ class Scenario {
     config.inode_cache_count = pick({4U, 32U, 1024U});
     config.append_relay_threshold = pick({1U, 2U, 32U});
     config.append_group_size = pick({2U, 32U});
+    config.use_size_marker = options_.seed % 5 == 2;
     config.resident_metadata_size = pick({uint64_t{512}, 4 * kKiB, 64 * kKiB, 1 * kGiB});
     fills_disks_ = simulator_.get_random_bool(0.03);
     options_.fills_metadata |= options_.seed % 16 == 0;

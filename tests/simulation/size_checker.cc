@@ -4,6 +4,8 @@ namespace gyrefs {
 
 Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, fs::OpenMode mode) {
   inode_ = inode;
+  if (client.kernel.is_suspended(inode) && ++suspended_call_count_ % 4 == 0)
+    client.kernel.request_exact_size(inode);
   fs::FileHandle& file = client.files[inode];
   if (file.incarnation != kNoIncarnation && file.incarnation == client.current_incarnation) co_return true;
   client.watchers.erase(inode);
@@ -51,7 +53,8 @@ void SizeChecker::check_watchers(const Client& client, fs::SizeVersion version,
   for (const auto& entry : watchers_) {
     const auto watcher = entry.lock();
     if (watcher == nullptr || watcher->client->current_incarnation != watcher->incarnation ||
-        !watcher->membership->has_lease() || (!includes_own_node && &watcher->client->node == &client.node)) {
+        !watcher->membership->has_lease() || watcher->client->kernel.is_suspended(inode_) ||
+        (!includes_own_node && &watcher->client->node == &client.node)) {
       continue;
     }
     if (const fs::SizeVersion cached = watcher->client->kernel.get_version(inode_); cached < version) {

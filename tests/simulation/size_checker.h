@@ -21,6 +21,8 @@ class SizeChecker {
  private:
   InodeId inode_ = 0;
   uint64_t generation_ = 0;
+  // The calls of clients whose size was suspended. Some of them end the suspension.
+  uint64_t suspended_call_count_ = 0;
   std::vector<std::weak_ptr<const Watcher>> watchers_;
 };
 

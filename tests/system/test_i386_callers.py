@@ -1,5 +1,6 @@
 """/proc shows the system calls of a 32-bit x86 program with other numbers, and with split 64-bit values."""
 
+import contextlib
 import errno
 import os
 import platform
@@ -10,9 +11,11 @@ from pathlib import Path
 import pytest
 from harness import MIB, open_descriptor
 from system_calls import RWF_NOAPPEND
+from test_suspended_sizes import SharedFile
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs an x86 processor")
 WRITE, WRITEV, PWRITE64, FTRUNCATE64, FCHOWN32, PWRITEV2 = 4, 146, 181, 194, 207, 379
+OPENAT = 295
 VECTOR_COUNT, VECTOR_ELEMENT_SIZE = 1024, 10
 MINUS_ONE = 2**32 - 1
 
@@ -80,3 +83,11 @@ def test_attribute_calls_are_recognized(cluster, call_as_i386):
         os.fchmod(descriptor, 0o4755)
         call_as_i386(FCHOWN32, descriptor, MINUS_ONE, MINUS_ONE)
     assert (remote.stat().st_size, stat.S_IMODE(remote.stat().st_mode)) == (2**32 + 5, 0o755)
+
+
+def test_open_without_large_file_support_succeeds_under_the_size_marker(make_cluster, call_as_i386):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, use_size_marker=True)
+    with (contextlib.closing(SharedFile(cluster, "file")) as file,
+          open_descriptor(cluster.mounts[1], os.O_RDONLY) as directory):
+        file.extend_until_unwatched()
+        call_as_i386(OPENAT, directory, "file", os.O_RDONLY)

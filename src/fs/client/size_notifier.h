@@ -1,11 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "fs/client/flusher.h"
 
 namespace gyrefs::fs {
+
+class SizeSuspender;
 
 // Sends, relays and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
 //
@@ -14,14 +15,13 @@ namespace gyrefs::fs {
 class SizeNotifier {
  public:
   using Replies = std::vector<proto::SizeNoticeReply>;
-  using StallHandler = std::function<void(InodeReference)>;
 
   SizeNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, Flusher& flusher,
-               StallHandler handle_stall);
+               SizeSuspender& suspender);
 
   // Returns once each of `nodes` has answered or is dead. A recall also waits for the replay of dead nodes.
   Task<Replies> notify_nodes(const std::set<Incarnation>& nodes, const proto::SizeNotice& notice);
-  // Calls the StallHandler of each node that has `inode` open, this one first. Does not need the metanode.
+  // Informs the SizeSuspender of each node that has `inode` open, this one first. Does not need the metanode.
   Task<> report_stalled_change(InodeId inode);
   uint64_t allocate_watch_sequence() { return ++watch_sequence_; }
 
@@ -35,7 +35,7 @@ class SizeNotifier {
   NodeContext context_;
   InodeCache& inodes_;
   Flusher& flusher_;
-  StallHandler handle_stall_;
+  SizeSuspender& suspender_;
   uint64_t watch_sequence_ = 0;
   rpc::RpcService service_;
 };

@@ -6,7 +6,7 @@ namespace gyrefs::fs {
 
 // A node can die between its change of a size and the announcement, as the writer or as the metanode, and no
 // log says which announcements were pending. So after each recovery, a node fetches the size of every file
-// that it watches. It also does so for a file whose change may time out before its announcement.
+// that it watches.
 class SizeRefresher {
  public:
   SizeRefresher(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata);
@@ -15,15 +15,12 @@ class SizeRefresher {
   Task<Status> refresh_size(InodeReference inode);
   // The same after the grant of a lock, which may precede the view in which its last holder is recovered.
   Task<Status> refresh_size_after_grant(InodeReference inode);
-  // Fetches the size in the background. That waits for each change that has taken effect (I14), so the
-  // kernel's size is suspended meanwhile.
-  void handle_stalled_change(InodeReference inode);
+  // Passes the current size to the kernel, if the file is open for reading.
+  Task<Status> fetch_size(InodeReference inode);
 
  private:
-  Task<> refresh_after_stall(InodeReference inode);
   Task<> watch_recoveries();
   Task<> refresh_in_background(InodeReference inode);
-  Task<Status> fetch_size(InodeReference inode);
 
   NodeContext context_;
   InodeCache& inodes_;

@@ -10,7 +10,12 @@ namespace gyrefs::fuse {
 // The cached size that the supervisor sets when the lease ends. With it, no read ends without a request.
 constexpr uint64_t kSizeMarker = (uint64_t{1} << 63) - (uint64_t{1} << 50) + 12345;
 
-// True for the marker, and for the offsets that appends derive from it.
+// Returns the marker for a suspended `size`. It has the same low 32 bits, which are all that FIONREAD uses.
+constexpr uint64_t make_size_marker(uint64_t size) {
+  return kSizeMarker + static_cast<uint32_t>(size - kSizeMarker);
+}
+
+// True for each marker, and for the offsets that appends derive from it.
 constexpr bool is_size_marker(uint64_t size) { return size - kSizeMarker < (uint64_t{1} << 40); }
 
 // A size that the kernel may have had at `time`, although the file no longer had it, or never has.
@@ -31,6 +36,11 @@ class CachedSize {
   uint64_t get_locked_size() const { return locked_size_; }
   bool may_be_too_low() const { return lower_bound_ < size_; }
   bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
+  // The kernel may have a marker that the agent removes as soon as a call needs the size.
+  bool has_removable_marker() const {
+    return has_had_optional_marker && receives_announcements && may_be_too_high() &&
+           is_size_marker(upper_bound_);
+  }
   // Remains true if the file has grown beyond that size again, until the kernel has been told.
   bool may_be_obsolete() const { return predates_truncation_; }
   // True if the kernel's size is known to be at least `size`, from a correction or from a finished write.
@@ -105,6 +115,8 @@ class CachedSize {
   std::shared_ptr<Event> marker_removal;
   // False while all readers predate an expulsion. They learn of no growth, so kSizeMarker must stay.
   bool receives_announcements = true;
+  // KernelCache::try_to_suspend_size has set a marker, from which a request may have derived an offset.
+  bool has_had_optional_marker = false;
 
  private:
   void raise_upper_bound(uint64_t size) {

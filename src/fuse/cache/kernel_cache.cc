@@ -19,6 +19,8 @@ bool has_permissions(const AgentResult& cached, const fs::Attributes& attributes
          cached.group_id == attributes.group_id;
 }
 
+bool is_read_only(const UnappliedReply& reply) { return reply.effect == SizeEffect::kRead; }
+
 Task<bool> run_after_locking(Mutex& mutex, Mutex::Permit& lock, Task<bool> task) {
   lock = co_await mutex.acquire();
   co_return co_await task;
@@ -34,12 +36,6 @@ KernelCache::KernelCache(const Environment& environment, NodeTable& nodes, Kerne
              std::bind_front(&KernelInterface::wait_for_readers, &kernel)),
       tasks_(environment.tasks) {}
 
-// A suspended size stays kSizeMarker, which the supervisor sets too, until its file is reopened.
-void KernelCache::end_incarnation() {
-  suspended_inodes_.clear();
-  size_resumed_.notify_all();
-}
-
 void KernelCache::record_size(InodeId inode, uint64_t generation, uint64_t size) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) node->size.record_size(generation, size);
 }
@@ -53,7 +49,8 @@ Task<Status> KernelCache::update_minimum_size(InodeId inode, uint64_t generation
   record_minimum_size(inode, generation, size);
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
     if (node->reader_count > 0 &&
-        !node->size.has_reached(std::min(size, node->size.get_size()), node->unapplied_replies.empty()))
+        !node->size.has_reached(std::min(size, node->size.get_size()),
+                                std::ranges::all_of(node->unapplied_replies, is_read_only)))
       CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, deadline));
   }
   co_return Status();
@@ -86,37 +83,6 @@ Task<> KernelCache::raise_locked_size(NodeReference node) {
   const uint64_t size = std::min(node->size.get_lower_bound(), node->size.get_size());
   if ((co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node->id)).ok())
     node->size.record_locked_size(generation, size);
-}
-
-Task<> KernelCache::suspend_size(InodeId inode) {
-  environment_.count_event("size_suspension_count");
-  suspended_inodes_.insert(inode);
-  for (const NodeReference& node : nodes_.get_nodes(inode)) {
-    if (node->reader_count == 0) continue;
-    const Mutex::Permit lock = co_await node->update_mutex.acquire();
-    node->size.record_excessive_size(kSizeMarker);
-    co_await pages_.invalidate_pages(inode, {node->size.get_size(), kInfinity});
-    co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
-    // A thread in lseek(SEEK_END) reads the cached size some time after its reply.
-    co_await kernel_.wait_for_readers(inode);
-    const std::shared_ptr<Event> raised =
-        pages_.start_notification(inode, {.node_id = node->id, .minimum_size = kSizeMarker});
-    co_await raised->wait();
-  }
-}
-
-void KernelCache::resume_size(InodeId inode) {
-  suspended_inodes_.erase(inode);
-  size_resumed_.notify_all();
-  for (const NodeReference& node : nodes_.get_nodes(inode)) start_size_correction(node);
-}
-
-Task<Status> KernelCache::wait_for_resumption(const Request& request) {
-  while (is_size_suspended(request.inode)) {
-    if (!co_await size_resumed_.wait_until(request.deadline))
-      co_return make_error(EIO, "the size of the file depends on a stalled change");
-  }
-  co_return Status();
 }
 
 Task<Status> KernelCache::synchronize_readers(InodeId inode, TimePoint deadline, NodeId excluded_id) {
@@ -170,11 +136,6 @@ Task<Status> KernelCache::synchronize_or_defer_size(NodeReference node, TimePoin
 Task<> KernelCache::run_deferred_correction(NodeReference node) {
   co_await ignore_status(synchronize_size(node, TimePoint::max()));
   node->size.has_deferred_correction = false;
-}
-
-// The file may be longer than the known size of `node`.
-bool KernelCache::must_keep_marker(const KernelNode& node) const {
-  return !node.size.receives_announcements || is_size_suspended(node.attributes.inode);
 }
 
 bool KernelCache::needs_lower_size(const KernelNode& node) const {
@@ -256,7 +217,7 @@ Task<> KernelCache::repeat_correction(NodeReference node, uint64_t generation, u
 }
 
 void KernelCache::start_size_correction(NodeReference node) {
-  if (node->reader_count > 0 && node->size.may_be_too_high())
+  if ((node->reader_count > 0 || node->size.has_removable_marker()) && node->size.may_be_too_high())
     tasks_.spawn(ignore_status(synchronize_size(node, TimePoint::max())));
 }
 
@@ -326,6 +287,9 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
     }
     dropped_reply_count = has_applied_reply(*cached, *node, permission_version) ? 0 : dropped_reply_count + 1;
     node->size.finish_refresh(cached->size);
+    // With iomap, a read-ahead that began under the marker fills its pages beyond the new size with zeros.
+    if (may_have_marker && node->reader_count > 0 && !is_size_marker(cached->size))
+      pages_.record_unrequested_pages(node->attributes.inode, node->id, {cached->size, kInfinity});
     node->has_outdated_permissions = !has_permissions(*cached, node->attributes);
     node->has_failed_permission_refresh = false;
     if (may_have_marker && !stat->finished.is_set() && node->size.marker_removal == nullptr) {
@@ -366,7 +330,7 @@ Task<> KernelCache::finish_marker_removal(NodeReference node, std::shared_ptr<Pe
 void KernelCache::record_refresh_failure(KernelNode& node) {
   environment_.count_event("attribute_refresh_failure_count");
   ++node.size.refresh_failure_count;
-  node.is_superseded |= node.needs_new_id();
+  node.is_superseded |= node.needs_new_id() || node.size.has_removable_marker();
   node.has_failed_permission_refresh |= std::exchange(node.has_outdated_permissions, false);
 }
 

@@ -16,6 +16,8 @@ class KernelInterface {
   virtual Task<> send_notification(Notification notification) = 0;
   // Runs kStat, kReadCachedAttributes or kWaitForInodeLock. A blocked command delays no other operation.
   virtual Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId id) = 0;
+  // As in Device.
+  virtual bool can_drop_attribute_replies() const = 0;
   virtual bool is_agent_request(const Request& request) const = 0;
   // As in run_splice_barrier.
   virtual Task<> wait_for_readers(InodeId inode) = 0;
@@ -45,14 +47,24 @@ class KernelCache {
   void record_minimum_size(InodeId inode, uint64_t generation, uint64_t size);
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size);
   Task<> suspend_size(InodeId inode);
+  Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause);
   void resume_size(InodeId inode);
 
   // Like update_size, without informing the kernel.
   void record_size(InodeId inode, uint64_t generation, uint64_t size);
   Task<Status> update_minimum_size(InodeId inode, uint64_t generation, uint64_t size, TimePoint deadline);
-  bool is_size_suspended(InodeId inode) const { return suspended_inodes_.contains(inode); }
-  // Fails with EIO if the size of request.inode is still suspended at request.deadline.
-  Task<Status> wait_for_resumption(const Request& request);
+  // True from the start of a suspension until its marker is removed.
+  bool is_size_suspended(const KernelNode& node) const {
+    return suspensions_.contains(node.attributes.inode) || node.size.has_removable_marker();
+  }
+  bool has_had_optional_marker(const KernelNode& node) const { return node.size.has_had_optional_marker; }
+  // Asks for the end of a suspension, and waits for resume_size. The caller holds an ExactSizePin.
+  Task<Status> wait_for_resumption(InodeId inode, TimePoint deadline);
+  // The same, and then removes the marker of `node`.
+  Task<Status> restore_exact_size(NodeReference node, TimePoint deadline);
+  // Keeps the reply to the GETATTR `request` out of the kernel's cache; stat still returns it. Returns false
+  // if the kernel cannot do that.
+  Task<bool> prevent_caching_of_reply(const Request& request);
   // Returns once the kernel's size of `node` is the newest known one.
   Task<Status> synchronize_size(NodeReference node, TimePoint deadline);
   // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
@@ -140,6 +152,7 @@ class KernelCache {
   static bool has_applied_reply(const AgentResult& cached, const KernelNode& node,
                                 uint64_t permission_version);
   bool must_keep_marker(const KernelNode& node) const;
+  std::optional<uint64_t> find_retained_marker(const KernelNode& node) const;
   bool needs_lower_size(const KernelNode& node) const;
   Task<bool> try_to_synchronize_size(NodeReference node);
   Task<bool> try_to_synchronize_permissions(NodeReference node);
@@ -171,8 +184,8 @@ class KernelCache {
   NodeTable& nodes_;
   KernelInterface& kernel_;
   PageCacheTracker pages_;
-  // Their ids keep kSizeMarker.
-  std::set<InodeId> suspended_inodes_;
+  // The inodes whose ids keep their marker, each with the event of try_to_suspend_size.
+  std::map<InodeId, std::shared_ptr<Event>> suspensions_;
   Condition size_resumed_;
   TaskGroup tasks_;
 };

@@ -29,8 +29,8 @@ Task<> KernelCache::wait_for_unapplied_replies(KernelNode& node, SizeEffect mini
 
 uint64_t KernelCache::begin_getattr_reply(const Request& request, uint64_t size) {
   KernelNode& node = *request.node;
-  if (request.is_from_agent && must_keep_marker(node) && is_size_marker(node.size.get_upper_bound())) {
-    size = kSizeMarker;
+  if (const std::optional<uint64_t> marker = find_retained_marker(node); marker && request.is_from_agent) {
+    size = *marker;
   } else if (request.is_from_agent) {
     size = node.size.get_size();
     // stat_through_agent observes the effect on the size.
@@ -68,6 +68,7 @@ Task<Reply> KernelCache::make_entry_reply(const Request& request, NodeReference 
     co_return attributes.status();
   }
   attributes->link_count = link_count;
+  attributes->size = find_retained_marker(*node).value_or(attributes->size);
   if (request.has_opcode(FUSE_LOOKUP)) {
     // The kernel drops the attributes if its size is raised further meanwhile.
     node->size.record_reply(attributes->size);
@@ -123,8 +124,11 @@ Task<Status> KernelCache::finish_extension(const Request& request, NodeReference
   if (request.header.opcode == FUSE_WRITE) node->size.may_be_unstable = false;
   CO_RETURN_IF_ERROR(co_await synchronize_readers(node->attributes.inode, request.deadline, node->id));
   if (append_end) node->size.record_size(generation, *append_end);
+  // This reply would make the kernel drop the agent's, or raise the size into the page that the agent zeroes.
+  const bool is_removing_marker =
+      node->size.marker_removal != nullptr || (node->size.has_removable_marker() && needs_lower_size(*node));
   // The kernel computes the end of an append, and the file position after it, from its cached size.
-  if ((node->reader_count > 0 || append_end) && node->size.get_size() > end)
+  if (((node->reader_count > 0 || append_end) && node->size.get_size() > end) || is_removing_marker)
     CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, request.deadline));
   // The offset of such an append precedes a truncation, even if the request has arrived after that.
   const bool is_excessive = append_end.value_or(end) < end;

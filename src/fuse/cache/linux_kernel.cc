@@ -26,7 +26,8 @@ Result<bool> inspect_truncating_thread(bool is_truncate_call, const CallerThread
 Task<> LinuxKernel::send_notification(Notification notification) {
   co_await pool_.run_function(
       BlockingThreadPool::kNotificationQueue,
-      std::bind_front(write_notification, device_descriptor_, std::move(notification)), TimePoint::max());
+      std::bind_front(write_notification, device_.get_descriptor(), std::move(notification)),
+      TimePoint::max());
 }
 
 Task<Result<AgentResult>> LinuxKernel::run_agent_command(AgentOperation operation, NodeId id) {

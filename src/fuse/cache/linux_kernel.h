@@ -9,10 +9,10 @@ namespace gyrefs::fuse {
 // The kernel of a mount, reached through its device, its agents and /proc.
 class LinuxKernel : public KernelInterface {
  public:
-  LinuxKernel(const Environment& environment, int device_descriptor, BlockingThreadPool& pool,
+  LinuxKernel(const Environment& environment, const Device& device, BlockingThreadPool& pool,
               CallTracker& calls, OpenFileTable& files, AgentLauncher& launcher)
       : environment_(environment),
-        device_descriptor_(device_descriptor),
+        device_(device),
         pool_(pool),
         calls_(calls),
         launcher_(launcher),
@@ -20,6 +20,7 @@ class LinuxKernel : public KernelInterface {
 
   Task<> send_notification(Notification notification) override;
   Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId id) override;
+  bool can_drop_attribute_replies() const override { return device_.can_drop_attribute_replies(); }
   bool is_agent_request(const Request& request) const override;
   Task<> wait_for_readers(InodeId inode) override {
     return run_splice_barrier(environment_, files_, calls_, inode);
@@ -31,7 +32,7 @@ class LinuxKernel : public KernelInterface {
   Task<Result<AgentResult>> stat_node(NodeId id);
 
   Environment environment_;
-  const int device_descriptor_;
+  const Device& device_;
   BlockingThreadPool& pool_;
   CallTracker& calls_;
   AgentLauncher& launcher_;

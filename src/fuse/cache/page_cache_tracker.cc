@@ -120,6 +120,12 @@ bool PageCacheTracker::may_have_pages(InodeId inode, Range range) const {
   return state != states_.end() && state->second.cached.overlaps(range);
 }
 
+void PageCacheTracker::record_unrequested_pages(InodeId inode, NodeId node_id, Range range) {
+  const StateReference state = acquire_state(inode);
+  state->node_ids.insert(node_id);
+  state->cached.insert(range);
+}
+
 Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
                                                       ReadFunction read) {
   const StateReference state = acquire_state(inode);

@@ -32,6 +32,8 @@ class PageCacheTracker {
   // As in KernelCacheListener, for every node id of `inode`. The size may rise into `range` afterwards.
   Task<> invalidate_pages(InodeId inode, Range range);
   bool may_have_pages(InodeId inode, Range range) const;
+  // The kernel may fill pages of `range` for `node_id` without a READ.
+  void record_unrequested_pages(InodeId inode, NodeId node_id, Range range);
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);

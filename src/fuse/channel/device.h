@@ -84,6 +84,8 @@ class Device {
     max_write_size_ = max_write_size;
   }
   size_t get_max_write_size() const { return max_write_size_; }
+  // True if an invalidation makes the kernel drop the attributes in the replies to its earlier requests.
+  bool can_drop_attribute_replies() const { return minor_version_ >= 32; }
   int get_descriptor() const { return descriptor_; }
   const std::shared_ptr<SharedState>& get_shared_state() const { return shared_state_; }
   size_t get_max_request_size() const { return buffers_->get_max_request_size(); }

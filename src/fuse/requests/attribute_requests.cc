@@ -49,6 +49,13 @@ Task<Status> publish_cached_size(const HandlerContext& context, const Request& r
                                   cached.size);
 }
 
+// Returns true if the GETATTR `request` leaves the marker of a suspended size in place. It may precede an
+// open.
+Task<bool> try_to_keep_marker(const HandlerContext& context, const Request& request) {
+  if (!tolerates_size_marker(request, co_await context.calls.get_path_system_call(request))) co_return false;
+  co_return co_await context.cache.prevent_caching_of_reply(request);
+}
+
 // Restores from the system call what the kernel has removed from the request.
 Task<fs::AttributeChanges> get_requested_changes(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_setattr_in>();
@@ -94,10 +101,18 @@ Task<Reply> handle_getattr(const HandlerContext& context, const Request& request
   };
   KernelNode& node = *request.node;
   fs::Attributes attributes = node.get_attributes();
+  ExactSizePin pin = file ? node.exact_size_pins.add_pin() : nullptr;
+  bool keeps_marker = false;
   // The kernel must not get attributes that precede a change of which it has been told, or that replace the
   // marker of a suspended size.
   for (bool is_current = request.is_from_agent; !is_current;) {
-    CO_RETURN_IF_ERROR(co_await context.cache.wait_for_resumption(request));
+    if (context.cache.is_size_suspended(node)) {
+      if (!file) keeps_marker = co_await try_to_keep_marker(context, request);
+      if (!keeps_marker) {
+        pin = node.exact_size_pins.add_pin();
+        CO_RETURN_IF_ERROR(co_await context.cache.restore_exact_size(request.node, request.deadline));
+      }
+    }
     CO_ASSIGN_OR_RETURN(attributes, co_await context.run(request, fetch_attributes));
     CO_RETURN_IF_ERROR(co_await context.entries.wait_for_link_removal(request, request.node));
     node.record_attributes(attributes);
@@ -120,10 +135,11 @@ Task<Reply> handle_getattr(const HandlerContext& context, const Request& request
       CO_RETURN_IF_ERROR(
           (co_await context.cache.prepare_size_reply(request.node, request.deadline)).status());
     }
-    is_current = !node.is_newer_than(attributes) && !context.cache.is_size_suspended(request.inode);
+    is_current = !node.is_newer_than(attributes) && (keeps_marker || !context.cache.is_size_suspended(node));
   }
   // The next raise of the cached size waits until the thread in lseek has read this one.
-  if (file && node.reader_count > 0) request.thread->add_unapplied_reply(request, node, SizeEffect::kReplace);
+  if (node.reader_count > 0 && !request.is_from_agent)
+    request.thread->add_unapplied_reply(request, node, file ? SizeEffect::kReplace : SizeEffect::kRead);
   attributes.size = context.cache.begin_getattr_reply(request, attributes.size);
   co_return make_reply(encode_attributes(attributes));
 }
@@ -146,6 +162,11 @@ Task<Reply> handle_setattr(const HandlerContext& context, const Request& request
         claim, co_await context.call(request, &fs::FileSystem::claim_file, inode, fs::FileUse::kWrite));
   }
   KernelNode& node = *request.node;
+  // The kernel applies the reply unconditionally. During a truncation it drops those of the agent.
+  const ExactSizePin pin = node.exact_size_pins.add_pin();
+  CO_RETURN_IF_ERROR(co_await context.cache.wait_for_resumption(inode, request.deadline));
+  if (!changes.size)
+    CO_RETURN_IF_ERROR(co_await context.cache.restore_exact_size(request.node, request.deadline));
   ++node.pending_change_count;
   if (changes.size) context.cache.mark_size_unstable(node);
   // The kernel sends one SETATTR for a node at a time.

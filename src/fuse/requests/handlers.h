@@ -54,6 +54,8 @@ Task<Reply> handle_release(const HandlerContext& context, const Request& request
 // Opens `node` with the open(2) `flags`, for an OPEN or CREATE request.
 Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Request& request,
                                       NodeReference node, uint32_t flags);
+// Returns false if the thread of `request`, which is in `call`, may get a wrong result from a size marker.
+bool tolerates_size_marker(const Request& request, const Result<SystemCall>& call);
 Task<> release_file(const HandlerContext& context, uint64_t number);
 // The EntryTracker::RetainFunction.
 void retain_file(const HandlerContext& context, fs::FileHandle file);

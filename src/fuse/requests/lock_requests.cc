@@ -1,6 +1,8 @@
 #include "fuse/requests/lock_requests.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "fuse/channel/conversions.h"
 
@@ -33,10 +35,36 @@ Task<Status> fail_after_cancellation(const Environment& environment, std::shared
   co_return make_error(EIO, "the cancellation of a lock request timed out");
 }
 
+Result<struct flock> read_lock_argument(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
+  if (call.number != SYS_fcntl) return make_error(ENOLCK);
+  ASSIGN_OR_RETURN(const auto arguments, thread.read_array<struct flock>(call.arguments[2], 1));
+  if (arguments.empty()) return make_error(EFAULT);
+  return arguments.front();
+}
+
+// The kernel resolves l_whence = SEEK_END against its cached size, without a request. If that may have been a
+// marker, the range is computed again from the caller's argument and the true size.
+Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const Request& request) {
+  auto input = request.get_argument<fuse_lk_in>();
+  if (!context.cache.has_had_optional_marker(*request.node) || input.lk.start < kSizeMarker / 2)
+    co_return input;
+  const Result<struct flock> argument = co_await context.calls.inspect_caller(request, read_lock_argument);
+  if (!argument.ok()) co_return make_error(ENOLCK, "the start of the lock may derive from the size marker");
+  if (argument->l_whence != SEEK_END) co_return input;
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
+  const uint64_t start = attributes.size + argument->l_start + std::min<int64_t>(argument->l_len, 0);
+  if (start > fs::kMaxFileSize) co_return make_error(EINVAL);
+  if (argument->l_len != 0) input.lk.end -= input.lk.start - start;
+  input.lk.start = start;
+  co_return input;
+}
+
 }  // namespace
 
 Task<Reply> LockRequests::test_lock(const Request& request) {
-  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const fuse_lk_in input, co_await resolve_lock_range(context_, request));
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   CO_ASSIGN_OR_RETURN(const std::optional<token::FileLock> conflict,
                       co_await context_.call(request, &fs::FileSystem::find_conflicting_lock, file,
@@ -45,7 +73,7 @@ Task<Reply> LockRequests::test_lock(const Request& request) {
 }
 
 Task<Reply> LockRequests::set_lock(Request& request) {
-  const auto input = request.get_argument<fuse_lk_in>();
+  CO_ASSIGN_OR_RETURN(const fuse_lk_in input, co_await resolve_lock_range(context_, request));
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   const token::FileLock lock = decode_lock(file.inode, input);
   Status status;

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include "fuse/requests/handlers.h"
 
@@ -27,6 +28,15 @@ Task<> release_after_delay(const HandlerContext& context, uint64_t number) {
 
 }  // namespace
 
+// Before it sends a request, the kernel compares its cached size with 2 GiB for an open without O_LARGEFILE,
+// and with RLIMIT_FSIZE for an append.
+bool tolerates_size_marker(const Request& request, const Result<SystemCall>& call) {
+  rlimit limit{};
+  return call.ok() && call->stack_pointer > UINT32_MAX &&
+         prlimit(static_cast<pid_t>(request.header.pid), RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+         limit.rlim_cur == RLIM_INFINITY;
+}
+
 Task<Reply> handle_open(const HandlerContext& context, const Request& request) {
   const uint32_t flags = request.get_argument<fuse_open_in>().flags;
   // The retry gets another node id.
@@ -39,11 +49,17 @@ Task<Reply> handle_open(const HandlerContext& context, const Request& request) {
 Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Request& request,
                                       NodeReference node, uint32_t flags) {
   const InodeId inode = node->attributes.inode;
+  const ExactSizePin pin = node->exact_size_pins.add_pin();
+  CO_RETURN_IF_ERROR(co_await context.cache.restore_exact_size(node, request.deadline));
   // handle_write refuses the overwrites of such a caller at a stale cached size, so that size is watched.
   bool is_unknown_writer = false;
+  ExactSizePin file_pin;
   if (get_file_use(flags) == fs::FileUse::kWrite) {
     const Result<SystemCall> call = co_await context.calls.get_path_system_call(request);
     is_unknown_writer = !call.ok() && !has_error(call, ETIMEDOUT);
+    if ((flags & O_APPEND) != 0 || !tolerates_size_marker(request, call)) file_pin = pin;
+  } else {
+    file_pin = (request.header.pid == 0 ? node->exact_size_pins : node->read_only_pins).add_pin();
   }
   const bool is_readable = (flags & O_ACCMODE) != O_WRONLY || is_unknown_writer;
   const fs::OpenMode mode = is_readable ? fs::OpenMode::kReadable : fs::OpenMode::kUnreadable;
@@ -58,7 +74,8 @@ Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Reque
                                                   .read_node = is_readable ? node : nullptr,
                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY,
                                                   .is_executed = use == fs::FileUse::kExecute,
-                                                  .claim = std::move(claim)});
+                                                  .claim = std::move(claim),
+                                                  .exact_size_pin = std::move(file_pin)});
   node->has_unknown_writer |= is_unknown_writer;
   if (is_readable) {
     absl::Cleanup release_on_failure = [&] { context.tasks->spawn(release_file(context, number)); };

@@ -11,6 +11,7 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
   if (request.node->has_unclaimed_program)
     co_return make_error(EIO, "the running program may have been overwritten");
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  CO_RETURN_IF_ERROR(co_await context.cache.wait_for_resumption(request.inode, request.deadline));
   if (const std::optional<uint64_t> limit = context.cache.get_page_read_limit(*request.node)) {
     const Range range{input.offset, input.offset + input.size};
     co_return co_await context.call(request, &fs::FileSystem::read_below_size, file, range, *limit);
@@ -82,6 +83,7 @@ Task<Reply> handle_page_read(const HandlerContext& context, const Request& reque
                              FileReopener& reopener) {
   const auto input = request.get_argument<fuse_read_in>();
   context.files.record_thread(input.fh, request.header.pid);
+  const ExactSizePin pin = request.node->exact_size_pins.add_pin();
   // The pages are locked while the file is reopened, so that wait is part of the pending READ.
   const auto read = [&] {
     return reopener.run_request(request, [&] { return read_page_data(context, request); });

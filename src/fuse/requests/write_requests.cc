@@ -44,10 +44,21 @@ Task<Status> refuse_possible_append(const HandlerContext& context, const Request
                                       "find out whether its call has RWF_APPEND");
 }
 
+// The file position after this append would derive from the marker. Its repetition finds the exact size.
+Task<Status> refuse_append_at_marker(const HandlerContext& context, const Request& request) {
+  CO_RETURN_IF_ERROR(co_await context.cache.restore_exact_size(request.node, request.deadline));
+  co_return context.calls.refuse_call(request, EINTR, "an append has taken its offset from the size marker");
+}
+
 Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Request& request,
                                          const Transfer& transfer, std::optional<bool> is_append,
                                          Buffer data) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
+  if (is_append != false && is_size_marker(transfer.offset) &&
+      context.cache.has_had_optional_marker(*request.node)) {
+    context.files.find_file(transfer.file_number)->exact_size_pin = request.node->exact_size_pins.add_pin();
+    co_return co_await refuse_append_at_marker(context, request);
+  }
   if (is_append.value_or(transfer.has_append_descriptor)) {
     CO_ASSIGN_OR_RETURN(const uint64_t offset,
                         co_await change_contents(context, request, &fs::FileSystem::append, file, data));

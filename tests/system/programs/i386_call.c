@@ -1,8 +1,8 @@
 // Usage: i386_call NUMBER ARGUMENT...
 // Makes one system call of the 32-bit x86 interface, and exits with 0 or with its errno value. An argument is
 // a decimal number, or a letter for an address: "b" is a buffer of 1 MiB that holds the letter x, and "v" is
-// an array of 1,024 iovec with 10 bytes of it each. Like the C library, which it does not need,
-// it enters the kernel through the vDSO.
+// an array of 1,024 iovec with 10 bytes of it each. Any other word is passed as a string. Like the C library,
+// which it does not need, it enters the kernel through the vDSO.
 enum {
   kEntryPointTag = 32,
   kExitNumber = 1,
@@ -29,6 +29,7 @@ __asm__(
 static unsigned parse_argument(const char* text) {
   if (*text == 'b') return (unsigned)buffer;
   if (*text == 'v') return (unsigned)vector;
+  if (*text > '9') return (unsigned)text;
   unsigned value = 0;
   for (; *text != 0; ++text) value = 10 * value + *text - '0';
   return value;

@@ -388,6 +388,65 @@ TEST_F(SizePublicationTest, WatcherSuspendsItsSizeUntilAStalledExtensionIsDurabl
   EXPECT_EQ(get_kernel_size(), 200);
 }
 
+class SizeSuspensionTest : public SizePublicationTest {
+ protected:
+  SizeSuspensionTest() { watcher_.get_handle(inode_); }
+
+  void extend_file() { first_writer_.write(inode_, size_++, "x"); }
+  void extend_between_stalls(int stall_count, Duration stall_duration, Duration run_duration) {
+    for (int count = 0; count < stall_count; ++count) {
+      extend_file();
+      simulator_.run_for(run_duration);
+      watcher_.get_process().pause();
+      simulator_.run_for(stall_duration);
+      watcher_.get_process().resume();
+    }
+  }
+  void expect_resumed_watch() {
+    wait_until([&] { return !kernel_.is_suspended(inode_); });
+    EXPECT_EQ(get_kernel_size(), size_);
+    extend_file();
+    EXPECT_EQ(get_kernel_size(), size_);
+  }
+
+  uint64_t size_ = kInitialSize;
+};
+
+TEST_F(SizeSuspensionTest, SlowWatcherDelaysNoExtensionUntilItHasRecovered) {
+  extend_between_stalls(12, 300ms, 20ms);
+  ASSERT_TRUE(kernel_.is_suspended(inode_));
+  watcher_.get_process().pause();
+  const auto write = start_write(second_writer_, ++size_);
+  simulator_.run_for(300ms);
+  EXPECT_TRUE(write->has_value());
+  watcher_.get_process().resume();
+  expect_resumed_watch();
+}
+
+TEST_F(SizeSuspensionTest, BusyOrPausedWatcherIsNotSlow) {
+  extend_between_stalls(200, 50ms, 1ms);
+  extend_between_stalls(30, 200ms, 200ms);
+  extend_between_stalls(2, 1500ms, 20ms);
+  extend_between_stalls(10, 1ms, 10ms);
+  EXPECT_EQ(get_count("slow_watcher_marker_count") + get_count("voluntary_size_marker_count"), 0);
+}
+
+TEST_F(SizeSuspensionTest, EachVoluntarySuspensionNeedsTwiceAsManyAnnouncements) {
+  simulator_.get_config().use_size_marker = true;
+  for (const uint64_t expected_count : {3, 6, 12}) {
+    const uint64_t initial_size = size_;
+    while (!kernel_.is_suspended(inode_) && size_ < 1000) extend_file();
+    EXPECT_EQ(size_ - initial_size, expected_count);
+    extend_file();
+    const uint64_t announcement_count = get_count("size_announcement_count");
+    for (int count = 0; count < 10; ++count) extend_file();
+    EXPECT_EQ(get_count("size_announcement_count"), announcement_count);
+    kernel_.request_exact_size(inode_);
+    wait_until([&] { return !kernel_.is_suspended(inode_); });
+    EXPECT_EQ(get_kernel_size(), size_);
+  }
+}
+
 TEST_F(SizePublicationTest, ReportOfAChangeWithoutEffectSuspendsNoSize) {
   watcher_.get_handle(inode_);
   ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.report_stalled_change(inode_); }));

@@ -34,6 +34,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
     if (dropped_reply_count_-- <= 0) cached_ = {.mode = node_->attributes.mode, .size = size};
     co_return cached_;
   }
+  bool can_drop_attribute_replies() const override { return true; }
   bool is_agent_request(const Request& request) const override { return request.is_from_agent; }
   Task<> wait_for_readers(InodeId) override {
     events_.emplace_back("barrier");
@@ -122,10 +123,54 @@ TEST_F(KernelCacheTest, KeepsMarkerOfSuspendedSizeDuringPermissionChange) {
   simulator_.run(cache_.suspend_size(kFile.inode));
   simulator_.run(cache_.update_permissions(kFile.inode, 1, {.mode = S_IFREG | 0600}));
   EXPECT_EQ(cached_.mode, S_IFREG | 0600);
-  EXPECT_EQ(cached_.size, kSizeMarker);
+  EXPECT_EQ(cached_.size, make_size_marker(kFile.size));
   cache_.resume_size(kFile.inode);
   simulator_.run_for(1s);
   EXPECT_EQ(cached_.size, 100);
+}
+
+TEST_F(KernelCacheTest, RefusesOptionalMarkerWithPinOrWithoutAgent) {
+  const auto is_accepted = [&](fs::SuspensionCause cause) {
+    return simulator_.run(cache_.try_to_suspend_size(kFile.inode, cause)) != nullptr;
+  };
+  has_agent_ = false;
+  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kSlowNode));
+  has_agent_ = true;
+  ExactSizePin pin = node_->exact_size_pins.add_pin();
+  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kSlowNode));
+  pin = node_->read_only_pins.add_pin();
+  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kFrequentAnnouncements));
+  EXPECT_EQ(cached_.size, 100);
+  EXPECT_TRUE(is_accepted(fs::SuspensionCause::kSlowNode));
+  EXPECT_EQ(cached_.size, make_size_marker(100));
+}
+
+TEST_F(KernelCacheTest, SetsMarkerOnlyAfterReadersOfLastPageAndOfSizeHaveRun) {
+  ASSERT_OK(read_first_page(100));
+  cache_.record_size(kFile.inode, 0, kMiB);
+  const Request request = make_request(FUSE_GETATTR);
+  request.thread->add_unapplied_reply(request, *node_, SizeEffect::kRead);
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(cache_.suspend_size(kFile.inode));
+  simulator_.run_for(1min);
+  EXPECT_THAT(events_, ElementsAre("invalidate", "barrier"));
+  reply_applied_.set();
+  simulator_.run_for(1s);
+  EXPECT_TRUE(is_size_marker(cached_.size));
+}
+
+TEST_F(KernelCacheTest, FailsCallsAndKeepsMarkerUntilSizeIsResumed) {
+  const auto size_needed =
+      simulator_.run(cache_.try_to_suspend_size(kFile.inode, fs::SuspensionCause::kSlowNode));
+  EXPECT_ERROR(EIO, read_first_page(100));
+  EXPECT_ERROR(EIO, simulator_.run(cache_.restore_exact_size(
+                        node_, simulator_.get_environment().runtime.get_time() + 1min)));
+  EXPECT_TRUE(size_needed->is_set());
+  EXPECT_TRUE(is_size_marker(cached_.size));
+  announce_size(0, 200);
+  cache_.resume_size(kFile.inode);
+  ASSERT_OK(simulator_.run(cache_.restore_exact_size(node_, TimePoint::max())));
+  EXPECT_EQ(cached_.size, 200);
 }
 
 TEST_F(KernelCacheTest, RaisesSizeToEndOfAppendWithStaleOffset) {

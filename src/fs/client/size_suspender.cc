@@ -1,0 +1,87 @@
+#include "fs/client/size_suspender.h"
+
+#include "base/timeouts.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// Announcements are frequent if this many follow each other within kMaxAnnouncementInterval. The number
+// doubles with each suspension, so a program that needs the exact size causes few transitions.
+constexpr uint32_t kFrequentAnnouncementCount = 3;
+constexpr uint32_t kMaxThresholdDoublingCount = 10;
+constexpr Duration kMaxAnnouncementInterval = 2s;
+// A suspension ends within this time after the last close, or the recovery of a slow node.
+constexpr Duration kSuspensionReviewInterval = 1s;
+
+}  // namespace
+
+void SizeSuspender::handle_stalled_change(InodeReference inode) {
+  if (inode->publication.reader_count == 0 || inodes_.get_kernel_cache_listener() == nullptr) return;
+  SizeSuspension& state = inode->publication.suspension;
+  state.has_stall_report = true;
+  if (!std::exchange(state.has_task, true)) tasks_.spawn(refresh_after_stall(std::move(inode), false));
+}
+
+void SizeSuspender::count_announcement(InodeReference inode) {
+  if (inode->publication.reader_count == 0 || inodes_.get_kernel_cache_listener() == nullptr) return;
+  slowness_.extend_measurement();
+  SizeSuspension& state = inode->publication.suspension;
+  const TimePoint now = context_.runtime.get_time();
+  if (std::exchange(state.announcement_time, now) + kMaxAnnouncementInterval < now)
+    state.announcement_count = state.doubling_count = 0;
+  if (state.has_task) return;
+  const bool is_frequent = ++state.announcement_count >= kFrequentAnnouncementCount << state.doubling_count;
+  if (!slowness_.is_slow() && !(is_frequent && context_.config.use_size_marker)) return;
+  state.announcement_count = 0;
+  state.doubling_count = std::min(state.doubling_count + 1, kMaxThresholdDoublingCount);
+  state.has_task = true;
+  tasks_.spawn(suspend_watch(std::move(inode), slowness_.is_slow()
+                                                   ? SuspensionCause::kSlowNode
+                                                   : SuspensionCause::kFrequentAnnouncements));
+}
+
+// The node watches until its kernel's size is suspended, and again before that ends.
+Task<> SizeSuspender::suspend_watch(InodeReference inode, SuspensionCause cause) {
+  SizePublication& publication = inode->publication;
+  const std::shared_ptr<Event> size_needed =
+      co_await inodes_.get_kernel_cache_listener()->try_to_suspend_size(inode->id, cause);
+  if (size_needed != nullptr) {
+    const bool is_voluntary = cause == SuspensionCause::kFrequentAnnouncements;
+    context_.count_event(is_voluntary ? "voluntary_size_marker_count" : "slow_watcher_marker_count");
+    publication.suspension.replaces_watch = true;
+    while (!size_needed->is_set() && publication.reader_count > 0 && (is_voluntary || slowness_.is_slow()))
+      co_await size_needed->wait_until(context_.runtime.get_time() + kSuspensionReviewInterval);
+    publication.suspension.replaces_watch = false;
+    Backoff backoff(context_.runtime, kPeerRetry);
+    while (!(co_await resume_watch(inode)).ok()) co_await backoff.wait_for_retry();
+  }
+  co_await refresh_after_stall(inode, size_needed != nullptr);
+}
+
+Task<Status> SizeSuspender::resume_watch(InodeReference inode) {
+  if (inode->publication.reader_count == 0) co_return Status();
+  CO_RETURN_IF_ERROR(co_await publisher_.watch_size(inode));
+  co_return co_await refresher_.fetch_size(inode);
+}
+
+Task<> SizeSuspender::refresh_after_stall(InodeReference inode, bool is_suspended) {
+  SizeSuspension& state = inode->publication.suspension;
+  while (std::exchange(state.has_stall_report, false)) {
+    const auto fetched = std::make_shared<Event>();
+    tasks_.spawn(set_event_after(refresher_.fetch_size(inode), fetched));
+    const bool is_fetched = co_await fetched->wait_until(context_.runtime.get_time() + kSizeSuspensionDelay);
+    KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
+    if (!is_fetched && listener != nullptr && !std::exchange(is_suspended, true))
+      co_await listener->suspend_size(inode->id);
+    co_await fetched->wait();
+  }
+  state.has_task = false;
+  // An unmount removes the listener.
+  if (KernelCacheListener* const listener = inodes_.get_kernel_cache_listener();
+      is_suspended && listener != nullptr)
+    listener->resume_size(inode->id);
+}
+
+}  // namespace gyrefs::fs
