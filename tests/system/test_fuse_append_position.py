@@ -4,10 +4,12 @@ import ctypes
 import fcntl
 import functools
 import os
+import threading
 
 import pytest
-from harness import KIB, open_descriptor, run_concurrently
-from system_calls import submit_io_uring
+from harness import KIB, open_descriptor, run_concurrently, wait_until
+from process_control import get_system_call
+from system_calls import get_cached_size, submit_io_uring
 
 pytestmark = pytest.mark.sanitizer
 APPEND_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND
@@ -84,3 +86,20 @@ def test_position_after_an_io_uring_append_follows_the_probe(cluster):
         position = get_position(descriptor)
     assert position == len(b"first" if cluster.has_ring_offset_defect() else b"firstsecond")
     assert path.read_bytes() == b"firstsecond"
+
+
+def test_position_is_exact_under_a_lock_during_a_late_renewal(make_cluster):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3)
+    with open_descriptor(cluster.mounts[0] / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"a")
+        cluster.pause("manager-0")
+        wait_until(lambda: get_cached_size(descriptor) > 1 << 62)
+        appender = threading.Thread(target=os.write, args=(descriptor, b"b"))
+        appender.start()
+        wait_until(lambda: get_system_call(appender.native_id)[1:2] == [hex(descriptor)])
+        cluster.resume("manager-0")
+        appender.join()
+        assert (cluster.mounts[1] / "log").read_bytes() == b"ab"
+        assert cluster.get_stats(0)["expulsion_count"] == 0
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 2

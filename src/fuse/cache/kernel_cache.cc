@@ -271,8 +271,8 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
   int dropped_reply_count = 0;
   while ((needs_lower_size(*node) || node->has_outdated_permissions) && node->pending_change_count == 0) {
     if (node->size.may_be_unstable && dropped_reply_count >= kMaxDroppedReplyCount) co_return false;
-    const bool may_have_marker = is_size_marker(node->size.get_upper_bound());
-    if (may_have_marker) co_await prepare_marker_removal(node);
+    const bool had_marker = may_have_marker(*node);
+    if (had_marker) co_await prepare_marker_removal(node);
     node->size.begin_refresh();
     co_await wait_for_unapplied_replies(*node, SizeEffect::kRaise);
     const uint64_t permission_version = node->attributes.permission_version;
@@ -288,11 +288,11 @@ Task<bool> KernelCache::refresh_attributes(NodeReference node) {
     dropped_reply_count = has_applied_reply(*cached, *node, permission_version) ? 0 : dropped_reply_count + 1;
     node->size.finish_refresh(cached->size);
     // With iomap, a read-ahead that began under the marker fills its pages beyond the new size with zeros.
-    if (may_have_marker && node->reader_count > 0 && !is_size_marker(cached->size))
+    if (had_marker && node->reader_count > 0 && !is_size_marker(cached->size))
       pages_.record_unrequested_pages(node->attributes.inode, node->id, {cached->size, kInfinity});
     node->has_outdated_permissions = !has_permissions(*cached, node->attributes);
     node->has_failed_permission_refresh = false;
-    if (may_have_marker && !stat->finished.is_set() && node->size.marker_removal == nullptr) {
+    if (had_marker && !stat->finished.is_set() && node->size.marker_removal == nullptr) {
       // The READ must not wait for a raise to the size that the kernel already has.
       if (!node->size.may_be_too_high() &&
           std::ranges::none_of(node->unapplied_replies, [](const UnappliedReply& reply) {

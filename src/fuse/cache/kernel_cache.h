@@ -57,6 +57,7 @@ class KernelCache {
   bool is_size_suspended(const KernelNode& node) const {
     return suspensions_.contains(node.attributes.inode) || node.size.has_removable_marker();
   }
+  bool may_have_marker(const KernelNode& node) const { return is_size_marker(node.size.get_upper_bound()); }
   bool has_had_optional_marker(const KernelNode& node) const { return node.size.has_had_optional_marker; }
   // Asks for the end of a suspension, and waits for resume_size. The caller holds an ExactSizePin.
   Task<Status> wait_for_resumption(InodeId inode, TimePoint deadline);

@@ -38,7 +38,7 @@ Task<> KernelCache::suspend_size(InodeId inode) {
     if (node->reader_count == 0) continue;
     const Mutex::Permit lock = co_await node->update_mutex.acquire();
     const uint64_t size = std::min(node->size.get_size(), node->size.get_lower_bound());
-    const uint64_t marker = make_size_marker(size);
+    const uint64_t marker = node->size.has_had_optional_marker ? make_size_marker(size) : kSizeMarker;
     node->size.record_excessive_size(marker);
     // The marker would turn the zeros after the end of the last page into data.
     co_await pages_.invalidate_pages(inode, {size, kInfinity});

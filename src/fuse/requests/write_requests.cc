@@ -45,8 +45,15 @@ Task<Status> refuse_possible_append(const HandlerContext& context, const Request
 }
 
 // The file position after this append would derive from the marker. Its repetition finds the exact size.
-Task<Status> refuse_append_at_marker(const HandlerContext& context, const Request& request) {
+// Succeeds if the agent cannot remove the supervisor's marker, because no repetition would help.
+Task<Status> refuse_append_at_marker(const HandlerContext& context, const Request& request,
+                                     fs::FileHandle file) {
+  // Waits for the lease, and fails after an expulsion.
+  CO_RETURN_IF_ERROR(co_await context.call(request, &fs::FileSystem::read, file, 0, 0));
+  context.cache.remove_size_marker(request.node, true);
   CO_RETURN_IF_ERROR(co_await context.cache.restore_exact_size(request.node, request.deadline));
+  CO_RETURN_IF_ERROR(co_await context.cache.synchronize_size(request.node, request.deadline));
+  if (context.cache.may_have_marker(*request.node)) co_return Status();
   co_return context.calls.refuse_call(request, EINTR, "an append has taken its offset from the size marker");
 }
 
@@ -55,9 +62,10 @@ Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Re
                                          Buffer data) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
   if (is_append != false && is_size_marker(transfer.offset) &&
-      context.cache.has_had_optional_marker(*request.node)) {
+      (context.cache.has_had_optional_marker(*request.node) ||
+       context.files.may_have_locks(transfer.file_number))) {
     context.files.find_file(transfer.file_number)->exact_size_pin = request.node->exact_size_pins.add_pin();
-    co_return co_await refuse_append_at_marker(context, request);
+    CO_RETURN_IF_ERROR(co_await refuse_append_at_marker(context, request, file));
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
     CO_ASSIGN_OR_RETURN(const uint64_t offset,

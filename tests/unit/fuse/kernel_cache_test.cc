@@ -123,7 +123,7 @@ TEST_F(KernelCacheTest, KeepsMarkerOfSuspendedSizeDuringPermissionChange) {
   simulator_.run(cache_.suspend_size(kFile.inode));
   simulator_.run(cache_.update_permissions(kFile.inode, 1, {.mode = S_IFREG | 0600}));
   EXPECT_EQ(cached_.mode, S_IFREG | 0600);
-  EXPECT_EQ(cached_.size, make_size_marker(kFile.size));
+  EXPECT_EQ(cached_.size, kSizeMarker);
   cache_.resume_size(kFile.inode);
   simulator_.run_for(1s);
   EXPECT_EQ(cached_.size, 100);
