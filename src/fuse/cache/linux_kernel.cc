@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 
+#include "runtime/combinators.h"
+
 namespace gyrefs::fuse {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kBlockedAgentDelay = 20ms;
 constexpr size_t kMaxAgentCount = 8;
 constexpr Duration kTruncationInspectionTimeout = 4s;
+// A thread that has blocked is usually detected within this time, without an agent.
+constexpr Duration kInodeLockCheckDelay = 500us;
 // A reply is applied within a system call, or by a worker of io_uring.
 constexpr std::array<std::string_view, 3> kKernelEntryFunctions{"syscall", "int80", "ret_from_fork"};
 
@@ -58,7 +62,19 @@ Task<Result<AgentResult>> LinuxKernel::stat_node(NodeId id) {
 }
 
 Task<> LinuxKernel::wait_until_reply_is_applied(fuse_in_header header) {
-  return calls_.wait_for_runnable_threads(header.uid, {RunnableThread(header.pid, kKernelEntryFunctions)});
+  Event applied;
+  const auto wait_for_inode_lock = [&]() -> Task<> {
+    co_await environment_.runtime.sleep_for(kInodeLockCheckDelay);
+    if ((co_await run_agent_command(AgentOperation::kWaitForInodeLock, header.nodeid)).ok()) applied.set();
+  };
+  TaskGroup checks(environment_.runtime);
+  checks.spawn(set_event_after(
+      calls_.wait_for_runnable_threads(header.uid, {RunnableThread(header.pid, kKernelEntryFunctions)}),
+      &applied));
+  // These replies are applied under the inode lock. A thread that never blocks releases it long before it has
+  // used the processor time that RunnableThread requires.
+  if (header.opcode == FUSE_SETATTR || header.opcode == FUSE_WRITE) checks.spawn(wait_for_inode_lock());
+  co_await applied.wait();
 }
 
 Task<Result<bool>> LinuxKernel::is_blocked_in_truncation(fuse_in_header header, bool is_truncate_call) {
