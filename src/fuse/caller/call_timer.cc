@@ -44,6 +44,11 @@ bool is_permission_check(const Request& request) {
          (request.get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) == 0;
 }
 
+bool is_page_read(const Request& request) {
+  return request.has_opcode(FUSE_READ) &&
+         (request.get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0;
+}
+
 InodeId get_kernel_lock(const Request& request) {
   return request.has_opcode(FUSE_RENAME, FUSE_RENAME2) ? kRenameLock : request.inode;
 }
@@ -86,9 +91,7 @@ OpcodeSet get_continuing_opcodes(const Request& request, int error_number, const
     case FUSE_READ:
       // The page cache is filled in steps, and a failed step is repeated. A direct read or write is executed
       // at its first request.
-      return (request.get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0
-                 ? make_opcode_set(FUSE_READ)
-                 : 0;
+      return is_page_read(request) ? make_opcode_set(FUSE_READ) : 0;
     default:
       return 0;
   }
@@ -143,7 +146,7 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
   }
   const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
   const TimePoint begin =
-      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(now)) : now;
+      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(request, now)) : now;
   // The time outside this file system does not count, such as that in which sendfile waits for a socket.
   const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
   for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;
@@ -183,6 +186,7 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   call.node_id = request.header.nodeid;
   if (call.opcode == FUSE_LOOKUP) call.node_id = reply.ok() ? decode_entry_node_id(*reply) : 0;
   call.reply_time = now;
+  update_write_stall(request, call, begin, now);
   // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
   // wait.
   if (request.header.opcode == FUSE_SETLKW) call.start_time = begin = request.deadline - timeout_;
@@ -218,9 +222,27 @@ std::vector<std::shared_ptr<Event>> CallTimer::find_later_lock_holders(const Req
   return events;
 }
 
-TimePoint CallTimer::find_lock_holder_start(TimePoint now) {
+void CallTimer::update_write_stall(const Request& request, const CallState& call, TimePoint begin,
+                                   TimePoint now) {
+  if (request.has_opcode(FUSE_WRITE)) {
+    write_stalls_.erase(request.inode);
+    if (now - call.start_time < kStallDuration) return;
+    std::erase_if(write_stalls_,
+                  [&](const auto& entry) { return has_expired(entry.second.call_start, now); });
+    write_stalls_[request.inode] = {call.start_time, now};
+  } else if (const auto stall = write_stalls_.find(request.inode); stall != write_stalls_.end()) {
+    if (is_page_read(request) && now - begin >= kStallDuration && begin <= stall->second.end + kStallDuration)
+      stall->second.end = now;
+  }
+}
+
+TimePoint CallTimer::find_lock_holder_start(const Request& request, TimePoint now) {
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return now > stall.end + kStallDuration; });
-  return recent_stalls_.empty() ? now : recent_stalls_.front().call_start;
+  const TimePoint start_time = recent_stalls_.empty() ? now : recent_stalls_.front().call_start;
+  const auto write = write_stalls_.find(request.inode);
+  const bool follows_write = write != write_stalls_.end() && now <= write->second.end + kStallDuration &&
+                             (make_opcode_set(request.header.opcode) & kUnlockedOpcodes) == 0;
+  return follows_write ? std::min(start_time, write->second.call_start) : start_time;
 }
 
 // FLUSH holds no kernel lock while it waits.

@@ -116,7 +116,8 @@ class CallTimer {
   };
 
   // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
-  TimePoint find_lock_holder_start(TimePoint now);
+  TimePoint find_lock_holder_start(const Request& request, TimePoint now);
+  void update_write_stall(const Request& request, const CallState& call, TimePoint begin, TimePoint now);
 
   // Returns true if every call that began at `start_time` has been failed by `now`.
   bool has_expired(TimePoint start_time, TimePoint now) const {
@@ -130,6 +131,9 @@ class CallTimer {
   IntrusiveList<PendingRequest> pending_requests_;
   // Both members ascend.
   std::vector<Stall> recent_stalls_;
+  // The last stalled write of each inode. After its reply it keeps the inode lock while it waits for the
+  // pages of READs, so its stall ends with theirs.
+  std::map<InodeId, Stall> write_stalls_;
   // The time of the last timeout under each kernel lock, by inode.
   std::map<InodeId, TimePoint> timeout_times_;
 };

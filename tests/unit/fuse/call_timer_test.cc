@@ -91,6 +91,15 @@ TEST_F(CallTimerTest, StallsOfOnePathShareOneTimeoutAcrossPromptRequests) {
   EXPECT_EQ(get_elapsed_time(), kTimeout);
 }
 
+TEST_F(CallTimerTest, QueuedWriteCountsTheWaitOfTheLockHolderForAPage) {
+  const std::string arguments(sizeof(fuse_read_in), '\0');
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 40s}));
+  ASSERT_TRUE(serve_request(2, {FUSE_GETATTR}));
+  ASSERT_TRUE(serve_request(2, {.opcode = FUSE_READ, .latency = 5s, .arguments = arguments}));
+  EXPECT_FALSE(serve_request(3, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
 TEST_F(CallTimerTest, LongPathWithoutAStallHasOneTimeout) {
   EXPECT_FALSE(serve_call(1, make_walk(1, 99, 900ms)));
   EXPECT_LT(get_elapsed_time(), kCallLimit);
