@@ -137,6 +137,7 @@ class KernelCache {
   }
   // For the last close of `inode`.
   void forget_pages(InodeId inode) { pages_.forget_pages(inode); }
+  void limit_stalled_reads(InodeId inode, TimePoint deadline) { pages_.limit_stalled_reads(inode, deadline); }
 
  private:
   // A correction that takes longer may be blocked by the page of a pending READ.

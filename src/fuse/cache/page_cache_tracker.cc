@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include "base/timeouts.h"
+
 namespace gyrefs::fuse {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kReadGracePeriod = 1ms;
 constexpr int kMaxGraceDoublingCount = 10;
 // An invalidation that takes longer may wait for a page that read-ahead has locked for a later READ.
 constexpr Duration kReadAheadTimeout = 50ms;
+constexpr Duration kStalledReadDuration = 500ms;
 constexpr size_t kMaxCachedRangeCount = 64;
 
 Range round_to_pages(Range range) {
@@ -138,6 +141,7 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
   PendingRead pending;
   pending.node_id = node_id;
   pending.range = range;
+  pending.start_time = environment_.runtime.get_time();
   state->reads.push_back(pending);
   state->node_ids.insert(node_id);
   state->changed.notify_all();
@@ -174,13 +178,25 @@ void PageCacheTracker::restart_reads(InodeId inode) {
   state->changed.notify_all();
 }
 
-void PageCacheTracker::fail_reads(InodeId inode, uint64_t length) {
+void PageCacheTracker::limit_stalled_reads(InodeId inode, TimePoint deadline) {
+  if (states_.contains(inode)) tasks_.spawn(fail_stalled_reads(inode, deadline));
+}
+
+// The kernel repeats a failed READ, and the reader may lock the page again before the writer does.
+Task<> PageCacheTracker::fail_stalled_reads(InodeId inode, TimePoint deadline) {
+  for (TimePoint time = deadline; time < deadline + 2 * kMaxGracePeriod; time += kStalledReadDuration / 4) {
+    co_await environment_.runtime.sleep_until(time);
+    fail_reads(inode, 0, time - kStalledReadDuration);
+  }
+}
+
+void PageCacheTracker::fail_reads(InodeId inode, uint64_t length, TimePoint max_start_time) {
   const StateReference state = acquire_state(inode);
   for (auto entry = state->reads.begin(); entry != state->reads.end();) {
     PendingRead& read = *entry++;
-    if (read.range.get_length() <= length) continue;
+    if (read.range.get_length() <= length || read.start_time > max_start_time) continue;
     environment_.count_event("blocking_page_read_count");
-    state->finish_read(read, make_error(EIO, "the READ blocks a notification"));
+    state->finish_read(read, make_error(EIO, "the READ blocks a notification or a write"));
   }
 }
 

@@ -40,8 +40,12 @@ class PageCacheTracker {
   bool has_pending_reads(InodeId inode) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.
   void restart_reads(InodeId inode);
-  // Fails the pending READs of `inode` that are longer than `length` with EIO.
-  void fail_reads(InodeId inode, uint64_t length);
+  // Fails the pending READs of `inode` that are longer than `length`, and began by `max_start_time`, with
+  // EIO.
+  void fail_reads(InodeId inode, uint64_t length, TimePoint max_start_time = TimePoint::max());
+  // Fails the stalled READs of `inode` during the grace periods after `deadline`. A write waits for their
+  // pages under the inode lock, where neither it nor the calls behind it have a request that could time out.
+  void limit_stalled_reads(InodeId inode, TimePoint deadline);
 
   // Sends `notification`, even if the caller is cancelled. The event is set once the kernel has finished.
   std::shared_ptr<Event> start_notification(InodeId inode, Notification notification);
@@ -54,6 +58,7 @@ class PageCacheTracker {
 
  private:
   struct PendingRead : ListHook {
+    TimePoint start_time;
     NodeId node_id = 0;
     Range range;
     // Its ReadFunction is in progress, and has not been overtaken by an invalidation.
@@ -97,6 +102,7 @@ class PageCacheTracker {
 
   StateReference acquire_state(InodeId inode);
   static Task<> run_read(InodeState& state, PendingRead& pending, const ReadFunction& read);
+  Task<> fail_stalled_reads(InodeId inode, TimePoint deadline);
   Task<> stop_reads(InodeState& state, Range range);
   Task<> invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range);
   Task<> send_notification(StateReference state, Notification notification, std::shared_ptr<Event> finished);

@@ -95,6 +95,27 @@ class CacheModel {
   }
 };
 
+TEST(PageCacheTrackerTest, StalledReadsFailAtTheDeadlineOfAWrite) {
+  CacheModel model;
+  model.simulator.run([&]() -> Task<> {
+    Runtime& runtime = model.simulator.get_driver();
+    co_await model.fault_page(0);
+    const TimePoint deadline = runtime.get_time() + 10s;
+    model.tracker.limit_stalled_reads(kInode, deadline);
+    model.read_latency = 50s;
+    for (int attempt = 0; attempt < 2; ++attempt) co_await model.fault_page(1);
+    EXPECT_FALSE(model.pages[1].version);
+    EXPECT_THAT(runtime.get_time() - deadline, testing::AllOf(testing::Ge(0s), testing::Lt(1s)));
+    model.read_latency = 300ms;
+    co_await model.fault_page(1);
+    EXPECT_TRUE(model.pages[1].version);
+    co_await runtime.sleep_until(deadline + 4s);
+    model.read_latency = 5s;
+    co_await model.fault_page(2);
+    EXPECT_TRUE(model.pages[2].version);
+  });
+}
+
 TEST(PageCacheTrackerTest, NotifiesOnlyForCachedPages) {
   CacheModel model;
   model.simulator.run([&]() -> Task<> {
