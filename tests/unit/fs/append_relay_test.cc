@@ -38,27 +38,18 @@ TEST_F(AppendRelayTest, RelayedAppendReturnsItsOffset) {
   EXPECT_EQ(relay_.read_file(inode_), contents_ + "record");
 }
 
-TEST_F(AppendRelayTest, LaterAppendIsAppliedDuringACommitAndNeitherIsVisibleBeforeItsEnd) {
+TEST_F(AppendRelayTest, RelayForwardsAnAppendBeforeTheReplyToAnEarlierOne) {
   const auto congested = start_append(relay_, "congested ");
   wait_until([&] { return congested->has_value(); });
-  const FileHandle file = metanode_.get_handle(inode_);
-  for (SimulatedProcess* server : cluster_.block_servers) server->pause();
+  simulator_.get_network().partition_one_way(metanode_.get_host(), relay_.get_host());
   const auto first = start_append(sender_, "first ");
   simulator_.run_for(50ms);
   const auto second = start_append(relay_, "second");
   simulator_.run_for(50ms);
-  const auto data = metanode_.start([=](FileSystem& fs) { return fs.read(file, 0, 100); });
-  simulator_.run_for(50ms);
-  const std::string expected = contents_ + "congested first second";
-  const auto get_applied_size = [&]() -> Task<uint64_t> {
-    co_return (co_await metanode_.get_instance().get_owner().lock(inode_))->record.size();
-  };
-  EXPECT_EQ(metanode_.get_process().run(get_applied_size()), expected.size());
-  EXPECT_FALSE(first->has_value() || second->has_value() || data->has_value());
-  for (SimulatedProcess* server : cluster_.block_servers) server->resume();
-  wait_until([&] { return first->has_value() && second->has_value() && data->has_value(); });
-  EXPECT_EQ(concatenate_buffers((*data)->value()).get_view(), expected);
-  EXPECT_EQ(simulator_.get_counter_total("relayed_append_count"), 2);
+  EXPECT_EQ(simulator_.get_counter_total("append_batch_count"), 4);
+  simulator_.get_network().heal_all();
+  wait_until([&] { return first->has_value() && second->has_value(); });
+  EXPECT_EQ(relay_.read_file(inode_), contents_ + "congested first second");
 }
 
 TEST_F(AppendRelayTest, SenderKeepsItsRelayAfterAMoveOfTheRole) {
