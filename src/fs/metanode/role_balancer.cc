@@ -1,5 +1,10 @@
 #include "fs/metanode/role_balancer.h"
 
+#include <algorithm>
+#include <array>
+#include <random>
+
+#include "base/check.h"
 #include "fs/client/relay_call.h"
 
 namespace gyrefs::fs {
@@ -12,6 +17,16 @@ constexpr Duration kDelaySampleInterval = 25ms;
 // A node that barely runs needs this many turns to connect to its users and to receive their replies.
 constexpr int kMinDelaySampleCount = 3;
 constexpr size_t kMaxMovesPerReview = 64;
+
+// Sorting takes about 10 us, and depends on the processor much as the handling of requests does.
+Duration time_reference_computation(Runtime& runtime, uint32_t seed) {
+  std::array<uint32_t, 256> values{};
+  std::ranges::generate(values, std::minstd_rand(seed));
+  const TimePoint start_time = runtime.get_time();
+  std::ranges::sort(values);
+  GYREFS_CHECK(values.front() <= values.back());
+  return std::max<Duration>(runtime.get_time() - start_time, 1us);
+}
 
 }  // namespace
 
@@ -61,15 +76,19 @@ Task<NodeLoad> RoleBalancer::measure_load(Duration duration) const {
   const TimePoint start_time = runtime.get_time();
   // In square seconds. The events that arrive during a stall wait for half of it on average.
   double delay_integral = 0;
+  std::vector<Duration> computation_times;
   for (int count = 0; count < kMinDelaySampleCount || runtime.get_time() < start_time + duration; ++count) {
     const TimePoint deadline = runtime.get_time() + kDelaySampleInterval;
     co_await runtime.sleep_until(deadline);
     const double stall_seconds = std::chrono::duration<double>(runtime.get_time() - deadline).count();
     delay_integral += stall_seconds * stall_seconds / 2;
+    computation_times.push_back(time_reference_computation(runtime, count + 1));
   }
+  std::ranges::sort(computation_times);
   const std::chrono::duration<double> elapsed_time = runtime.get_time() - start_time;
   const std::chrono::duration<double> delay(delay_integral / elapsed_time.count());
-  co_return NodeLoad{runtime.get_cpu_load().count_idle_cores(), std::chrono::duration_cast<Duration>(delay)};
+  co_return NodeLoad{runtime.get_cpu_load().count_idle_cores(), std::chrono::duration_cast<Duration>(delay),
+                     static_cast<double>(1.0us / computation_times[computation_times.size() / 2])};
 }
 
 Task<> RoleBalancer::run_reviews() {
@@ -130,7 +149,8 @@ Task<> RoleBalancer::move_roles(Windows windows) {
 Task<> RoleBalancer::fetch_load(Incarnation user, Loads& loads) const {
   const auto reply = co_await call_optional_member<proto::MeasureLoadReply>(
       context_, user, proto::MeasureLoadRequest(), Duration::max());
-  if (reply.ok()) loads[user] = {reply->idle_core_count(), Duration(reply->delay_nanoseconds())};
+  if (reply.ok())
+    loads[user] = {reply->idle_core_count(), Duration(reply->delay_nanoseconds()), reply->core_speed()};
 }
 
 Task<> RoleBalancer::offer_role(InodeId id, Incarnation target, Duration delay) {
@@ -151,6 +171,7 @@ Task<Result<proto::MeasureLoadReply>> RoleBalancer::report_load(const proto::Mea
   proto::MeasureLoadReply reply;
   reply.set_idle_core_count(load.idle_core_count);
   reply.set_delay_nanoseconds(load.delay.count());
+  reply.set_core_speed(load.core_speed);
   co_return reply;
 }
 

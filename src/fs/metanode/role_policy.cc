@@ -21,6 +21,9 @@ constexpr double kMinIdleCoreGain = 0.2;
 constexpr double kMinHeldIdleCoreGain = 1;
 constexpr Duration kMaxProbeInterval = 16s;
 
+// Placement by load takes shards off a busy machine, so one core counts even if it is in use.
+double estimate_power(NodeLoad load) { return (1 + load.idle_core_count) * load.core_speed; }
+
 }  // namespace
 
 bool RolePolicy::record_change(Incarnation sender, RequestKind kind) {
@@ -59,7 +62,7 @@ std::optional<Incarnation> RolePolicy::select_target(const RequestWindow& window
   std::optional<Incarnation> target;
   for (const auto& [user, user_load] : user_loads) {
     if (!window.users.contains(user) || !is_improvement(reason, load, user_load, now)) continue;
-    if (!target || user_load.idle_core_count > user_loads.at(*target).idle_core_count) target = user;
+    if (!target || estimate_power(user_load) > estimate_power(user_loads.at(*target))) target = user;
   }
   return target;
 }
@@ -68,7 +71,8 @@ bool RolePolicy::is_improvement(MoveReason reason, NodeLoad load, NodeLoad user_
   if (reason == MoveReason::kSlow) return user_load.delay <= load.delay / kDelayDivisor;
   if (user_load.delay > std::max(load.delay, kSlowDelay / kDelayDivisor)) return false;
   const double min_gain = now < hold_end_ ? kMinHeldIdleCoreGain : kMinIdleCoreGain;
-  return reason == MoveReason::kNeverOpened || user_load.idle_core_count >= load.idle_core_count + min_gain;
+  const double idle_core_count = user_load.idle_core_count * user_load.core_speed / load.core_speed;
+  return reason == MoveReason::kNeverOpened || idle_core_count >= load.idle_core_count + min_gain;
 }
 
 }  // namespace gyrefs::fs

@@ -16,6 +16,8 @@ struct NodeLoad {
   double idle_core_count = 0;
   // How long an event that arrives at a random time waits for the event loop, on average.
   Duration delay{};
+  // Runs of a reference computation per microsecond.
+  double core_speed = 1;
 };
 
 enum class RequestKind : uint8_t {
@@ -50,7 +52,7 @@ class RolePolicy {
   bool is_probe_due(TimePoint now) const { return now >= next_probe_time_; }
   std::optional<MoveReason> find_move_reason(const RequestWindow& window, NodeLoad load, bool has_opened,
                                              TimePoint now) const;
-  // Returns the user with the most idle cores among those whose load justifies a move.
+  // Returns the user with the most processing power among those whose load justifies a move.
   std::optional<Incarnation> select_target(const RequestWindow& window, MoveReason reason, NodeLoad load,
                                            const std::map<Incarnation, NodeLoad>& user_loads,
                                            TimePoint now) const;

@@ -159,6 +159,14 @@ TEST_F(MetanodeRoleTest, StaysWhileEveryNodeIsSaturatedOrSlow) {
               testing::AllOf(testing::Gt(3), testing::Lt(10)));
 }
 
+TEST(RolePolicyTest, PrefersAFasterCoreToSlightlyMoreIdleTime) {
+  const std::map<Incarnation, NodeLoad> loads{{7, {.idle_core_count = 0.5}},
+                                              {8, {.idle_core_count = 0.2, .core_speed = 2}}};
+  EXPECT_EQ(RolePolicy().select_target({.users = {7, 8}}, MoveReason::kSaturated, {.idle_core_count = 0.1},
+                                       loads, {}),
+            8);
+}
+
 TEST(RolePolicyTest, LoadOfTheRoleItselfCausesNoMoveDuringTheHold) {
   const RequestWindow window{.remote_count = 1000, .users = {7, 8}};
   const NodeLoad load{.idle_core_count = 0, .delay = 30ms};
