@@ -71,6 +71,9 @@ nodes that also tailed the log with `sendfile`, appends took up to 111 s, agains
 - The next write in the lock's queue arrived long after the previous reply, and got a new timeout. `CallTimer` now extends a write's stall by that of such a READ. This alone left 68 and 111 s.
 - The waiting write has no request that could fail. So the stalled READs of the file now fail at that write's timeout.
 
+With both changes and the marker for slow watchers, the longest append on a healthy node took 10 to 16 s in five runs, and 24 and 41 s in two where the slow node was a watcher too.
+None of those appends reached its timeout, so only unit tests cover the two changes.
+
 ## Polling ranks
 
 Four ranks that raced appends against truncations took 16.9 s if they polled at their barrier, and 6.7 s if they slept. A size correction waits until the last reply has been applied,
