@@ -90,9 +90,11 @@ void PieceWriter::detect_slow_disks(const RegionLayout& layout, const PieceProgr
   sorted.reserve(progress.latencies.size());
   for (const auto& [index, latency] : progress.latencies) sorted.push_back(latency);
   std::ranges::sort(sorted);
-  const Duration limit = kOutlierFactor * sorted[(sorted.size() - 1) / 2] + kOutlierMargin;
+  const Duration median = sorted[(sorted.size() - 1) / 2];
+  const Duration limit = kOutlierFactor * median + kOutlierMargin;
   for (const auto& [index, latency] : progress.latencies) {
     const DiskId disk = layout.shards[index].disk;
+    pool_.record_shard_latency(disk, latency, median);
     if (health_.record_write_latency(disk, latency > limit)) pool_.retire_regions_on(disk);
   }
 }

@@ -124,6 +124,23 @@ TEST_F(LoadPlacementTest, AvoidsBusyMachinesAndKeepsThatAfterALeaderChange) {
   cluster->expect_consistent(writes);
 }
 
+TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
+  start_cluster(128 * kMiB);
+  // The ratio is too low for a writer to exclude the disks as slow.
+  for (DiskId disk = 0; disk < kDiskCount; ++disk) {
+    const Duration latency = disk < kBusyDiskCount ? 25ms : 10ms;
+    cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency, .maximum_latency = latency};
+  }
+  const auto write_repeatedly = [&](size_t node) -> Task<> {
+    while (true) writes.push_back((co_await cluster->store_data(node, 64 * kSectorPayloadSize)).value());
+  };
+  for (size_t node = 0; node < kNodeCount; ++node) cluster->get_process(node).spawn(write_repeatedly(node));
+  cluster->get_simulator().run_for(6s);
+  EXPECT_EQ(cluster->get_count("probe_space_slow_disk_avoided"), 0);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.6);
+  cluster.reset();
+}
+
 TEST_F(LoadPlacementTest, KeepsTheWholeCapacityUsableAtFullWidth) {
   start_cluster();
   set_cpu_loads(1, 0.3);
