@@ -56,23 +56,24 @@ class LoadPlacementTest : public testing::Test {
   static constexpr DiskId kBusyDiskCount = 3;
   static constexpr size_t kNodeCount = 4;
 
-  void start_cluster(uint64_t disk_size = 32 * kMiB) {
-    cluster = std::make_unique<SpaceCluster>(
-        SpaceClusterOptions{.disk_count = kDiskCount, .disk_size = disk_size, .node_count = kNodeCount});
+  void start_cluster(SpaceClusterOptions options = {.disk_count = kDiskCount}) {
+    options.node_count = kNodeCount;
+    disk_count_ = options.disk_count;
+    cluster = std::make_unique<SpaceCluster>(options);
   }
 
   void set_cpu_loads(double busy_utilization, double other_utilization) {
-    for (DiskId disk = 0; disk < kDiskCount; ++disk) {
+    for (DiskId disk = 0; disk < disk_count_; ++disk) {
       cluster->get_fixture().get_block_server(disk).set_external_cpu_load(
           {.utilization = disk < kBusyDiskCount ? busy_utilization : other_utilization});
     }
     cluster->get_simulator().run_for(3s);
   }
 
-  // Writes about 20 MB/s.
+  // Repeated calls count as heavy writes.
   StoredData write_rows() {
     cluster->get_simulator().run_for(25ms);
-    return cluster->write(write_count_++ % kNodeCount, 128 * kSectorPayloadSize);
+    return cluster->write(write_count_++ % kNodeCount, write_size);
   }
 
   void fill_to_percent(uint64_t percent) {
@@ -90,15 +91,17 @@ class LoadPlacementTest : public testing::Test {
   }
 
   double get_relative_use_of_busy_disks() {
-    return get_used_fraction(0, kBusyDiskCount) / get_used_fraction(kBusyDiskCount, kDiskCount);
+    return get_used_fraction(0, kBusyDiskCount) / get_used_fraction(kBusyDiskCount, disk_count_);
   }
 
   uint64_t count_moves() const { return cluster->get_count("probe_space_shard_rebalanced"); }
 
   std::unique_ptr<SpaceCluster> cluster;
   std::vector<StoredData> writes;
+  uint64_t write_size = 128 * kSectorPayloadSize;
 
  private:
+  DiskId disk_count_ = 0;
   size_t write_count_ = 0;
 };
 
@@ -125,7 +128,7 @@ TEST_F(LoadPlacementTest, AvoidsBusyMachinesAndKeepsThatAfterALeaderChange) {
 }
 
 TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
-  start_cluster(128 * kMiB);
+  start_cluster({.disk_count = kDiskCount, .disk_size = 128 * kMiB});
   // The ratio is too low for a writer to exclude the disks as slow.
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
     const Duration latency = disk < kBusyDiskCount ? 25ms : 10ms;
@@ -141,20 +144,29 @@ TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
   cluster.reset();
 }
 
-TEST_F(LoadPlacementTest, KeepsTheWholeCapacityUsableAtFullWidth) {
-  start_cluster();
+// The parameter is the number of disks, of failure groups, and of shards in a stripe.
+class LoadCapacityTest : public LoadPlacementTest, public testing::WithParamInterface<std::array<size_t, 3>> {};
+
+TEST_P(LoadCapacityTest, KeepsTheWholeCapacityUsableAtFullWidth) {
+  const auto [disk_count, group_count, width] = GetParam();
+  SpaceClusterOptions options = make_grouped_options(disk_count, group_count);
+  options.disk_size = 16 * kMiB;
+  start_cluster(options);
+  // Whole rows of 12 and of 16 data shards.
+  write_size = 288 * kSectorPayloadSize;
   set_cpu_loads(1, 0.3);
   const uint64_t total_bytes = cluster->get_usage().total_bytes;
   for (const uint64_t percent : {25, 50, 75, 95}) {
     fill_to_percent(percent);
-    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000)
-        << percent;
+    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000) << percent;
   }
-  for (const auto& [id, region] : cluster->load_table().regions) EXPECT_EQ(region.layout.shards.size(), 6);
+  for (const auto& [id, region] : cluster->load_table().regions) EXPECT_EQ(region.layout.shards.size(), width);
   EXPECT_GT(get_relative_use_of_busy_disks(), 0.95);
   cluster->get_simulator().run_for(60s);
   EXPECT_EQ(count_moves(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LoadCapacityTest, testing::Values(std::array<size_t, 3>{24, 24, 19}, std::array<size_t, 3>{40, 40, 19}, std::array<size_t, 3>{40, 10, 16}));
 
 TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyWrites) {
   constexpr DiskId kEmptyDisk = kDiskCount - 1;
