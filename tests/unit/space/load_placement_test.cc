@@ -132,7 +132,8 @@ TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
   // The ratio is too low for a writer to exclude the disks as slow.
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
     const Duration latency = disk < kBusyDiskCount ? 25ms : 10ms;
-    cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency, .maximum_latency = latency};
+    cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency,
+                                                           .maximum_latency = latency};
   }
   const auto write_repeatedly = [&](size_t node) -> Task<> {
     while (true) writes.push_back((co_await cluster->store_data(node, 64 * kSectorPayloadSize)).value());
@@ -145,7 +146,8 @@ TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
 }
 
 // The parameter is the number of disks, of failure groups, and of shards in a stripe.
-class LoadCapacityTest : public LoadPlacementTest, public testing::WithParamInterface<std::array<size_t, 3>> {};
+class LoadCapacityTest : public LoadPlacementTest,
+                         public testing::WithParamInterface<std::array<size_t, 3>> {};
 
 TEST_P(LoadCapacityTest, KeepsTheWholeCapacityUsableAtFullWidth) {
   const auto [disk_count, group_count, width] = GetParam();
@@ -158,15 +160,19 @@ TEST_P(LoadCapacityTest, KeepsTheWholeCapacityUsableAtFullWidth) {
   const uint64_t total_bytes = cluster->get_usage().total_bytes;
   for (const uint64_t percent : {25, 50, 75, 95}) {
     fill_to_percent(percent);
-    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000) << percent;
+    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000)
+        << percent;
   }
-  for (const auto& [id, region] : cluster->load_table().regions) EXPECT_EQ(region.layout.shards.size(), width);
+  for (const auto& [id, region] : cluster->load_table().regions)
+    EXPECT_EQ(region.layout.shards.size(), width);
   EXPECT_GT(get_relative_use_of_busy_disks(), 0.95);
   cluster->get_simulator().run_for(60s);
   EXPECT_EQ(count_moves(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, LoadCapacityTest, testing::Values(std::array<size_t, 3>{24, 24, 19}, std::array<size_t, 3>{40, 40, 19}, std::array<size_t, 3>{40, 10, 16}));
+INSTANTIATE_TEST_SUITE_P(Shapes, LoadCapacityTest,
+                         testing::Values(std::array<size_t, 3>{24, 24, 19}, std::array<size_t, 3>{40, 40, 19},
+                                         std::array<size_t, 3>{40, 10, 16}));
 
 TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyWrites) {
   constexpr DiskId kEmptyDisk = kDiskCount - 1;

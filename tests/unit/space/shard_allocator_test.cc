@@ -10,7 +10,8 @@ TEST(ShardAllocatorTest, CombinesRegionsUntilAWriterWaits) {
   request.set_desired_bytes(64 * kKiB);
   const auto reserve_region = [&] {
     request.set_attempt(request.attempt() + 1);
-    request.set_last_region(decode_layout(cluster.call<proto::SpaceReserveReply>(request).layouts(0)).value().id);
+    request.set_last_region(
+        decode_layout(cluster.call<proto::SpaceReserveReply>(request).layouts(0)).value().id);
   };
   for (uint64_t count = 1; count < kRegionCount; ++count) reserve_region();
   request.set_required_bytes(1);
