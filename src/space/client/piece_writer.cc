@@ -40,7 +40,8 @@ Task<bool> PieceWriter::write_piece(const Allocation& allocation, Buffer data, b
 Task<bool> PieceWriter::write_shards(OpenRegion& region, RowBatch batch, PieceProgress& progress) {
   std::vector<Task<>> writes;
   writes.reserve(batch.shards.size());
-  for (size_t index = 0; index < batch.shards.size(); ++index) {
+  // Placement gives the last shards to the most loaded disks, which take longest.
+  for (size_t index = batch.shards.size(); index-- > 0;) {
     writes.push_back(write_shard(region, index, batch.rows, std::move(batch.shards[index]), progress));
   }
   co_await run_all(environment_.runtime, std::move(writes));

@@ -21,6 +21,10 @@ class LoadMonitor {
   double get_weight(DiskId disk) const { return controller_.get_weight(disk); }
   // Returns the mean of the weights with which the stored data was placed. The next leader inherits it.
   double get_mean_weight(DiskId disk) const { return disk < mean_weights_.size() ? mean_weights_[disk] : 1; }
+  // Returns true if the recent shard writes to `disk` took over twice as long as the median ones.
+  bool has_high_latency(DiskId disk) const {
+    return disk < latencies_.size() && latencies_[disk].estimate_utilization() > 0.5;
+  }
   // Returns true while clients write enough to load the block servers.
   bool has_heavy_writes() const;
 

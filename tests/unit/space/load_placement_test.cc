@@ -94,6 +94,21 @@ class LoadPlacementTest : public testing::Test {
     return get_used_fraction(0, kBusyDiskCount) / get_used_fraction(kBusyDiskCount, disk_count_);
   }
 
+  // Fills uneven machines to 95%, and gives the rebalancer time to start.
+  void expect_whole_capacity_at_width(size_t width) {
+    set_cpu_loads(1, 0.3);
+    const uint64_t total_bytes = cluster->get_usage().total_bytes;
+    for (const uint64_t percent : {25, 50, 75, 95}) {
+      fill_to_percent(percent);
+      EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000)
+          << percent;
+    }
+    for (const auto& [id, region] : cluster->load_table().regions)
+      EXPECT_EQ(region.layout.shards.size(), width);
+    EXPECT_GT(get_relative_use_of_busy_disks(), 0.95);
+    cluster->get_simulator().run_for(60s);
+  }
+
   uint64_t count_moves() const { return cluster->get_count("probe_space_shard_rebalanced"); }
 
   std::unique_ptr<SpaceCluster> cluster;
@@ -127,6 +142,51 @@ TEST_F(LoadPlacementTest, AvoidsBusyMachinesAndKeepsThatAfterALeaderChange) {
   cluster->expect_consistent(writes);
 }
 
+TEST_F(LoadPlacementTest, PrefersTheDiskOfTheWriterUntilItIsFullerThanTheOthers) {
+  start_cluster(
+      {.disk_count = kDiskCount, .configure_block_server = [](DiskId disk, BlockServerConfig& server) {
+         if (disk == 0) server.address.host = "node-0";
+       }});
+  const auto write_regions = [&](size_t region_count) {
+    for (size_t count = 0; count < region_count; ++count) {
+      cluster->write(0, 256 * kKiB);
+      cluster->release_all_regions();
+      // Otherwise the reservations grow.
+      if (count < 8) cluster->get_simulator().run_for(31s);
+    }
+  };
+  write_regions(8);
+  for (const auto& [id, region] : cluster->load_table().regions) EXPECT_TRUE(region.layout.uses_disk(0));
+  write_regions(100);
+  EXPECT_LT(get_used_fraction(0, 1), get_used_fraction(1, kDiskCount) + 0.04);
+}
+
+TEST_F(LoadPlacementTest, GivesBusyMachinesTheParityShards) {
+  start_cluster(make_grouped_options(21, 21));
+  set_cpu_loads(1, 0.5);
+  cluster->write(0, 2 * kMiB);
+  const RegionTableContents table = cluster->load_table();
+  ASSERT_FALSE(table.regions.empty());
+  EXPECT_LT(table.regions.begin()->second.layout.shards.back().disk, kBusyDiskCount);
+}
+
+TEST_F(LoadPlacementTest, ConnectsToTheDisksOfTheNextRegionBeforeItsFirstWrite) {
+  SpaceClusterOptions options = make_grouped_options(40, 40);
+  options.disk_size = 256 * kMiB;
+  start_cluster(options);
+  // With enough other writers, node 0 gets one region at a time.
+  for (size_t node = kNodeCount; node-- > 0;) cluster->write(node, 2 * kMiB);
+  Metrics& metrics = cluster->get_process(0).get_metrics();
+  const uint64_t connection_count = metrics.get_counter("rpc_connection_attempts");
+  std::set<RegionId> written_regions;
+  while (metrics.get_counter("space_reservation_count") < 2) {
+    written_regions.insert(cluster->write(0, 2 * kMiB).extents.front().region);
+    cluster->get_simulator().run_for(10ms);
+  }
+  EXPECT_EQ(written_regions.size(), 1);
+  EXPECT_GT(metrics.get_counter("rpc_connection_attempts"), connection_count);
+}
+
 TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
   start_cluster({.disk_count = kDiskCount, .disk_size = 128 * kMiB});
   // The ratio is too low for a writer to exclude the disks as slow.
@@ -145,6 +205,12 @@ TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
   cluster.reset();
 }
 
+TEST_F(LoadPlacementTest, KeepsTheWholeCapacityUsableAtFullWidth) {
+  start_cluster();
+  expect_whole_capacity_at_width(6);
+  EXPECT_EQ(count_moves(), 0);
+}
+
 // The parameter is the number of disks, of failure groups, and of shards in a stripe.
 class LoadCapacityTest : public LoadPlacementTest,
                          public testing::WithParamInterface<std::array<size_t, 3>> {};
@@ -156,18 +222,9 @@ TEST_P(LoadCapacityTest, KeepsTheWholeCapacityUsableAtFullWidth) {
   start_cluster(options);
   // Whole rows of 12 and of 16 data shards.
   write_size = 288 * kSectorPayloadSize;
-  set_cpu_loads(1, 0.3);
-  const uint64_t total_bytes = cluster->get_usage().total_bytes;
-  for (const uint64_t percent : {25, 50, 75, 95}) {
-    fill_to_percent(percent);
-    EXPECT_GE(cluster->get_usage().free_bytes + sum_sizes(writes), total_bytes - total_bytes / 1000)
-        << percent;
-  }
-  for (const auto& [id, region] : cluster->load_table().regions)
-    EXPECT_EQ(region.layout.shards.size(), width);
-  EXPECT_GT(get_relative_use_of_busy_disks(), 0.95);
-  cluster->get_simulator().run_for(60s);
-  EXPECT_EQ(count_moves(), 0);
+  expect_whole_capacity_at_width(width);
+  // One shard exceeds 5% of these disks, so even disks with equal weights can differ enough for a move.
+  EXPECT_LT(cluster->get_status().moved_bytes(), sum_sizes(writes) / 200);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, LoadCapacityTest,
