@@ -40,10 +40,10 @@ Stalls of 50 ms without a break, stalls of 200 ms for half of the time, and two 
 
 The slow node from above, on a machine with a load average over 100. The 10 s with the descriptor include the time to detect the slow node.
 
-| Appends per second | Run 1 | Run 2 |
-|---|---|---|
-| Without the descriptor | 2,334 | 2,510 |
-| With it | 1,631 | 1,944 |
+| Appends per second | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Without the descriptor | 2,334 | 2,510 | 2,492 |
+| With it | 1,631 | 1,944 | 1,609 |
 
 The checkpoint on 96 one-core machines with the log and the monitor, in alternating runs, with every byte verified:
 
@@ -52,6 +52,12 @@ The checkpoint on 96 one-core machines with the log and the monitor, in alternat
 | 4+2, 150 MiB | `O_RDWR` | 19.2, 19.3 | 174, 188 |
 | | `use_size_marker` | 19.8, 20.2 | 123, 123 |
 | | `O_WRONLY` | 20.9, 18.8 | 118, 122 |
+| 16+3, 150 MiB (`adc2b2f`) | `O_RDWR` | 19.6, 20.1, 20.2 | 146, 129, 142 |
+| | `use_size_marker` | 23.1, 28.6, 24.1 | 93, 101, 92 |
+| | `O_WRONLY` | 25.2, 28.2, 25.2 | 93, 101, 88 |
+
+With 16+3, the setting gains 1.2 at the median, and reaches 0.96 of `O_WRONLY`. A write waits 1 to 3 ms for its size on average, instead of 40 to 55 ms.
+Both runs above 28 MB/s had appends of 20 ms instead of about 40 ms. With 4+2, the gain is within the noise. No node counted as slow in the nine runs with 16+3.
 
 ## Wrong guesses
 
