@@ -12,7 +12,6 @@ constexpr uint64_t kMinWindowLimit = 4 * kMiB;
 constexpr uint64_t kMaxWindowLimit = 32 * kMiB;
 // Below this size, the number of requests limits a reader that is not sequential, and not their latency.
 constexpr uint64_t kMinNonsequentialReadSize = 32 * kKiB;
-constexpr size_t kMaxRegionCursorCount = 8;
 // One adjacent extent is common by chance where several writers share a node.
 constexpr uint64_t kMinConsecutiveExtentCount = 2;
 
@@ -38,7 +37,7 @@ ReadAheadPlan AccessPattern::plan_read_ahead(Range range, const std::vector<Mapp
     return plan_strided_reads(range, file_size);
   }
   prefetched_end_ = 0;
-  if (size >= kMinNonsequentialReadSize && advance_region_cursors(mappings)) {
+  if (size >= kMinNonsequentialReadSize && advance_region_position(mappings)) {
     grow_window(size, max_window_size);
     return plan_region_reads();
   }
@@ -59,7 +58,7 @@ ReadAheadPlan AccessPattern::plan_sequential_reads(Range range, uint64_t file_si
   // Requests of a quarter of the window are large enough to be efficient, and keep the rest in flight.
   if (window.get_length() <= window_size_ / 4 || window.begin >= file_size) return {};
   prefetched_end_ = std::min(window.end, file_size);
-  return {.file_ranges = {{window.begin, prefetched_end_}}, .max_extension_size = window_size_};
+  return {.file_ranges = {{window.begin, prefetched_end_}}, .sequential_window_size = window_size_};
 }
 
 ReadAheadPlan AccessPattern::plan_strided_reads(Range range, uint64_t file_size) {
@@ -77,34 +76,24 @@ ReadAheadPlan AccessPattern::plan_strided_reads(Range range, uint64_t file_size)
 }
 
 // The successive writes of one writer are adjacent in its regions, whatever their offsets in the file.
-bool AccessPattern::advance_region_cursors(const std::vector<Mapping>& mappings) {
-  bool is_consecutive = false;
-  for (const Mapping& mapping : mappings) {
-    if (mapping.kind != Mapping::Kind::kExtent) continue;
-    RegionCursor cursor{mapping.region};
-    if (const auto previous = std::ranges::find(cursors_, mapping.region, &RegionCursor::region);
-        previous != cursors_.end()) {
-      cursor = *previous;
-      cursors_.erase(previous);
-    }
-    // The later mappings of a long read can be adjacent to its own earlier ones.
-    if (&mapping == &mappings.front()) is_consecutive = cursor.expected_offset == mapping.region_offset;
-    if (cursor.expected_offset != mapping.region_offset) cursor.prefetched_end = 0;
-    cursor.expected_offset = space::get_padded_range(mapping.get_extent()).end;
-    if (cursors_.size() == kMaxRegionCursorCount) cursors_.erase(cursors_.begin());
-    cursors_.push_back(cursor);
+bool AccessPattern::advance_region_position(const std::vector<Mapping>& mappings) {
+  if (mappings.empty() || mappings.back().kind != Mapping::Kind::kExtent) return false;
+  const Mapping& first = mappings.front();
+  if (first.region == region_ && first.region_offset == region_offset_) {
+    ++consecutive_read_count_;
+  } else if (first.region_offset > 0) {
+    consecutive_read_count_ = region_prefetched_end_ = 0;
   }
-  consecutive_read_count_ = is_consecutive ? consecutive_read_count_ + 1 : 0;
+  if (std::exchange(region_, mappings.back().region) != mappings.back().region) region_prefetched_end_ = 0;
+  region_offset_ = space::get_padded_range(mappings.back().get_extent()).end;
   return consecutive_read_count_ >= kMinConsecutiveExtentCount;
 }
 
 ReadAheadPlan AccessPattern::plan_region_reads() {
-  RegionCursor& cursor = cursors_.back();
-  const Range window{std::max(cursor.prefetched_end, cursor.expected_offset),
-                     cursor.expected_offset + window_size_};
+  const Range window{std::max(region_prefetched_end_, region_offset_), region_offset_ + window_size_};
   if (window.get_length() <= window_size_ / 4) return {};
-  cursor.prefetched_end = window.end;
-  return {.speculative_extents = {space::make_extent(cursor.region, window)}};
+  region_prefetched_end_ = window.end;
+  return {.speculative_extent = space::make_extent(region_, window)};
 }
 
 }  // namespace gyrefs::fs

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "fs/mapping.h"
 
 namespace gyrefs::fs {
@@ -7,10 +9,11 @@ namespace gyrefs::fs {
 // What to read ahead after one read.
 struct ReadAheadPlan {
   std::vector<Range> file_ranges;
-  // A file range is extended to the end of its last extent, if that adds at most this many bytes.
-  uint64_t max_extension_size = 0;
-  // Bytes of regions that no known mapping names. They may be unwritten or freed.
-  std::vector<space::Extent> speculative_extents;
+  // 0 unless the reader is sequential. Its range is extended to the end of the last extent, by at most this
+  // size.
+  uint64_t sequential_window_size = 0;
+  // Bytes of a region that no known mapping names. They may be unwritten or freed.
+  std::optional<space::Extent> speculative_extent;
 };
 
 // Predicts the next reads through one handle. It affects only performance. See docs/internals/reads.md.
@@ -23,18 +26,11 @@ class AccessPattern {
   Range get_last_range() const { return last_range_; }
 
  private:
-  // The position of the reader in one region.
-  struct RegionCursor {
-    RegionId region = 0;
-    uint64_t expected_offset = 0;
-    uint64_t prefetched_end = 0;
-  };
-
   void grow_window(uint64_t read_size, uint64_t max_window_size);
   ReadAheadPlan plan_sequential_reads(Range range, uint64_t file_size);
   ReadAheadPlan plan_strided_reads(Range range, uint64_t file_size);
   // Returns true if `mappings` continue a sequence of adjacent extents.
-  bool advance_region_cursors(const std::vector<Mapping>& mappings);
+  bool advance_region_position(const std::vector<Mapping>& mappings);
   ReadAheadPlan plan_region_reads();
 
   Range last_range_;
@@ -44,8 +40,10 @@ class AccessPattern {
   double recent_bytes_ = 0;
   uint64_t window_size_ = 0;
   uint64_t prefetched_end_ = 0;
-  // Least recently used first.
-  std::vector<RegionCursor> cursors_;
+  // The position after the last extent that was read, and the end of the read-ahead in its region.
+  RegionId region_ = 0;
+  uint64_t region_offset_ = 0;
+  uint64_t region_prefetched_end_ = 0;
   uint64_t consecutive_read_count_ = 0;
 };
 

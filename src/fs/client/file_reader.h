@@ -17,7 +17,9 @@ struct ReadAheadState {
   AccessPattern pattern;
   // The file ranges that wait for their mappings. One coroutine serves them in order while there are any.
   std::vector<Range> pending_ranges;
-  uint64_t max_extension_size = 0;
+  uint64_t sequential_window_size = 0;
+  // The layouts of the extents up to this offset have been requested.
+  uint64_t layouts_end = 0;
   // The range whose mappings that coroutine is loading into the cache.
   Range loading_range;
   Condition mappings_loaded;
@@ -46,8 +48,9 @@ class FileReader {
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
   void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,
                         const std::shared_ptr<ReadAheadState>& state);
-  Task<> prefetch_speculatively(std::vector<space::Extent> extents);
+  Task<> prefetch_speculatively(space::Extent extent);
   Task<> prefetch_pending_ranges(InodeReference inode, std::shared_ptr<ReadAheadState> state);
+  void prefetch_layouts(const CachedInode& inode, uint64_t offset, ReadAheadState& state);
   Task<std::vector<Mapping>> predict_mappings(InodeReference inode, Range range, ReadAheadState& state);
 
   NodeContext context_;

@@ -55,6 +55,8 @@ class ExtentStore {
   // Starts reading `extent` into the cache, unless too much is in flight already. With `is_speculative`, it
   // may be unwritten, and may exceed its region.
   void prefetch(Extent extent, bool is_speculative = false);
+  // Starts fetching the layouts that reads of `extents` will need.
+  void prefetch_layouts(std::span<const Extent> extents);
 
   // Durably frees `extents`, to which no durable metadata refers any more. Idempotent. Never fails.
   Task<> free(std::vector<Extent> extents);

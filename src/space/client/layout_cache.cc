@@ -18,7 +18,8 @@ size_t get_weight(const RegionLayout& layout) {
 
 LayoutCache::LayoutCache(const Environment& environment, SpaceClient& manager)
     : manager_(manager),
-      batcher_(environment, std::bind_front(&LayoutCache::send_lookups, this), kMaxBatchSize) {}
+      batcher_(environment, std::bind_front(&LayoutCache::send_lookups, this), kMaxBatchSize),
+      tasks_(environment.tasks) {}
 
 void LayoutCache::insert(const RegionLayout& layout) {
   erase(layout.id);
@@ -52,6 +53,16 @@ Task<Result<RegionLayout>> LayoutCache::fetch(Extent extent) {
   CO_RETURN_IF_ERROR(co_await batcher_.submit({}, lookup));
   co_return lookup->layout;
 }
+
+void LayoutCache::prefetch(std::span<const Extent> extents) {
+  std::set<RegionId> requested_regions;
+  for (const Extent& extent : extents) {
+    if (!positions_.contains(extent.region) && requested_regions.insert(extent.region).second)
+      tasks_.spawn(fetch_in_background({extent.region, extent.offset, 1}));
+  }
+}
+
+Task<> LayoutCache::fetch_in_background(Extent extent) { (co_await fetch(extent)).IgnoreError(); }
 
 Task<Status> LayoutCache::send_lookups(std::monostate, const Batcher<Lookup>::Batch& batch) {
   for (auto lookup = batch.begin(); lookup != batch.end();) {
