@@ -38,6 +38,25 @@ TEST(ShardReadTest, SpeculationCachesWrittenRowsAndNoUnwrittenOnes) {
   EXPECT_EQ(cluster.get_count("probe_space_read_retried"), 0);
 }
 
+TEST(ShardReadTest, ReadsAWidePieceWithOneRequestForEachDataShard) {
+  SpaceCluster cluster(make_grouped_options(24, 24));
+  const StoredData stored = cluster.write(0, 8 * kMiB);
+  cluster.expect_readable(1, {stored});
+  uint64_t request_count = 0;
+  for (const auto& process : cluster.get_simulator().get_processes())
+    request_count += process->get_environment().metrics.get_histogram("served_read_latency").get_count();
+  EXPECT_EQ(request_count, 16 * stored.extents.size());
+}
+
+TEST(ShardReadTest, PrefetchedLayoutServesAReadWithoutTheLeader) {
+  SpaceCluster cluster;
+  const StoredData stored = cluster.write(0, 100 * kKiB);
+  cluster.get_store(1).prefetch_layouts(stored.extents);
+  cluster.get_simulator().run_for(100ms);
+  cluster.get_fixture().find_leader()->get_process().pause();
+  EXPECT_LT(measure_read(cluster, stored), 10ms);
+}
+
 TEST(ShardReadTest, ReplacesTheSlowestDataShardByParityWithoutHedging) {
   for (DiskId slow_disk = 0; slow_disk < 6; ++slow_disk) {
     SpaceCluster cluster;
