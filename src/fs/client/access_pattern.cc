@@ -1,6 +1,7 @@
 #include "fs/client/access_pattern.h"
 
 #include <cmath>
+#include <utility>
 
 namespace gyrefs::fs {
 namespace {
@@ -10,15 +11,13 @@ namespace {
 constexpr std::chrono::duration<double> kReadAheadDuration = 60ms;
 constexpr uint64_t kMinWindowLimit = 4 * kMiB;
 constexpr uint64_t kMaxWindowLimit = 32 * kMiB;
-// Below this size, the number of requests limits a reader that is not sequential, and not their latency.
-constexpr uint64_t kMinNonsequentialReadSize = 32 * kKiB;
-// One adjacent extent is common by chance where several writers share a node.
-constexpr uint64_t kMinConsecutiveExtentCount = 2;
+// Below this size, the number of requests limits a strided reader, and not their latency.
+constexpr uint64_t kMinStridedReadSize = 32 * kKiB;
 
 }  // namespace
 
-ReadAheadPlan AccessPattern::plan_read_ahead(Range range, const std::vector<Mapping>& mappings,
-                                             uint64_t file_size, uint64_t max_window_size, TimePoint now) {
+ReadAheadPlan AccessPattern::plan_read_ahead(Range range, uint64_t file_size, uint64_t max_window_size,
+                                             TimePoint now) {
   const uint64_t size = range.get_length();
   const Duration read_interval = now - std::exchange(last_read_time_, now);
   const Range previous = std::exchange(last_range_, range);
@@ -32,16 +31,11 @@ ReadAheadPlan AccessPattern::plan_read_ahead(Range range, const std::vector<Mapp
     grow_window(size, max_window_size);
     return plan_sequential_reads(range, file_size);
   }
-  if (size >= kMinNonsequentialReadSize && may_be_strided && stride_ == previous_stride) {
+  if (size >= kMinStridedReadSize && may_be_strided && stride_ == previous_stride) {
     grow_window(size, max_window_size);
     return plan_strided_reads(range, file_size);
   }
-  prefetched_end_ = 0;
-  if (size >= kMinNonsequentialReadSize && advance_region_position(mappings)) {
-    grow_window(size, max_window_size);
-    return plan_region_reads();
-  }
-  window_size_ = 0;
+  window_size_ = prefetched_end_ = 0;
   return {};
 }
 
@@ -73,27 +67,6 @@ ReadAheadPlan AccessPattern::plan_strided_reads(Range range, uint64_t file_size)
     plan.file_ranges.push_back({offset, prefetched_end_});
   }
   return plan;
-}
-
-// The successive writes of one writer are adjacent in its regions, whatever their offsets in the file.
-bool AccessPattern::advance_region_position(const std::vector<Mapping>& mappings) {
-  if (mappings.empty() || mappings.back().kind != Mapping::Kind::kExtent) return false;
-  const Mapping& first = mappings.front();
-  if (first.region == region_ && first.region_offset == region_offset_) {
-    ++consecutive_read_count_;
-  } else if (first.region_offset > 0) {
-    consecutive_read_count_ = region_prefetched_end_ = 0;
-  }
-  if (std::exchange(region_, mappings.back().region) != mappings.back().region) region_prefetched_end_ = 0;
-  region_offset_ = space::get_padded_range(mappings.back().get_extent()).end;
-  return consecutive_read_count_ >= kMinConsecutiveExtentCount;
-}
-
-ReadAheadPlan AccessPattern::plan_region_reads() {
-  const Range window{std::max(region_prefetched_end_, region_offset_), region_offset_ + window_size_};
-  if (window.get_length() <= window_size_ / 4) return {};
-  region_prefetched_end_ = window.end;
-  return {.speculative_extent = space::make_extent(region_, window)};
 }
 
 }  // namespace gyrefs::fs

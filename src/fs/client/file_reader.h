@@ -46,9 +46,8 @@ class FileReader {
   Task<Result<uint64_t>> fetch_exact_size(InodeReference inode);
   Task<Result<uint64_t>> flush_writers(InodeReference inode, uint64_t offset);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
-  void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,
+  void start_read_ahead(const InodeReference& inode, Range range,
                         const std::shared_ptr<ReadAheadState>& state);
-  Task<> prefetch_speculatively(space::Extent extent);
   Task<> prefetch_pending_ranges(InodeReference inode, std::shared_ptr<ReadAheadState> state);
   void prefetch_layouts(const CachedInode& inode, uint64_t offset, ReadAheadState& state);
   Task<std::vector<Mapping>> predict_mappings(InodeReference inode, Range range, ReadAheadState& state);

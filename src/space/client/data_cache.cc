@@ -39,29 +39,21 @@ Task<Result<BufferList>> DataCache::read(Extent extent) {
   co_return co_await cache_.read(extent.region, get_byte_range(extent), part_size);
 }
 
-void DataCache::prefetch(Extent extent, bool is_speculative) {
+void DataCache::prefetch(Extent extent) {
   if (const RegionLayout* layout = layouts_.find(extent.region)) {
-    start_loads(*layout, get_byte_range(extent), is_speculative);
+    start_loads(*layout, get_byte_range(extent));
   } else {
-    tasks_.spawn(fetch_layout_and_start_loads(extent, is_speculative));
+    tasks_.spawn(fetch_layout_and_start_loads(extent));
   }
 }
 
-Task<> DataCache::fetch_layout_and_start_loads(Extent extent, bool is_speculative) {
+Task<> DataCache::fetch_layout_and_start_loads(Extent extent) {
   const Result<RegionLayout> layout = co_await layouts_.fetch(extent);
-  if (layout.ok()) start_loads(*layout, get_byte_range(extent), is_speculative);
+  if (layout.ok()) start_loads(*layout, get_byte_range(extent));
 }
 
-void DataCache::start_loads(const RegionLayout& layout, Range bytes, bool is_speculative) {
-  RangeCache::Loader speculative_loader;
-  if (is_speculative) {
-    const uint64_t row_size = layout.get_row_size();
-    bytes.end = std::min(divide_rounding_up(bytes.end, row_size) * row_size, layout.get_size());
-    speculative_loader = [this](RegionId region, Range part) {
-      return reader_.read_speculatively(make_extent(region, part));
-    };
-  }
-  cache_.prefetch(layout.id, bytes, max_prefetch_bytes_, get_part_size(layout), speculative_loader);
+void DataCache::start_loads(const RegionLayout& layout, Range bytes) {
+  cache_.prefetch(layout.id, bytes, max_prefetch_bytes_, get_part_size(layout));
 }
 
 }  // namespace gyrefs::space

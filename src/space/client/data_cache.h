@@ -12,11 +12,11 @@ class DataCache {
 
   // See the methods of ExtentStore with these names.
   Task<Result<BufferList>> read(Extent extent);
-  void prefetch(Extent extent, bool is_speculative);
+  void prefetch(Extent extent);
 
  private:
-  void start_loads(const RegionLayout& layout, Range bytes, bool is_speculative);
-  Task<> fetch_layout_and_start_loads(Extent extent, bool is_speculative);
+  void start_loads(const RegionLayout& layout, Range bytes);
+  Task<> fetch_layout_and_start_loads(Extent extent);
 
   LayoutCache& layouts_;
   ExtentReader& reader_;

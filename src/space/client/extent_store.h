@@ -52,9 +52,8 @@ class ExtentStore {
   // Returns verified bytes, from the cache, the data shards, or by reconstruction. Waits while too many disks
   // are unreachable. Fails with kExtentFreed if the extent has been freed, and with EIO if it is lost.
   Task<Result<BufferList>> read(Extent extent);
-  // Starts reading `extent` into the cache, unless too much is in flight already. With `is_speculative`, it
-  // may be unwritten, and may exceed its region.
-  void prefetch(Extent extent, bool is_speculative = false);
+  // Starts reading `extent` into the cache, unless too much is in flight already.
+  void prefetch(Extent extent);
   // Starts fetching the layouts that reads of `extents` will need.
   void prefetch_layouts(std::span<const Extent> extents);
 

@@ -9,11 +9,10 @@ class ReadAheadTest : public FileSystemFixture {
   static constexpr uint64_t kRecordCount = 24;
   static constexpr uint64_t kRecordSize = 300 * kKiB;
 
-  // Each record is `size_increment` bytes longer than the previous one.
-  void write_records(uint64_t size_increment = 0) {
+  void write_records() {
     for (uint64_t index = 0; index < kRecordCount; ++index) {
       const uint64_t offset = records_.empty() ? 0 : records_.back().end;
-      records_.push_back({offset, offset + kRecordSize + index * size_increment});
+      records_.push_back({offset, offset + kRecordSize});
       write_record(index, 'a');
     }
   }
@@ -67,15 +66,6 @@ TEST_F(ReadAheadTest, StridedReaderIsServedAheadAndLoadsOnlyItsRecords) {
   EXPECT_LT(simulator_.get_counter_total("disk_read_bytes"), (kRecordCount / 3 + 1) * kRecordSize);
 }
 
-TEST_F(ReadAheadTest, ReaderOfOneWriterIsServedAheadWithoutAStride) {
-  write_records(1000);
-  close_writers();
-  int cached_count = 0;
-  for (uint64_t index = 1; index < kRecordCount; index += 2) cached_count += read_record(index) ? 1 : 0;
-  EXPECT_GE(cached_count, 4);
-  EXPECT_EQ(simulator_.get_counter_total("probe_space_invalid_sector_read"), 0);
-}
-
 TEST_F(ReadAheadTest, ReadAheadWithoutATokenRevokesNothingAndHidesNoLaterWrite) {
   write_records();
   for (TestNode* node : {&nodes_[0], &nodes_[1]}) {
@@ -98,7 +88,7 @@ TEST(AccessPatternTest, WindowFollowsTheRateOfTheReader) {
     uint64_t max_size = 0;
     for (Range range{0, kMiB}; range.end < 200 * kMiB;
          range = {range.end, range.end + kMiB}, now += interval) {
-      for (const Range& planned : pattern.plan_read_ahead(range, {}, kGiB, kGiB, now).file_ranges)
+      for (const Range& planned : pattern.plan_read_ahead(range, kGiB, kGiB, now).file_ranges)
         max_size = std::max(max_size, planned.end - range.end);
     }
     EXPECT_EQ(max_size, expected_size);

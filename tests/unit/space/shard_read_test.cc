@@ -17,27 +17,6 @@ std::vector<StoredData> write_equal_extents(SpaceCluster& cluster, size_t count,
   return writes;
 }
 
-TEST(ShardReadTest, SpeculationCachesWrittenRowsAndNoUnwrittenOnes) {
-  SpaceCluster cluster({.data_cache_size = 8 * kMiB});
-  constexpr uint64_t kSize = 16 * kSectorPayloadSize;
-  const StoredData first = cluster.write(0, kSize);
-  const Extent next_extent{first.extents.front().region, kSize, kSize};
-  for (const Extent& extent : {first.extents.front(), next_extent})
-    cluster.get_store(1).prefetch(extent, true);
-  cluster.get_simulator().run_for(1s);
-  EXPECT_EQ(cluster.get_count("probe_space_speculative_read_failed"), 1);
-  EXPECT_EQ(measure_read(cluster, first), 0s);
-
-  const StoredData second = cluster.write(0, kSize);
-  ASSERT_THAT(second.extents, testing::ElementsAre(next_extent));
-  // The read shares this load, which fails because its second half is unwritten.
-  cluster.get_store(1).prefetch({next_extent.region, kSize, 2 * kSize}, true);
-  cluster.expect_readable(1, {second});
-  EXPECT_EQ(cluster.get_count("probe_space_speculative_read_failed"), 2);
-  EXPECT_EQ(cluster.get_count("probe_space_invalid_sector_read"), 0);
-  EXPECT_EQ(cluster.get_count("probe_space_read_retried"), 0);
-}
-
 TEST(ShardReadTest, ReadsAWidePieceWithOneRequestForEachDataShard) {
   SpaceCluster cluster(make_grouped_options(24, 24));
   const StoredData stored = cluster.write(0, 8 * kMiB);
