@@ -180,13 +180,18 @@ std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, 
 }
 
 bool RegionCompactor::is_improvement(const Region& region, const RegionLayout& target) const {
-  if (region.is_narrowed &&
-      target.get_shape().parity_shard_count > region.layout.get_shape().parity_shard_count)
-    return true;
+  const RegionPlacement& placement = context_.placement;
   // On disks that the narrowest class fills evenly, a narrower row displaces one of that class.
-  const size_t min_width = context_.placement.get_full_shape(StripeClass::kNarrow).get_width();
-  return target.row_count * std::max(min_width, target.shards.size()) <
-         region.live_row_count * std::max(min_width, region.layout.shards.size());
+  const size_t min_width = placement.get_full_shape(StripeClass::kNarrow).get_width();
+  if (target.row_count * std::max(min_width, target.shards.size()) <
+      region.live_row_count * std::max(min_width, region.layout.shards.size())) {
+    return true;
+  }
+  // The additional parity must not take preallocated space.
+  return region.is_narrowed &&
+         target.get_shape().parity_shard_count > region.layout.get_shape().parity_shard_count &&
+         placement.count_available_bytes(context_.get_target_disks()) >
+             placement.count_withheld_bytes() + target.row_count * target.shards.size() * kSectorPayloadSize;
 }
 
 bool RegionCompactor::hold_target_space(Candidate& candidate) {

@@ -184,6 +184,11 @@ Task<> Scrubber::scrub_region(RegionId id, proto::SpaceScrubReply& totals) {
     totals.set_incomplete_region_count(totals.incomplete_region_count() + 1);
     totals.set_failed_region_count(totals.failed_region_count() + 1);
   }
+  // The region predates an upgrade or added disks, or was written to a full cluster. The compactor widens it.
+  if (region.layout.get_shape().parity_shard_count <
+      context_.placement.get_full_shape(region.stripe_class).parity_shard_count) {
+    context_.table.set_narrowed(*loaded, true);
+  }
   co_await context_.commit_table();
 }
 

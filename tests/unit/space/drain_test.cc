@@ -68,5 +68,26 @@ TEST_F(DrainTest, CopiesNothingUntilAllDataFitsTheNarrowerStripe) {
   expect_drained(writes);
 }
 
+TEST(WideDrainTest, NarrowsOnlyTheStripesThatTheRemainingDisksCannotHold) {
+  SpaceClusterOptions options = make_grouped_options(11, 11);
+  options.configure_block_server = [](DiskId disk, BlockServerConfig& server) {
+    server.is_data_only = disk >= 8;
+  };
+  SpaceCluster cluster(options);
+  const std::vector writes{cluster.write(0, kMiB), cluster.write(0, 100 * kKiB)};
+  for (const DiskId disk : {8, 9, 10}) {
+    EXPECT_EQ(cluster.load_table().regions.at(writes[0].extents[0].region).layout.get_shape(),
+              (StripeShape{6, 3}));
+    EXPECT_EQ(cluster.inspect_disk(disk).unmovable_bytes(), 0);
+    cluster.start_drain(disk);
+    cluster.get_simulator().run_for(20s);
+    ASSERT_TRUE(cluster.inspect_disk(disk).is_drained());
+  }
+  const RegionTableContents table = cluster.load_table();
+  EXPECT_EQ(table.regions.at(writes[0].extents[0].region).layout.get_shape(), (StripeShape{4, 2}));
+  EXPECT_EQ(table.regions.at(writes[1].extents[0].region).layout.get_shape(), (StripeShape{4, 3}));
+  cluster.expect_consistent(writes);
+}
+
 }  // namespace
 }  // namespace gyrefs::space

@@ -57,7 +57,9 @@ TEST(LayoutInferenceTest, RefusesShardsThatMayBePackedAndAcceptsReplicasOnlyIfAl
 
 class RecordRecoveryTest : public testing::Test {
  protected:
-  RecordRecoveryTest() { cluster_.get_simulator().get_config().page_size = 512; }
+  explicit RecordRecoveryTest(const SpaceClusterOptions& options = {.disk_count = 7}) : cluster_(options) {
+    cluster_.get_simulator().get_config().page_size = 512;
+  }
 
   // Writes a closed region, and frees every second of its pieces.
   std::vector<StoredData> write_fragmented_region(uint64_t piece_count, uint64_t piece_size) {
@@ -99,7 +101,7 @@ class RecordRecoveryTest : public testing::Test {
     EXPECT_THAT(cluster_.list_allocation_differences(table), testing::IsEmpty());
   }
 
-  SpaceCluster cluster_{{.disk_count = 7}};
+  SpaceCluster cluster_;
 };
 
 TEST_F(RecordRecoveryTest, RestoresALostTableAndTheShardsOfAWipedDisk) {
@@ -131,6 +133,33 @@ TEST_F(RecordRecoveryTest, FailsTheReadsOfACompactedRegion) {
     EXPECT_ERROR(ClusterError::kExtentFreed, cluster_.get_process(1).run(cluster_.verify_data(1, stored)));
   EXPECT_EQ(cluster_.get_count("probe_space_record_unrecoverable"), 1);
 }
+
+// The parameter is the number of failure groups, which gives 16 + 3 or 12 + 4.
+class WideRecordRecoveryTest : public RecordRecoveryTest, public testing::WithParamInterface<size_t> {
+ protected:
+  WideRecordRecoveryTest() : RecordRecoveryTest(make_grouped_options(24, GetParam())) {}
+};
+
+TEST_P(WideRecordRecoveryTest, RestoresTheShapeOfEveryClassAlsoWithoutItsLastParityShard) {
+  const std::vector writes{cluster_.write(0, 2 * kMiB), cluster_.write(0, 2 * kMiB),
+                           cluster_.write(0, 400 * kKiB), cluster_.write(0, 100 * kKiB)};
+  cluster_.release_all_regions();
+  const RegionTableContents old_table = cluster_.load_table();
+  damage_table([&](size_t position) {
+    if (position == 0) cluster_.replace_disk(old_table.regions.begin()->second.layout.shards.back().disk);
+    return position == 0;
+  });
+  cluster_.expect_readable(1, writes);
+  cluster_.wait_for_status([](const auto& status) { return status.compaction_region_count() == 0; });
+  const RegionTableContents table = cluster_.load_table();
+  for (const auto& [id, region] : old_table.regions) {
+    EXPECT_EQ(table.regions.at(id).layout.get_shape(), region.layout.get_shape());
+    EXPECT_EQ(table.regions.at(id).stripe_class, region.stripe_class);
+  }
+  expect_full_redundancy();
+}
+
+INSTANTIATE_TEST_SUITE_P(GroupCounts, WideRecordRecoveryTest, testing::Values(24, 10));
 
 }  // namespace
 }  // namespace gyrefs::space

@@ -178,6 +178,22 @@ TEST_P(StripeClassTest, SpreadsASingleWriterOverAllDisksWithOnePieceForAWrite) {
   EXPECT_GE(disks.size(), GetParam().disk_count * 9 / 10);
 }
 
+TEST_P(StripeClassTest, ScrubGivesRegionsOfAnEarlierDefaultTheParityOfTheirClass) {
+  SpaceClusterOptions options = make_options();
+  const uint32_t default_count = std::exchange(options.max_data_shards, 4);
+  SpaceCluster cluster(options);
+  const std::vector<StoredData> writes = write_all_classes(cluster);
+  cluster.scrub();
+  EXPECT_EQ(cluster.get_status().compaction_region_count(), 0);
+  cluster.get_simulator().get_config().max_data_shards = default_count;
+  cluster.restart_leader();
+  cluster.scrub();
+  cluster.wait_for_status([](const auto& status) { return status.compaction_region_count() == 0; });
+  for (const auto& [id, region] : cluster.load_table().regions)
+    EXPECT_EQ(region.layout.get_shape(), GetParam().shapes.front());
+  cluster.expect_consistent(writes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Clusters, StripeClassTest,
                          testing::Values(ClassTestCase{24, 24, {{{16, 3}, {8, 3}, {4, 3}}}},
                                          ClassTestCase{40, 10, {{{12, 4}, {8, 4}, {4, 3}}}},
