@@ -14,6 +14,7 @@ add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 2
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)
 add_test(NAME simulation_with_disk_changes COMMAND simulate --seed 7000 --seeds 40 --change-disks)
+add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate
             revoke_flush silent_holder disk_sync write_log_wait write_replay
             write_sequence kept_extents background_repair)

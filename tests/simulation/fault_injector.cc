@@ -19,7 +19,17 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   const uint32_t tolerance = simulator.get_config().fault_tolerance;
   if (tolerance > 0 && simulator.get_random_bool(0.5)) {
     faults_.insert(faults_.end(), 3, &FaultInjector::damage_disk);
-    while (victims_.size() < tolerance) victims_[simulator.get_random_below(cluster.disks.size())] = {};
+    const std::vector<BlockServerConfig>& servers = simulator.get_config().block_servers;
+    const bool has_data_only_disk = servers.back().is_data_only;
+    std::set<std::string> groups;
+    while (groups.size() < tolerance)
+      groups.insert(
+          servers[simulator.get_random_below(servers.size() - (has_data_only_disk ? 1 : 0))].failure_group);
+    for (DiskId id = 0; id < servers.size(); ++id) {
+      if (groups.contains(servers[id].failure_group)) victims_[id] = {};
+    }
+    if (has_data_only_disk || victims_.size() > tolerance)
+      faults_.insert(faults_.end(), 4, &FaultInjector::lose_tolerated_disks);
     // A rolled-back disk cannot be told from a current one, so it and the absent disks together count toward
     // f.
     only_wipes_ = simulator.get_random_bool(0.3);
@@ -77,8 +87,8 @@ void FaultInjector::heal() {
 }
 
 void FaultInjector::replace_lost_disks() {
-  for (const auto& [id, snapshot] : victims_) {
-    if (lost_block_servers_.erase(cluster_.block_servers[id]) > 0) cluster_.block_servers[id]->restart();
+  for (SimulatedProcess* process : cluster_.block_servers) {
+    if (lost_block_servers_.erase(process) > 0) process->restart();
   }
 }
 
@@ -165,6 +175,21 @@ void FaultInjector::damage_disk() {
     disk.restore_snapshot(choice == 2 ? snapshot : SimulatedDisk::Snapshot());
     if (choice == 0) lost_block_servers_.insert(&process);
   }
+}
+
+void FaultInjector::lose_tolerated_disks() {
+  // A stripe of a node that could reach only a few disks has no more parity than the fault tolerance.
+  const bool has_additional_parity = simulator_.get_counter_total("probe_space_parity_reduced") == 0;
+  for (DiskId id = 0; id < cluster_.disks.size(); ++id) {
+    const bool is_tolerated =
+        victims_.contains(id) ||
+        (has_additional_parity && simulator_.get_config().block_servers[id].is_data_only);
+    if (!is_tolerated || !lost_block_servers_.insert(cluster_.block_servers[id]).second) continue;
+    log(fmt::format("lose disk {}", id));
+    crash(*cluster_.block_servers[id], 0s);
+    cluster_.disks[id]->restore_snapshot({});
+  }
+  simulator_.get_environment().count_event("probe_tolerated_disks_lost");
 }
 
 void FaultInjector::slow_down_disk() {

@@ -40,6 +40,8 @@ class FaultInjector {
   void partition_processes();
   void reset_connections();
   void damage_disk();
+  // Destroys the disks of f failure groups, and a data-only disk if the parity covers that.
+  void lose_tolerated_disks();
   void slow_down_disk();
   void stall_disks();
   // Makes a disk hang, or take seconds for each operation.
@@ -62,7 +64,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   std::vector<SimulatedProcess*> nodes_;
   std::vector<Fault> faults_;
-  // The block servers that may fail. If disks can be damaged, at most f.
+  // The block servers that may fail. If disks can be damaged, those of f failure groups.
   std::vector<SimulatedProcess*> failing_block_servers_;
   // The disks that may be wiped, rolled back, corrupted or lost, with an earlier state of each.
   std::map<DiskId, SimulatedDisk::Snapshot> victims_;

@@ -22,9 +22,13 @@ using ModeHistory = History<uint32_t>;
 
 class FileWorkload final : public Workload {
  public:
-  FileWorkload(Simulator& simulator, std::string name) : name_(std::move(name)) {
+  FileWorkload(Simulator& simulator, std::string name, bool has_large_cells) : name_(std::move(name)) {
     cell_size_ = std::array<size_t, 5>{5, 61, 509, 1531, 4099}[simulator.get_random_below(5)];
     span_ = uint64_t{8} << simulator.get_random_below(5);
+    if (has_large_cells) {
+      cell_size_ = 131'101;
+      span_ = 8;
+    }
     readable_fraction_ = std::array{0.1, 0.5, 1.0}[simulator.get_random_below(3)];
     // Each file omits some kinds of operation, which lets the others reach deeper states.
     for (const Step step : {&FileWorkload::write, &FileWorkload::append, &FileWorkload::read,
@@ -325,8 +329,8 @@ class FileWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name) {
-  return std::make_unique<FileWorkload>(simulator, std::move(name));
+std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name, bool has_large_cells) {
+  return std::make_unique<FileWorkload>(simulator, std::move(name), has_large_cells);
 }
 
 }  // namespace gyrefs

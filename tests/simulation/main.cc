@@ -85,6 +85,7 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_option("--forecast-nodes", options.forecast_node_count,
                  "Run the forecast cycle on this many nodes instead");
   app.add_flag("--fill-metadata", options.fills_metadata, "Fill the metadata areas in every seed");
+  app.add_flag("--wide-stripes", options.has_wide_stripes, "Use up to 22 disks, and writes of up to 2 MiB");
   app.add_flag("--change-disks", options.changes_disks, "Add and remove disks in every seed");
   app.add_option("--fill-nodes", options.fill_node_count,
                  "Let this many nodes fill the metadata areas at once instead");

@@ -27,6 +27,8 @@ class Scenario {
     for (uint64_t count = 1 + simulator_.get_random_below(3); count > 0; --count) {
       workloads_.push_back(make_file_workload(simulator_, fmt::format("file-{}", count)));
     }
+    if (options_.has_wide_stripes)
+      workloads_.push_back(make_file_workload(simulator_, "large-file", /*has_large_cells=*/true));
     if (simulator_.get_random_bool(0.6)) workloads_.push_back(make_namespace_workload());
     if (fills_disks_ || simulator_.get_random_bool(0.5))
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
@@ -81,8 +83,21 @@ class Scenario {
     uint64_t disk_size = fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB;
     // Metadata pages have to fill the data area before the log fills.
     if (options_.fills_metadata && config.resident_metadata_size < disk_size) disk_size = 8 * kMiB;
+    if (options_.has_wide_stripes) return make_wide_cluster(disk_size);
     return {simulator_, 2 * config.fault_tolerance + 1 + simulator_.get_random_below(3), disk_size,
             1 + simulator_.get_random_below(3)};
+  }
+
+  SimulatedCluster make_wide_cluster(uint64_t disk_size) {
+    // The widest stripes are 16 + 3, 16 + 3, 7 + 3, 8 + 4, 12 + 4 and 10 + 2.
+    const auto [disk_count, group_count, tolerance] = pick<std::array<uint32_t, 3>>(
+        {{21, 21, 2}, {22, 22, 2}, {12, 12, 2}, {16, 10, 2}, {20, 10, 2}, {13, 13, 1}});
+    simulator_.get_config().fault_tolerance = tolerance;
+    simulator_.get_config().max_data_shards = Config().max_data_shards;
+    // With one disk in each group, file data survives one more disk than metadata does.
+    const size_t data_only_count = disk_count == group_count ? 1 : 0;
+    return {simulator_,  disk_count,     disk_size, 1 + simulator_.get_random_below(3),
+            group_count, data_only_count};
   }
 
   void run_phases() {

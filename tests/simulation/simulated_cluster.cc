@@ -29,12 +29,14 @@ Task<> run_simulated_block_server(SimulatedProcess& process, Config config, Disk
 }
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size,
-                                   size_t manager_count) {
+                                   size_t manager_count, size_t group_count, size_t data_only_count) {
   Config& config = simulator.get_config();
   config.cluster_name = "simulation";
   for (size_t index = 0; index < block_server_count; ++index) {
     const std::string name = fmt::format("block-server-{}", index);
     config.block_servers.push_back({name, {name, kPort}, name, name, disk_size});
+    config.block_servers.back().failure_group = config.block_servers[index % group_count].name;
+    config.block_servers.back().is_data_only = index + data_only_count >= block_server_count;
     block_servers.push_back(&simulator.add_process(name));
     disks.push_back(&simulator.add_disk(disk_size));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk_table.h"
 #include "rpc/rpc_server.h"
 #include "simulator/simulator.h"
 
@@ -7,8 +8,10 @@ namespace gyrefs {
 
 // Formatted block servers and managers that run the real roles.
 struct SimulatedCluster {
-  // Adds them to the simulator's Config, and starts them.
-  SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size, size_t manager_count);
+  // Adds them to the simulator's Config, and starts them. The block servers join the `group_count` failure
+  // groups in turn, and the last `data_only_count` of them hold no metadata.
+  SimulatedCluster(Simulator& simulator, size_t block_server_count, uint64_t disk_size, size_t manager_count,
+                   size_t group_count = kMaxDiskCount, size_t data_only_count = 0);
 
   std::vector<SimulatedProcess*> block_servers;
   std::vector<SimulatedDisk*> disks;

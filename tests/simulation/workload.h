@@ -114,8 +114,10 @@ class Workload {
   }
 };
 
-// Overlapping reads, writes, appends, truncations and attribute changes of one file.
-std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name);
+// Overlapping reads, writes, appends, truncations and attribute changes of one file. With
+// `has_large_cells`, a write has 128 KiB to 2 MiB.
+std::unique_ptr<Workload> make_file_workload(Simulator& simulator, std::string name,
+                                             bool has_large_cells = false);
 // Creations, links, removals, renames and listings in a small tree.
 std::unique_ptr<Workload> make_namespace_workload();
 // Private files that are written, unlinked while open, and verified. With `fills_disks`, they grow until
