@@ -21,6 +21,9 @@ struct RowBatch {
 
 // Returns all shards for `data`, which starts at `first_row`. The last row is padded with zeros.
 RowBatch encode_rows(const RegionLayout& layout, uint64_t first_row, const Buffer& data);
+// The same for a coroutine. Large `data` is divided among worker threads if the machine has idle cores.
+Task<RowBatch> encode_rows_in_parallel(Runtime& runtime, RegionLayout layout, uint64_t first_row,
+                                       Buffer data);
 
 // Returns the data shards that hold `bytes`, whose bounds are multiples of kSectorPayloadSize.
 ShardSet get_data_shards(const RegionLayout& layout, Range bytes);

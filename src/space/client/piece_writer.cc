@@ -26,9 +26,7 @@ Task<bool> PieceWriter::write_piece(const Allocation& allocation, Buffer data, b
     co_return false;
   }
   const uint64_t first_row = layout.get_rows(allocation.get_bytes()).begin;
-  RowBatch batch = co_await run_codec(environment_.runtime, data.size(), [layout, first_row, data] {
-    return encode_rows(layout, first_row, data);
-  });
+  RowBatch batch = co_await encode_rows_in_parallel(environment_.runtime, layout, first_row, data);
   environment_.count_event("written_piece_count");
   PieceProgress progress;
   Task<bool> writes = write_shards(region, std::move(batch), progress);

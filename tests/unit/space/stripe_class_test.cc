@@ -178,6 +178,14 @@ TEST_P(StripeClassTest, SpreadsASingleWriterOverAllDisksWithOnePieceForAWrite) {
   EXPECT_GE(disks.size(), GetParam().disk_count * 9 / 10);
 }
 
+TEST_P(StripeClassTest, EncodesLargeWritesOnSeveralCores) {
+  SpaceCluster cluster(make_options(256 * kMiB));
+  cluster.get_process(0).set_external_cpu_load({.core_count = 8});
+  cluster.get_simulator().run_for(1s);
+  cluster.expect_consistent(
+      {cluster.write(0, 2 * kMiB), cluster.write(0, 7 * kMiB + 1), cluster.write(0, 9 * kMiB)});
+}
+
 TEST_P(StripeClassTest, ScrubGivesRegionsOfAnEarlierDefaultTheParityOfTheirClass) {
   SpaceClusterOptions options = make_options();
   const uint32_t default_count = std::exchange(options.max_data_shards, 4);
