@@ -16,10 +16,16 @@ Task<Result<proto::SpaceLookupReply>> LookupService::handle_lookup(const proto::
   constexpr size_t kMaxLayoutBytes = 512 * kKiB;
   size_t layout_bytes = 0;
   std::map<RegionId, uint32_t> sent_seeds;
+  // A load may wait behind all jobs of a rebuild, which also evict the region, so none is repeated.
+  std::map<RegionId, RegionHandle> regions;
   for (const proto::SpaceExtent& extent : request.extents()) {
     if (layout_bytes > kMaxLayoutBytes) break;
     proto::SpaceLookupResult& result = *reply.add_results();
-    CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(extent.region()));
+    const auto [entry, is_new] = regions.try_emplace(extent.region());
+    RegionHandle& region = entry->second;
+    if (is_new) {
+      CO_ASSIGN_OR_RETURN(region, co_await table_.load_region(extent.region()));
+    }
     if (region != nullptr && !region->layout.is_preallocation() &&
         region->live_bytes.contains(get_byte_range(decode_extent(extent)))) {
       result.set_is_live(true);

@@ -203,5 +203,34 @@ TEST(ExtentStoreTest, FreesThePaddingWithTheLastByte) {
   cluster.expect_consistent({});
 }
 
+// Answers the first lookup with a layout that no disk has, and every later one with a freed extent.
+struct SlowLookupService {
+  Task<Result<proto::SpaceLookupReply>> handle_lookup(const proto::SpaceLookupRequest& /*request*/,
+                                                      rpc::CallContext& /*context*/) {
+    co_await runtime.sleep_for(3s);
+    proto::SpaceLookupReply reply;
+    *reply.add_results()->mutable_layout() = encode_layout(make_layout(4, 2));
+    reply.mutable_results(0)->set_is_live(std::exchange(is_live, false));
+    co_return reply;
+  }
+
+  Runtime& runtime;
+  bool is_live = true;
+};
+
+Task<> serve_slow_lookups(MemberContext context, storage::ObjectStore& /*objects*/) {
+  SlowLookupService lookups{context.environment.runtime};
+  rpc::RpcService service(context.environment, context.server);
+  service.add_method(&lookups, &SlowLookupService::handle_lookup);
+  co_await wait_forever();
+}
+
+TEST(SlowLookupTest, EndsAReadWithAnOutdatedLayout) {
+  SpaceCluster cluster({.run_leader = serve_slow_lookups});
+  const Extent extent{make_layout(4, 2).id, 0, kKiB};
+  EXPECT_ERROR(ClusterError::kExtentFreed,
+               cluster.get_process(0).run(cluster.get_store(0).read(extent), 60s));
+}
+
 }  // namespace
 }  // namespace gyrefs::space
