@@ -131,6 +131,7 @@ proctype run_writer(byte index) {
     }
     if
     :: expected_value > node[index].known_announced_size -> send_report(expected_value)
+    /* Includes the writer that has waited for a confirmation, since it may pause before this choice. */
     :: else
     fi;
     atomic {

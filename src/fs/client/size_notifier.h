@@ -3,6 +3,7 @@
 #include <set>
 
 #include "fs/client/flusher.h"
+#include "fs/client/notice_relays.h"
 
 namespace gyrefs::fs {
 
@@ -10,7 +11,7 @@ class SizeSuspender;
 
 // Sends, relays and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
 //
-// A notice for more than Config::append_group_size nodes passes through the first node of each group. A relay
+// A notice for many nodes passes through one node of each group, which NoticeRelays chooses. A relay
 // keeps no state and never retries: the metanode itself calls each node whose reply is missing.
 class SizeNotifier {
  public:
@@ -30,12 +31,14 @@ class SizeNotifier {
   Task<> notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies);
   Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request,
                                                      rpc::CallContext&);
+  Task<> forward_notice(Incarnation node, const proto::SizeNotice& notice, proto::RelayNoticeReply& relayed);
   Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, rpc::CallContext&);
 
   NodeContext context_;
   InodeCache& inodes_;
   Flusher& flusher_;
   SizeSuspender& suspender_;
+  NoticeRelays relays_{context_};
   uint64_t watch_sequence_ = 0;
   rpc::RpcService service_;
 };

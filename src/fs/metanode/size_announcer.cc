@@ -13,17 +13,24 @@ Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state
   state->shown_time = std::max(state->shown_time, change_time);
   while (state->announced_time < change_time ||
          (state->get_announced_version(caller) < version && GYREFS_GUARD(size_announcement))) {
-    const TimePoint overlap_time = state->announcement_start_time + kOverlapInterval;
-    if ((version <= state->sent_version && change_time <= state->sent_time) ||
-        state->pending_announcement_count >= kMaxPendingCount) {
+    GYREFS_CHECK(version <= (SizeVersion{state->generation.value(), state->size}));
+    if (version <= state->sent_version && change_time <= state->sent_time) {
       GYREFS_CHECK(state->pending_announcement_count > 0);
       co_await state->announcement_finished.wait();
-    } else if (state->pending_announcement_count > 0 && context_.runtime.get_time() < overlap_time) {
-      co_await state->announcement_finished.wait_until(overlap_time);
     } else {
-      start_announcement(id, state);
-      GYREFS_CHECK(version <= state->sent_version);
+      co_await try_to_start_announcement(id, state);
     }
+  }
+}
+
+Task<> SizeAnnouncer::try_to_start_announcement(InodeId id, std::shared_ptr<SizeState> state) {
+  const TimePoint overlap_time = state->announcement_start_time + kOverlapInterval;
+  if (state->pending_announcement_count >= kMaxPendingCount) {
+    co_await state->announcement_finished.wait();
+  } else if (state->pending_announcement_count > 0 && context_.runtime.get_time() < overlap_time) {
+    co_await state->announcement_finished.wait_until(overlap_time);
+  } else {
+    start_announcement(id, state);
   }
 }
 
@@ -36,8 +43,16 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   notice.set_change_time(state->shown_time);
   std::erase_if(state->watchers, [&](const auto& watcher) { return !context_.is_active(watcher.first); });
   std::set<Incarnation> nodes;
-  if (state->announced < state->sent_version) {
+  const bool has_new_size = state->announced < state->sent_version;
+  if (has_new_size || state->sent_confirmation < std::min(state->announced, state->required_confirmation)) {
+    state->sent_confirmation = state->announced;
     for (const auto& [node, sequence] : state->watchers) nodes.insert(nodes.end(), node);
+  }
+  // Each of many writers below the new size would otherwise send a report, only to wait for its reply.
+  if (has_new_size && state->announcement_start_time < state->concurrent_streams_end_time &&
+      get_notice_group_size(context_.config, nodes.size()) > 1) {
+    notice.set_has_confirmation(true);
+    state->required_confirmation = state->sent_version;
   }
   if (state->announced_time < state->sent_time) {
     context_.count_event("time_announcement_count");
@@ -54,11 +69,14 @@ Task<> SizeAnnouncer::run_announcement(std::shared_ptr<SizeState> state, std::se
                                        proto::SizeNotice notice) {
   const TimePoint start_time = context_.runtime.get_time();
   for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) state->update_watcher(reply);
-  state->announced = std::max(state->announced, {notice.generation(), notice.size()});
+  const SizeVersion version{notice.generation(), notice.size()};
+  state->announced = std::max(state->announced, version);
   state->announced_time = std::max(state->announced_time, notice.change_time());
   --state->pending_announcement_count;
   latency_.record(context_.runtime.get_time() - start_time);
   state->announcement_finished.notify_all();
+  while (notice.has_confirmation() && state->sent_confirmation < version)
+    co_await try_to_start_announcement(notice.inode(), state);
 }
 
 }  // namespace gyrefs::fs

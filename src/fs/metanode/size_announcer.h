@@ -24,6 +24,8 @@ class SizeAnnouncer {
                        WallTime change_time = 0);
 
  private:
+  // Starts an announcement if the limits allow it, and otherwise waits until they may.
+  Task<> try_to_start_announcement(InodeId id, std::shared_ptr<SizeState> state);
   void start_announcement(InodeId id, const std::shared_ptr<SizeState>& state);
   Task<> run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
                           proto::SizeNotice notice);

@@ -594,6 +594,82 @@ TEST_F(StreamingWriterTest, ExtensionAfterATruncationIsAnnounced) {
   EXPECT_EQ(get_kernel_size(), 2 * kWriteSize);
 }
 
+// The announcement of four regions is blocked at watcher_, and the write of the third one waits for it.
+class ConfirmationTest : public StreamingWriterTest {
+ protected:
+  void SetUp() override {
+    simulator_.get_config().append_group_size = 2;
+    for (TestNode* node : {&second_writer_, &first_writer_})
+      readable_file_ = node->run([&](FileSystem& fs) { return fs.open(inode_); }).value();
+    StreamingWriterTest::SetUp();
+    watcher_.get_node().set_kernel_cache_listener(&delayed_kernel_);
+    start_write(second_writer_, 4 * kWriteSize);
+    wait_until([&] { return delayed_kernel_.announcement_count > 0; });
+    simulator_.run_for(50ms);
+    report_count_ = get_count("size_report_count");
+    write_ = start_write(first_writer_, 3 * kWriteSize);
+    simulator_.run_for(50ms);
+    ASSERT_FALSE(write_->has_value());
+    ASSERT_EQ(get_count("size_report_count"), report_count_);
+  }
+  void TearDown() override {
+    watcher_.get_node().set_kernel_cache_listener(nullptr);
+    StreamingWriterTest::TearDown();
+  }
+
+  // Returns the time until the write has returned.
+  Duration unblock_announcement() {
+    const TimePoint start_time = simulator_.get_time();
+    for (auto& [size, unblocked] : delayed_kernel_.unblocked) unblocked.set();
+    EXPECT_OK(wait_for_result(write_));
+    return simulator_.get_time() - start_time;
+  }
+
+  DelayedKernel delayed_kernel_{simulator_, watcher_.get_process()};
+  // Of first_writer_.
+  FileHandle readable_file_;
+  uint64_t report_count_ = 0;
+  std::shared_ptr<std::optional<Status>> write_;
+};
+
+TEST_F(ConfirmationTest, WriteBelowASizeInFlightSendsNoReport) {
+  EXPECT_LT(unblock_announcement(), 100ms);
+  EXPECT_EQ(get_count("size_report_count"), report_count_);
+}
+
+TEST_F(ConfirmationTest, WriteSendsAReportOnceItsNodeStopsWatching) {
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.close(readable_file_); }));
+  start_write(second_writer_, 5 * kWriteSize);
+  simulator_.run_for(50ms);
+  EXPECT_LT(unblock_announcement(), 100ms);
+}
+
+TEST_F(ConfirmationTest, WriteReturnsAfterTheDeathOfTheMetanode) {
+  metanode_.get_process().crash(CrashKind::kPowerLoss);
+  unblock_announcement();
+  EXPECT_GT(get_count("size_report_count"), report_count_);
+}
+
+TEST_F(SizePublicationTest, NodeThatAnswersLateStopsRelaying) {
+  simulator_.get_config().append_group_size = 2;
+  for (TestNode* node : {&first_writer_, &second_writer_, &watcher_})
+    ASSERT_OK(node->run([&](FileSystem& fs) { return fs.open(inode_); }));
+  const auto get_relayed_count = [](TestNode& node) {
+    return node.get_process().get_metrics().get_counter("relayed_size_notice_count");
+  };
+  metanode_.get_handle(inode_, OpenMode::kUnreadable);
+  metanode_.write(inode_, 200, "x");
+  TestNode& relay = *std::ranges::max_element(nodes_, {}, get_relayed_count);
+  relay.get_process().pause();
+  const auto write = start_write(metanode_, 300);
+  simulator_.run_for(200ms);
+  relay.get_process().resume();
+  ASSERT_OK(wait_for_result(write));
+  const uint64_t relayed_count = get_relayed_count(relay);
+  metanode_.write(inode_, 400, "x");
+  EXPECT_EQ(get_relayed_count(relay), relayed_count);
+}
+
 TEST_F(FileSystemFixture, InterleavedStreamsAreFlushedEveryTwoSecondsAndAfterTheirEnd) {
   simulator_.get_config().flush_interval = 100ms;
   const InodeId inode = nodes_[2].create_file("file");
