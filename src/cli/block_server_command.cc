@@ -5,6 +5,7 @@
 #include "cli/readiness.h"
 #include "cluster/block_server_role.h"
 #include "runtime/linux/linux_disk.h"
+#include "runtime/linux/thread_priority.h"
 #include "space/format_1_usage.h"
 #include "space/mover/copy_service.h"
 
@@ -21,7 +22,7 @@ Status serve_disk(const BlockServerOptions& options) {
   ASSIGN_OR_RETURN(const DiskId disk_id, find_block_server(config, options.name));
   const BlockServerConfig& server_config = config.block_servers[disk_id];
   ProcessContext context(config, options.name);
-  raise_event_loop_priority();
+  raise_thread_priority();
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));

@@ -5,6 +5,7 @@
 #include "cli/readiness.h"
 #include "cluster/settings_check.h"
 #include "manager/manager_role.h"
+#include "runtime/linux/thread_priority.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -23,7 +24,7 @@ Status serve_manager(const ManagerOptions& options) {
   ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   ASSIGN_OR_RETURN(const size_t index, find_manager(config, options.name));
   ProcessContext context(config, options.name);
-  raise_event_loop_priority();
+  raise_thread_priority();
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, config.managers[index].address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));

@@ -15,6 +15,7 @@
 #include "fuse/channel/kernel_agent.h"
 #include "fuse/channel/mount_point.h"
 #include "fuse/mount.h"
+#include "runtime/linux/thread_priority.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -124,7 +125,7 @@ Status run_node(const MountOptions& options) {
   if (!options.startup_timeout_microseconds || !options.listen_address.empty())
     RETURN_IF_ERROR(select_listen_address(options, config).status());
   ProcessContext context(config, options.name);
-  raise_event_loop_priority();
+  raise_thread_priority();
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
   MountStartup startup(context, options);

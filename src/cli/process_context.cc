@@ -1,10 +1,8 @@
 #include "cli/process_context.h"
 
-#include <sched.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
@@ -13,9 +11,6 @@
 
 namespace gyrefs::cli {
 namespace {
-
-// The scheduler weighs it like 28 ordinary threads. A mount's supervisor has a higher priority.
-constexpr int kEventLoopNiceValue = -15;
 
 Task<Status> succeed_after(Task<> task) {
   co_await task;
@@ -50,14 +45,6 @@ Status ProcessContext::run_until_terminated(Task<Status> task) {
 
 void ProcessContext::run_until_terminated(Task<> task) {
   run_until_terminated(succeed_after(std::move(task))).IgnoreError();
-}
-
-void raise_event_loop_priority() {
-  // A policy or a higher priority that the administrator has chosen stays.
-  if (sched_getscheduler(0) != SCHED_OTHER || getpriority(PRIO_PROCESS, 0) < 0) return;
-  const sched_param parameters{};
-  if (sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters) == 0)
-    setpriority(PRIO_PROCESS, 0, kEventLoopNiceValue);
 }
 
 }  // namespace gyrefs::cli

@@ -34,8 +34,4 @@ class ProcessContext {
   Environment environment_{runtime_, &tasks_, config_, metrics_, *logger_, disk_directory_};
 };
 
-// Gives the calling thread, which runs a daemon's event loop and so renews its leases, precedence over
-// applications. Its new threads and processes do not inherit that. Has no effect without CAP_SYS_NICE.
-void raise_event_loop_priority();
-
 }  // namespace gyrefs::cli

@@ -15,6 +15,7 @@
 #include "runtime/linux/clocks.h"
 #include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/raw_calls.h"
+#include "runtime/linux/thread_priority.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -84,6 +85,7 @@ bool BlockingThreadPool::SharedState::update_queue(QueueId queue_id, std::shared
 void BlockingThreadPool::SharedState::serve_queue(QueueId queue_id) {
   if (queue_id == kNotificationQueue) {
     isolate_thread(device_descriptor, {completion_descriptor});
+    raise_thread_priority();
   } else {
     unshare_descriptor_table({completion_descriptor});
   }
