@@ -84,7 +84,7 @@ Series E repeated the flush interval with seven other metanodes, in alternating 
 
 ## What the figures suggest
 
-Nothing here is built. Even a write that does not wait reached only 0.89, so the messages cost about as much as the wait.
+[Streaming writers](streaming-writers.md) records what was built later. Even a write that does not wait reached only 0.89, so the messages cost about as much as the wait.
 
 | Design | Evidence | Open problem |
 |---|---|---|
