@@ -77,6 +77,17 @@ Task<> KernelCache::wait_for_locked_size(NodeReference node) {
     co_await raised->wait_until(runtime.get_time() + kBlockedCorrectionDelay);
 }
 
+void KernelCache::limit_stalled_reads(InodeId inode, NodeId node_id, TimePoint deadline) {
+  if (!pages_.may_have_pages(inode, kWholeRange) && !pages_.has_pending_reads(inode)) return;
+  const auto write_finished = std::make_shared<Event>();
+  tasks_.spawn(set_event_after_unlock(node_id, write_finished));
+  pages_.limit_stalled_reads(inode, deadline, write_finished);
+}
+
+Task<> KernelCache::set_event_after_unlock(NodeId node_id, std::shared_ptr<Event> unlocked) {
+  if ((co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node_id)).ok()) unlocked->set();
+}
+
 // An append holds the inode lock from the choice of its offset until its end.
 Task<> KernelCache::raise_locked_size(NodeReference node) {
   const uint64_t generation = node->size.get_generation();

@@ -137,7 +137,8 @@ class KernelCache {
   }
   // For the last close of `inode`.
   void forget_pages(InodeId inode) { pages_.forget_pages(inode); }
-  void limit_stalled_reads(InodeId inode, TimePoint deadline) { pages_.limit_stalled_reads(inode, deadline); }
+  // As in PageCacheTracker, until the current holder of the inode lock of `node_id` has released it.
+  void limit_stalled_reads(InodeId inode, NodeId node_id, TimePoint deadline);
 
  private:
   // A correction that takes longer may be blocked by the page of a pending READ.
@@ -166,6 +167,7 @@ class KernelCache {
   Task<bool> raise_size(NodeReference node);
   Task<> wait_for_locked_size(NodeReference node);
   Task<> raise_locked_size(NodeReference node);
+  Task<> set_event_after_unlock(NodeId node_id, std::shared_ptr<Event> unlocked);
   Task<> repeat_correction(NodeReference node, uint64_t generation, uint64_t size,
                            std::shared_ptr<Event> raised);
   Task<bool> invalidate_short_pages(NodeReference node, uint64_t end);

@@ -178,14 +178,17 @@ void PageCacheTracker::restart_reads(InodeId inode) {
   state->changed.notify_all();
 }
 
-void PageCacheTracker::limit_stalled_reads(InodeId inode, TimePoint deadline) {
-  if (states_.contains(inode)) tasks_.spawn(fail_stalled_reads(inode, deadline));
+void PageCacheTracker::limit_stalled_reads(InodeId inode, TimePoint deadline,
+                                           std::shared_ptr<Event> write_finished) {
+  if (states_.contains(inode)) tasks_.spawn(fail_stalled_reads(inode, deadline, std::move(write_finished)));
 }
 
 // The kernel repeats a failed READ, and the reader may lock the page again before the writer does.
-Task<> PageCacheTracker::fail_stalled_reads(InodeId inode, TimePoint deadline) {
+Task<> PageCacheTracker::fail_stalled_reads(InodeId inode, TimePoint deadline,
+                                            std::shared_ptr<Event> write_finished) {
   for (TimePoint time = deadline; time < deadline + 2 * kMaxGracePeriod; time += kStalledReadDuration / 4) {
     co_await environment_.runtime.sleep_until(time);
+    if (write_finished->is_set()) co_return;
     fail_reads(inode, 0, time - kStalledReadDuration);
   }
 }

@@ -45,7 +45,8 @@ class PageCacheTracker {
   void fail_reads(InodeId inode, uint64_t length, TimePoint max_start_time = TimePoint::max());
   // Fails the stalled READs of `inode` during the grace periods after `deadline`. A write waits for their
   // pages under the inode lock, where neither it nor the calls behind it have a request that could time out.
-  void limit_stalled_reads(InodeId inode, TimePoint deadline);
+  // Fails none once `write_finished` is set.
+  void limit_stalled_reads(InodeId inode, TimePoint deadline, std::shared_ptr<Event> write_finished);
 
   // Sends `notification`, even if the caller is cancelled. The event is set once the kernel has finished.
   std::shared_ptr<Event> start_notification(InodeId inode, Notification notification);
@@ -102,7 +103,7 @@ class PageCacheTracker {
 
   StateReference acquire_state(InodeId inode);
   static Task<> run_read(InodeState& state, PendingRead& pending, const ReadFunction& read);
-  Task<> fail_stalled_reads(InodeId inode, TimePoint deadline);
+  Task<> fail_stalled_reads(InodeId inode, TimePoint deadline, std::shared_ptr<Event> write_finished);
   Task<> stop_reads(InodeState& state, Range range);
   Task<> invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range);
   Task<> send_notification(StateReference state, Notification notification, std::shared_ptr<Event> finished);

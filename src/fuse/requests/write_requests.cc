@@ -255,8 +255,12 @@ Task<Reply> run_size_change(const HandlerContext& context, Request& request,
   Reply reply = co_await handle_request();
   const bool has_timed_out = runtime.get_time() >= std::exchange(request.deadline, call_deadline);
   const TimePoint call_start = call_deadline - context.config.operation_timeout;
-  if (runtime.get_time() >= call_start + CallTimer::kStallDuration)
-    context.cache.limit_stalled_reads(inode, call_deadline);
+  if (runtime.get_time() >= call_start + CallTimer::kStallDuration) {
+    const NodeId node_id = request.header.opcode == FUSE_COPY_FILE_RANGE
+                               ? request.get_argument<fuse_copy_file_range_in>().nodeid_out
+                               : request.header.nodeid;
+    context.cache.limit_stalled_reads(inode, node_id, call_deadline);
+  }
 
   // The change may have begun to take effect after the early report. copy_file_range returns a short count.
   const bool is_cut_short = has_timed_out && request.header.opcode == FUSE_COPY_FILE_RANGE;

@@ -101,7 +101,7 @@ TEST(PageCacheTrackerTest, StalledReadsFailAtTheDeadlineOfAWrite) {
     Runtime& runtime = model.simulator.get_driver();
     co_await model.fault_page(0);
     const TimePoint deadline = runtime.get_time() + 10s;
-    model.tracker.limit_stalled_reads(kInode, deadline);
+    model.tracker.limit_stalled_reads(kInode, deadline, std::make_shared<Event>());
     model.read_latency = 50s;
     for (int attempt = 0; attempt < 2; ++attempt) co_await model.fault_page(1);
     EXPECT_FALSE(model.pages[1].version);
