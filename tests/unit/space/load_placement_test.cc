@@ -195,14 +195,21 @@ TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
     cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency,
                                                            .maximum_latency = latency};
   }
+  bool is_stopping = false;
+  size_t stopped_writer_count = 0;
   const auto write_repeatedly = [&](size_t node) -> Task<> {
-    while (true) writes.push_back((co_await cluster->store_data(node, 64 * kSectorPayloadSize)).value());
+    while (!is_stopping)
+      writes.push_back((co_await cluster->store_data(node, 64 * kSectorPayloadSize)).value());
+    ++stopped_writer_count;
   };
   for (size_t node = 0; node < kNodeCount; ++node) cluster->get_process(node).spawn(write_repeatedly(node));
   cluster->get_simulator().run_for(6s);
   EXPECT_EQ(cluster->get_count("probe_space_slow_disk_avoided"), 0);
   EXPECT_LT(get_relative_use_of_busy_disks(), 0.6);
-  cluster.reset();
+  // A write must not outlive its ExtentStore.
+  is_stopping = true;
+  cluster->get_simulator().run_for(1s);
+  EXPECT_EQ(stopped_writer_count, kNodeCount);
 }
 
 TEST_F(LoadPlacementTest, KeepsTheWholeCapacityUsableAtFullWidth) {
