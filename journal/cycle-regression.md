@@ -83,7 +83,7 @@ does not when the cycles run back to back on a new cluster (below). That differe
 
 ## Result
 
-Nine pairs after one warm-up pair, with the [published method](../docs/performance.md#cost-of-exactness). Each cell is `d6dd66b` / `7febe38`,
+Nine pairs after one warm-up pair, with the [published method](#cost-of-exactness). Each cell is `d6dd66b` / `7febe38`,
 which ran in that order. All cycles and record checkpoints were verified.
 
 | Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Disk: records, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | Memory: records, MB/s |
@@ -109,3 +109,49 @@ missed. An earlier series of five pairs on a busier host gave 1.03, with 1.04 an
 
 The read-back loses as much as the checkpoint, and has not been profiled on an idle machine. It comes next, and then the number of notices
 for each write.
+
+## Cost of exactness
+
+The target is a verified forecast cycle within 5% of `d6dd66b`. It is **met on disk** (1% slower). With disks in memory it is
+**missed** (7%). Figures are medians of nine runs, with the range in parentheses.
+
+| Measure | `d6dd66b` | `7febe38` | Ratio of the medians | Paired ratios |
+|---|---|---|---|---|
+| Disk: cycle, s | 2.79 (2.66 to 3.06) | 2.81 (2.65 to 3.08) | 1.01 | 1.01 (0.98 to 1.04) |
+| Disk: checkpoint, MB/s | 1,465 (1,318 to 1,514) | 1,419 (1,291 to 1,501) | 0.97 | 0.98 (0.95 to 1.02) |
+| Disk: records, MB/s | 179 (162 to 190) | 147 (140 to 158) | 0.82 | 0.83 (0.76 to 0.91) |
+| Disk: CPU time, s | 143 (135 to 154) | 159 (151 to 175) | 1.11 | 1.10 (1.09 to 1.15) |
+| Memory: cycle, s | 1.44 (1.39 to 1.55) | 1.54 (1.50 to 1.64) | 1.07 | 1.07 (1.03 to 1.16) |
+| Memory: checkpoint, MB/s | 3,629 (3,386 to 3,790) | 3,459 (3,266 to 3,531) | 0.95 | 0.95 (0.87 to 0.99) |
+| Memory: records, MB/s | 366 (327 to 393) | 307 (288 to 329) | 0.84 | 0.82 (0.82 to 0.94) |
+| Memory: CPU time, s | 169 (165 to 182) | 173 (170 to 187) | 1.02 | 1.02 (1.00 to 1.11) |
+
+The versions alternated on an otherwise idle virtual machine with 32 cores and Linux 6.18, whose host is shared. Each run had a new cluster
+with default settings in `/dev/shm`, and then one in `/var/tmp`. Its cycle and checkpoint figures are the mean of four cycles after one
+warm-up cycle. A cycle is the wall time of the whole benchmark command. Records are one further checkpoint of 47,008-byte writes. Every
+byte was verified. The CPU time is that of the whole machine, from the start of a cluster to its end.
+
+Both versions opened the checkpoint and the terrain with `O_RDWR`, for which `d6dd66b` needs a change of the flags in
+`src/bench/forecast_worker.cc`.
+
+```sh
+gyrefs cluster up DIR --nodes 16 --disk-size 2GiB
+for seed in 1 2 3 4 5; do time gyrefs bench forecast DIR/mnt/* --size 2GiB --seed $seed --json; done
+gyrefs bench forecast DIR/mnt/* --size 256MiB --terrain-size 0 --no-log --min-region-size 47008 --max-region-size 47008 --seed 6 --json
+gyrefs cluster down DIR
+```
+
+Small records with `O_RDWR` wait for the announcement
+of each new size to all 16 nodes. The cycle loses about 30 ms each in the checkpoint and in its read-back.
+
+Metadata calls were last measured at `2f666d2`, in ten runs. Each is the mean of 1,000 calls from Python in the root of one mount, with
+disks in memory.
+
+| Measure | `d6dd66b` | `2f666d2` | Ratio of the medians | Paired ratios |
+|---|---|---|---|---|
+| Create, µs | 746 (686 to 853) | 783 (678 to 899) | 1.05 | 1.04 (0.88 to 1.19) |
+| `stat`, µs | 176 (144 to 233) | 197 (185 to 264) | 1.12 | 1.14 (0.84 to 1.71) |
+| Open and close, µs | 256 (220 to 323) | 313 (293 to 397) | 1.23 | 1.24 (1.03 to 1.66) |
+| Rename, µs | 734 (671 to 819) | 822 (754 to 887) | 1.12 | 1.12 (1.00 to 1.32) |
+| `mkdir`, µs | 645 (596 to 678) | 690 (646 to 823) | 1.07 | 1.06 (1.01 to 1.32) |
+| `rmdir`, µs | 682 (579 to 801) | 871 (780 to 1,069) | 1.28 | 1.28 (1.13 to 1.52) |

@@ -92,7 +92,7 @@ reached there.
 
 The first attempt had three pairs of runs with 4 GiB, and decided nothing. Its checkpoints had 1,614, 2,941 and 3,756 MB/s against
 1,881, 3,181 and 3,303 in memory, and 702, 1,293 and 1,402 against 1,134, 1,382 and 527 on disk. The second had ten shorter pairs
-([method](../docs/performance.md#cost-of-exactness)). Each cell is `d6dd66b` / `154fcf9`, which ran in that order. All
+([method](cycle-regression.md#cost-of-exactness)). Each cell is `d6dd66b` / `154fcf9`, which ran in that order. All
 200 cycles were verified. The CPU time is that of the whole virtual machine, with the warm-up cycles.
 
 | Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | CPU time of both clusters, s |
@@ -153,7 +153,7 @@ an announcement in every step. The `rmdir` figure predates a change that [remove
 
 ### Commit `2f666d2`
 
-Ten pairs, with records and metadata calls added to each run ([method and medians](../docs/performance.md#cost-of-exactness)). Each cell is
+Ten pairs, with records and metadata calls added to each run ([method and medians](cycle-regression.md#cost-of-exactness)). Each cell is
 `d6dd66b` / `2f666d2`, which ran in that order. All 200 cycles and 40 record checkpoints were verified.
 
 | Pair | Disk: cycle, s | Disk: checkpoint, MB/s | Disk: records, MB/s | Memory: cycle, s | Memory: checkpoint, MB/s | Memory: records, MB/s | CPU time of both clusters, s |
