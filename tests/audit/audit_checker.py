@@ -26,6 +26,8 @@ EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", SPLIT_RING_READ,
                       "mapping", "getcwd"}
 PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
+# The system calls of these methods also have their own records.
+COMPOUND_METHODS = {SEVERAL_CALLS, "copy_file_range"}
 # The kernel's cached size while its node has no lease.
 SIZE_MARKER = 2**63 - 2**50 + 12345
 
@@ -166,7 +168,8 @@ def check_positions(file: str, write_ends: list[tuple[Call, int]]) -> Iterator[s
     """Both bounds are equal if no other record lies between two appends through one descriptor."""
     record_ends = {append.value: end for append, end in write_ends}
     for append, end in write_ends:
-        if append.position is None or append.position == SIZE_MARKER + (append.size or 0):
+        if append.position is None or (append.method != LOCKED_APPEND
+                                       and append.position == SIZE_MARKER + (append.size or 0)):
             continue
         min_position = (end if append.method == LOCKED_APPEND
                         else record_ends.get(append.previous_append, 0) + (append.size or 0))
@@ -364,7 +367,7 @@ def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Ite
             has_error = not allows_page_error(call, changes)
         if error == SHORT_COUNT:
             has_error = not has_node_fault(call, faults, "kill", "misconfigure")
-        if call.end - call.start > STALL_LIMIT and call.method != SEVERAL_CALLS:
+        if call.end - call.start > STALL_LIMIT and call.method not in COMPOUND_METHODS:
             paused_time = sum(max(0, min(fault.end, call.end) - max(fault.start, call.start))
                               for fault in list_node_faults(call, faults) if fault.is_pause)
             if call.end == math.inf or (call.kind != "lock"

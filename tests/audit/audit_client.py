@@ -131,11 +131,15 @@ class Client:
         else:
             self._read_segments("large-0", first, first + 4)
 
-    def write_checkpoint(self) -> None:
+    def write_checkpoint(self, only_writes: bool = False) -> None:
         generation, fraction = divmod(self._schedule.get_progress(), 1)
         file = f"checkpoint-{int(generation)}"
         first = int(fraction * (len(get_boundaries(file)) - 1)) - self._random.randrange(4)
-        self._access_segments(file, max(first, 0), 2)
+        self._access_segments(file, max(first, 0), 2, only_writes=only_writes)
+
+    def stream_checkpoint(self) -> None:
+        """Only two nodes send queries, so the metanode lets the writers retain their time delegations."""
+        self.write_checkpoint(only_writes=self._node_index >= 2)
 
     def append_record(self) -> None:
         file = f"log-{int(self._schedule.get_progress())}"
@@ -302,12 +306,13 @@ class Client:
                 os.ftruncate(descriptor, offsets[-1])
             write_piece(pieces[0], 0)
 
-    def _access_segments(self, file: str, first: int, maximum_count: int, minimum_count: int = 1) -> None:
+    def _access_segments(self, file: str, first: int, maximum_count: int, minimum_count: int = 1,
+                         only_writes: bool = False) -> None:
         boundaries = get_boundaries(file)
         count = self._random.randint(minimum_count, self._random.randint(minimum_count, maximum_count))
         end = min(first + count, len(boundaries) - 1)
         choice = self._random.random()
-        if choice < 0.4:
+        if choice < 0.4 or only_writes:
             descriptor, write_id = self._open_file(file), self._create_id()
             data = b"".join(make_record(file, index, write_id, boundaries[index + 1] - boundaries[index])
                             for index in range(first, end))
@@ -356,7 +361,8 @@ class Client:
 
     def _get_read_function(self, method: str) -> Callable[[int, int, int], bytes]:
         if method == "copy_file_range":
-            return functools.partial(read_with_copy, self._open_file(self._copy_file, os.O_CREAT))
+            return functools.partial(read_with_copy, functools.partial(self._record, "copy", self._copy_file),
+                                     self._open_file(self._copy_file, os.O_CREAT))
         return READ_FUNCTIONS[method]
 
     def _read_counter(self) -> None:

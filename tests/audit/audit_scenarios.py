@@ -45,6 +45,8 @@ SCENARIOS = {
     "default": Scenario(DEFAULT_WORKLOADS),
     "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
+    "marker-default": Scenario(DEFAULT_WORKLOADS, settings={"use_size_marker": True}),
+    "marker-kernel-data": Scenario(KERNEL_DATA_WORKLOADS, settings={"use_size_marker": True}),
     "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],
                             settings={"fuse_request_size": "128KiB"},
@@ -71,6 +73,8 @@ SCENARIOS = {
                            *[KernelClient.observe_read_only] * 4]),
     "relays": Scenario([Client.append_record] * 2, node_count=7,
                        settings={"append_relay_threshold": 1, "append_group_size": 3}),
+    "streams": Scenario([Client.stream_checkpoint] * 2, node_count=7, disk_size="512MiB",
+                        settings={"logged_payload_limit": 0, "append_group_size": 3}),
     "hot-reads": Scenario([Client.read_hot_segments] * 2, node_count=6,
                           settings={"data_cache_size": 0, "block_server_cache_size": "2MiB"}),
 }

@@ -77,13 +77,18 @@ def read_with_splice(descriptor: int, length: int, offset: int) -> bytes:
         return bytes(data)
 
 
-def read_with_copy(output: int, descriptor: int, length: int, offset: int) -> bytes:
-    """`output` is a private file of the same mount."""
+def read_with_copy(record_call: Callable[[], contextlib.AbstractContextManager[object]], output: int,
+                   descriptor: int, length: int, offset: int) -> bytes:
+    """`output` is a private file of the same mount. Each system call gets a record from `record_call`."""
     size = 0
-    while size < length and (count := os.copy_file_range(descriptor, output, length - size, offset + size,
-                                                         size)):
+    while size < length:
+        with record_call():
+            count = os.copy_file_range(descriptor, output, length - size, offset + size, size)
+        if count == 0:
+            break
         size += count
-    return os.pread(output, size, 0)
+    with record_call():
+        return os.pread(output, size, 0)
 
 
 class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):

@@ -148,6 +148,7 @@ def test_checker_accepts_valid_history():
     ("second_append", {"position": 37, "previous_append": 0}, "B7"),
     ("second_append", {"position": 20, "previous_append": 0, "method": "locked"}, "B7"),
     ("second_append", {"position": SIZE_MARKER + 21}, "B7"),
+    ("second_append", {"position": SIZE_MARKER + 20, "method": "locked"}, "B7"),
     ("third_write", {"kind": "unsent_write"}, "P3"),
     ("failed_append", {"error": SHORT_COUNT}, "P1/P2"),
     ("third_write", {"error": SHORT_COUNT}, "A6"),
