@@ -347,3 +347,71 @@ Four of the seeds had failed first, because of two errors in the audit:
 
 A model-labelled review of the changed tests restored three assertions that the documents still imply: a short io_uring read is torn only between
 its two requests; a lone appender's position is exact with `RWF_APPEND` and under congestion; and `pwrite` does not move that position.
+
+## The audit with wide stripes and a lease of 4 s
+
+Another model that wrote none of the product repeated the audit, with these changes:
+
+- B7 accepts the size marker only for appends without a lock. In seed 8224 on `e0abaa1`, four locked appends got EINTR, and each record appeared once.
+- `marker-default` and `marker-kernel-data` set `use_size_marker`.
+- `streams` has few nodes that query, and small relay groups. No other scenario made a write wait for the confirmation of an announcement.
+
+The runs had 120 s of load (8217 to 8220 and 8224: 60 s), with disks on tmpfs, at load averages of about 40 to 100 on 32 cores. The time scale was 0.6.
+Seeds 8223 and 8224 used 0.9, which gives faults of 3.6 s, just below the lease. Seed 8206 checked B10 and C7. Each cell has the faults, the calls and any violated promise.
+
+| Scenario | Mix and seed | Block servers | `e0abaa1` | `9356a8b` |
+|---|---|---|---|---|
+| `kernel-names` | `supervisors` 7203 | 6 | 19; 67,801 | |
+| `long-lived` | `disk-changes` 8201 | 24 | 22; 39,303 | |
+| `default` | `rotation` 8202 | 24 | 12; 98,221 | |
+| `huge-calls` | `all` 8203 | 24 | 15; 3,063 | |
+| `metadata-pages` | `disks` 8204 | 6 | 23; 77,100 | |
+| `full` | `rotation` 8205 | 6 | 9; 42,814 | |
+| `default` | `all` 8206 | 6 | 18; 131,695 | 18; 186,509 |
+| `huge-calls` | `disks` 8207 | 24 | 19; 4,253 | |
+| `long-lived` | `devices` 8208 | 24 | 19; 55,328 | |
+| `kernel-data` | `supervisors` 8209 | 6 | 22; 76,069 | 22; 132,380 |
+| `kernel-data` | `all` 8210 | 24 | 20; 137,426; **A6** | 22; 192,748 |
+| `kernel-names` | `supervisors` 8211 | 6 | 20; 61,499 | |
+| `timeouts` | `processes` 8212 | 6 | 15; 70,188 | 15; 96,131 |
+| `hot-reads` | `messages` 8213 | 24 | 16; 35,071 | |
+| `split-calls` | `stalls` 8214 | 6 | 15; 7,798; **P5** | 15; 13,483 |
+| `read-only` | `nodes` 8215 | 6 | 20; 75,080 | 20; 128,689; **A8** |
+| `relays` | `network` 8216 | 6 | 16; 54,023 | |
+| `ring-writes` | `nodes` 8217 | 6 | 8; 8,155 | 8; 18,698 |
+| `locked-appends` | `all` 8218 | 6 | 10; 35,353 | |
+| `no-io-uring` | `outages` 8219 | 6 | 8; 9,051 | |
+| `metadata-full` | `all` 8220 | 6 | 8; 60,362 | |
+| `marker-default` | `all` 8221 | 6 | 20; 64,609 | 21; 171,460 |
+| `marker-kernel-data` | `all` 8222 | 6 | 23; 109,156 | 26; 191,588; **A6, A8** |
+| `streams` | `all` 8223 | 6 | 11; 34,383 | 11; 83,023 |
+| `locked-appends` | `stalls` 8224 | 6 | 7; 12,649 | 7; 20,111 |
+
+On `e0abaa1`, 25 runs had 395 faults and 1,370,450 calls. On `9356a8b`, 11 runs had 185 faults and 1,234,820 calls. None showed wrong or lost data.
+The first series counted 141 lease releases, 133 moves of a metanode, 1,748 retained delegations, 662 overlapping announcements, 2,072 read-aheads
+without a token and 611 voluntary markers. No node set a marker because it was slow, so the audit does not cover that.
+
+| Failure | Diagnosis |
+|---|---|
+| 8210: `sendfile` on a node without a fault got EIO after 1.1 s of a leader's failover. | Since `2fce5f2`, a write that took over 1 s left a timer, which failed the file's stalled page READs at the write's timeout, although the write had returned. A directed test, now `test_stalled_page_read.py`, got the same error, and passed on `8f8e13f`. Fixed in `44086ae`. |
+| 8214: a record of 76.8 s | It covered a loop of `copy_file_range` and a `pread`, across eight outages, and had no error. The node's other calls returned three times meanwhile, and the longest took 44.1 s. So this is very probably an error of the audit, although the history cannot prove it. Each of those calls now has its own record. With that change the seed passed on `e0abaa1`, with a longest call of 32.9 s. |
+| 8215 and 8222: a mount daemon died of SIGSEGV after SIGTERM. | Both faults are at one instruction, in `has_pending_reads` below `KernelCache::stat_through_agent`. `Mount::unmount` destroys the session without waiting for the node's coroutines that are inside its `KernelCache`. `8f8e13f` has the same order of steps. |
+| 8222: `splice` on a node without a fault got EIO within 1.3 ms. | The cause is not established. No change overlapped the call, and the last truncation was 0.44 s earlier. The counters exclude a blocking READ and a failed correction, which suggests `is_zeroed_by_truncation` during the removal of the marker. It occurred only with `use_size_marker`. |
+
+### Review of the changed tests and protocols
+
+This review of `e9996ed` to `e0abaa1` is model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The audit in `b29c27b` | B7 is stricter, and the separate records of a removed directory match P5. A10 is as strict for pinned space, but no longer covers the padding of 1 MiB writes, which the README states. |
+| `ManyNodesJoinInFewCommitsAndIdleCheaply` | Looser in time: 30 events for each node and second, in place of 20. For each lease period it is stricter: 120 in place of 200. |
+| `SizeChecker` | Slightly looser. It must skip a watcher with the marker, but also skips one that a stalled change has suspended, and checks nothing at the moment of resumption. |
+| `AdmissionTest`, `FenceWaitsForTheLeaseOfAnUnreachableBlockServer`, `test_timeouts.py` | The assertions and the lease of 10 s are unchanged, so these no longer cover the default lease. |
+| `LeaseChangeTest`, `ShortPausesExpelNobody` | Unchanged at 10 s, and new tests cover the default. |
+| `ListenerHasTheMarginBeforeTheExpulsion` | It requires 18% of the lease in place of 15%, which is 720 ms in place of 1,500 ms. |
+| `StatWaitsForAWriteThatHasStalledInTheLog` | As strict: it still waits for half of the recall interval. |
+| `FrequentStatsAskNoWriter`, `test_unmounting_the_metanode_causes_no_error` | As strict. The added `open` keeps the role on the node under test. |
+
+A reading of retained delegations and overlapping announcements (`03cbbbd`, `35cd522`), of the mapping and cache logic of read-ahead (`9be5b67`), and of the lease release
+(`a3c53b7`, `bf2c9ef`) found no path to a wrong result.
