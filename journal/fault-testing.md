@@ -394,7 +394,7 @@ without a token and 611 voluntary markers. No node set a marker because it was s
 | Failure | Diagnosis |
 |---|---|
 | 8210: `sendfile` on a node without a fault got EIO after 1.1 s of a leader's failover. | Since `2fce5f2`, a write that took over 1 s left a timer, which failed the file's stalled page READs at the write's timeout, although the write had returned. A directed test, now `test_stalled_page_read.py`, got the same error, and passed on `8f8e13f`. Fixed in `44086ae`. |
-| 8214: a record of 76.8 s | It covered a loop of `copy_file_range` and a `pread`, across eight outages, and had no error. The node's other calls returned three times meanwhile, and the longest took 44.1 s. So this is very probably an error of the audit, although the history cannot prove it. Each of those calls now has its own record. With that change the seed passed on `e0abaa1`, with a longest call of 32.9 s. |
+| 8214: a record of 76.8 s | It covered a loop of `copy_file_range` and a `pread`, across seven outages, and had no error. The node's other calls returned three times meanwhile, and the longest took 44.1 s. So this is very probably an error of the audit, although the history cannot prove it. Each of those calls now has its own record. With that change the seed passed on `e0abaa1`, with a longest call of 32.9 s. |
 | 8215 and 8222: a mount daemon died of SIGSEGV after SIGTERM. | Both faults are at one instruction, in `has_pending_reads` below `KernelCache::stat_through_agent`. `Mount::unmount` destroys the session without waiting for the node's coroutines that are inside its `KernelCache`. `8f8e13f` has the same order of steps. |
 | 8222: `splice` on a node without a fault got EIO within 1.3 ms. | The cause is not established. No change overlapped the call, and the last truncation was 0.44 s earlier. The counters exclude a blocking READ and a failed correction, which suggests `is_zeroed_by_truncation` during the removal of the marker. It occurred only with `use_size_marker`. |
 
