@@ -61,6 +61,12 @@ Both runs above 28 MB/s had appends of 20 ms instead of about 40 ms. With 4+2, t
 
 ## Wrong guesses
 
+- A suspended node seemed to be just a node that does not watch. But it still reads, and the code assumed that every reader hears of each truncation.
+  It compared a size of the new generation with an announcement of the old one, and showed a write before the other kernels had its size (simulator
+  seed 392). The reply with the mappings now carries their generation. The first 40 seeds with the setting had passed.
+- Only `open` had registered a watcher, so no answer of "not watching" could overlap a registration. The end of a suspension can overlap a close, and
+  the node then believed in a registration that the metanode had dropped (seed 6022 with `--timeouts`). Resetting the flag at the end of the suspension
+  did not help. A counter of cancellations now invalidates the reply.
 - The removal of the supervisor's marker seemed sufficient, and all ported tests passed. A stress run with random calls during 491 suspensions gave 13 EIO in 807
   `sendfile` calls, all with an extending writer on the same mount. Its reply raised the size while the agent waited for the last page. That reply now waits
   for the agent: 0 errors in 612 calls and 360 suspensions. One of those 179 files took over 2 s on the loaded machine, for a reason that was not found.
