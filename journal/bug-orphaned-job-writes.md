@@ -30,10 +30,7 @@ A server that a holder has detached under its lock, such as a compiler daemon, i
 No process records a fork while the daemon is down, and the connector serves only the initial PID and network namespaces. A process that outlives the daemon would cover only the first case.
 `test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing` is the expected failure.
 
-An independent test of the change, model-labelled, found a further case. After an expulsion, a holder started jobs by double forks, 16 at a time, at a load average over 100. 2 of 3,643 and 2 of 3,759 jobs
-created a file, against 2,521 of 2,522 before the fix. By reading, `compact_records` tests the ids after the socket has been drained. It removes a process that forks and exits in between, so the queued
-event of the child links to an id without a record. The fix to try is to test the ids, drain the socket again, and only then remove records. It was not attempted, because no time was left to test it independently.
-`test_jobs_that_are_orphaned_during_a_compaction_change_nothing` is the expected failure. It depends on that race, so it can pass.
+An independent test of the change found [a race in the compaction](bug-compaction-loses-orphan.md).
 
 ## Tests
 

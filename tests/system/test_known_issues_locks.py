@@ -29,12 +29,6 @@ for descriptor in descriptors:
     assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
     os.close(descriptor)
 """
-# Starts 2,400 orphans that create a file in the directory $0. `cat` exits after the last one.
-DOUBLE_FORK_SCRIPT = """
-for worker in $(seq 16); do
-    for index in $(seq 150); do (sleep 0.003; (sleep 0.01; true > "$0/job-$worker-$index") &); done &
-done 2>/dev/null | cat
-"""
 
 
 def mark_known_issue(reason):
@@ -123,13 +117,3 @@ def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
         holder.run_statements("job = start_orphan()")
         cluster.start("node-0")
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
-
-
-@mark_known_issue("a compaction removes the record of a parent while the fork event of its child is queued")
-def test_jobs_that_are_orphaned_during_a_compaction_change_nothing(cluster):
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                              LOCK_STATEMENTS["posix"])
-        drop_locks_of_first_node(cluster, "expulsion")
-        holder.run_statements(f"subprocess.run(['sh', '-c', {DOUBLE_FORK_SCRIPT!r}, root])")
-    assert list(cluster.mounts[1].glob("job-*")) == []

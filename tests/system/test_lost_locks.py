@@ -5,7 +5,9 @@ import errno
 import fcntl
 import os
 import signal
+import socket
 import sqlite3
+import struct
 import subprocess
 import sys
 
@@ -13,6 +15,11 @@ import pytest
 from harness import list_children, mount_in_pid_namespace, wait_until
 from system_calls import expect_error, open_on_failing_node
 
+PROC_PID_INIT_INO = 0xEFFFFFFC
+NETLINK_CONNECTOR = 11
+NLMSG_DONE = 3
+CN_IDX_PROC = CN_VAL_PROC = 1
+PROC_CN_MCAST_LISTEN, PROC_CN_MCAST_IGNORE = 1, 2
 # Evaluates each line of its input, and prints the errno value or 0.
 INTERPRETER_PROGRAM = """
 import errno, fcntl, os, sqlite3, struct, subprocess, sys
@@ -69,6 +76,12 @@ SHELL_PATTERNS = {
     "exited_parent": 'exec 8<&0; (flock 9; setsid sh -c "$1" <&8 &) 9>"$0"',
     "container": 'unshare --pid --mount --fork --mount-proc flock "$0" sh -c "$1"',
 }
+# Starts 2,400 orphans that create a file in the directory $0. `cat` exits after the last one.
+DOUBLE_FORK_SCRIPT = """
+for worker in $(seq 16); do
+    for index in $(seq 150); do (sleep 0.003; (sleep 0.01; true > "$0/job-$worker-$index") &); done &
+done 2>/dev/null | cat
+"""
 
 
 class Interpreter(contextlib.AbstractContextManager):
@@ -90,6 +103,25 @@ class Interpreter(contextlib.AbstractContextManager):
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(nodes=2)
+
+
+@pytest.fixture
+def require_process_connector():
+    """Skips the test unless the kernel reports a fork to this process, with the id that it knows."""
+    if os.stat("/proc/self/ns/pid").st_ino != PROC_PID_INIT_INO:
+        pytest.skip("the process connector needs the initial PID namespace")
+    # A nlmsghdr and a cn_msg, which precede the operation.
+    header = struct.pack("=IH10xII8xH2x", 40, NLMSG_DONE, CN_IDX_PROC, CN_VAL_PROC, 4)
+    try:
+        with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_CONNECTOR) as connector:
+            connector.bind((0, CN_IDX_PROC))
+            connector.send(header + struct.pack("I", PROC_CN_MCAST_LISTEN))
+            subprocess.run(["true"], check=True)
+            connector.send(header + struct.pack("I", PROC_CN_MCAST_IGNORE))
+            connector.recv(1, socket.MSG_DONTWAIT)
+    except OSError as error:
+        if error.errno != errno.ENOBUFS:
+            pytest.skip(f"the process connector is not available: {error}")
 
 
 def drop_locks_of_first_node(cluster, fault):
@@ -161,6 +193,7 @@ def test_shell_command_under_a_lost_lock_changes_nothing(cluster, fault):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.usefixtures("require_process_connector")
 @pytest.mark.parametrize(("faults", "family"), [(["expulsion"], "flock"), (["kill", "kill"], "posix"),
                                                 (["termination"], "ofd")], ids=FAULTS)
 def test_orphaned_job_of_a_holder_changes_nothing_after_the_loss_of_the_lock(cluster, faults, family):
@@ -177,8 +210,6 @@ def test_orphaned_job_of_a_holder_changes_nothing_after_the_loss_of_the_lock(clu
                                  "os.system('for index in $(seq 1200); do (:) & done; wait')")
         holder.run_statements("later_job = start_orphan()", "create_in_orphan(job)",
                               "os.unlink(f'{root}/new')")
-        if "cannot record forks" in cluster.read_logs()["node-0"]:
-            pytest.skip("the process connector is not available")
         for fault in faults:
             drop_locks_of_first_node(cluster, fault)
 
@@ -190,6 +221,16 @@ def test_orphaned_job_of_a_holder_changes_nothing_after_the_loss_of_the_lock(clu
         unrelated.run_statements("create_in_orphan(job)", "create_in_orphan(start_orphan())")
         holder.get_error("os.close(lock)")
         holder.run_statements("create_in_orphan(job)")
+
+
+@pytest.mark.usefixtures("require_process_connector")
+def test_jobs_that_are_orphaned_during_a_compaction_change_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
+                              LOCK_STATEMENTS["posix"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        holder.run_statements(f"subprocess.run(['sh', '-c', {DOUBLE_FORK_SCRIPT!r}, root])")
+    assert list(cluster.mounts[1].glob("job-*")) == []
 
 
 @pytest.mark.sanitizer

@@ -1,5 +1,6 @@
 #include "fuse/lock_holders/fork_recorder.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <arpa/inet.h>
 #include <linux/cn_proc.h>
 #include <linux/connector.h>
@@ -164,7 +165,7 @@ Task<> ForkRecorder::monitor_socket() {
 }
 
 // The kernel sends the event of a fork before the child runs.
-void ForkRecorder::receive_events() {
+std::vector<ForkRecord> ForkRecorder::read_queued_forks() {
   const Duration suspended_duration = get_suspended_duration();
   std::vector<ForkRecord> records;
   while (true) {
@@ -183,6 +184,11 @@ void ForkRecorder::receive_events() {
     records.push_back({.child = {static_cast<uint64_t>(event.event_data.fork.child_tgid), time},
                        .ancestor = {static_cast<uint64_t>(event.event_data.fork.parent_tgid), time}});
   }
+  return records;
+}
+
+void ForkRecorder::receive_events() {
+  const std::vector<ForkRecord> records = read_queued_forks();
   if (records.empty()) return;
   if (!is_needed_()) return stop_recording();
   for (const ForkRecord& record : records) table_->add_record(record);
@@ -192,9 +198,20 @@ void ForkRecorder::receive_events() {
 }
 
 void ForkRecorder::compact_records() {
-  // The signal 0 only tests whether the process exists.
-  const std::vector<ForkRecord> records = table_->remove_exited_processes(
-      [](uint64_t id) { return kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH; });
+  absl::flat_hash_set<uint64_t> exited_ids;
+  for (const uint64_t id : table_->list_child_ids()) {
+    // The signal 0 only tests whether the process exists.
+    if (kill(static_cast<pid_t>(id), 0) != 0 && errno == ESRCH) exited_ids.insert(id);
+  }
+  // An inspection in progress may still need the record of an exited process.
+  table_ = table_->copy_table();
+  // A process may have forked just before its exit, and its child needs its record for the link.
+  for (const ForkRecord& record : read_queued_forks()) {
+    table_->add_record(record);
+    exited_ids.erase(record.child.id);
+  }
+  const std::vector<ForkRecord> records =
+      table_->remove_exited_processes([&](uint64_t id) { return !exited_ids.contains(id); });
   record_count_ = records.size();
   max_record_count_ = 2 * records.size() + kMinForkCountPerCompaction;
   if (path_.empty()) return;

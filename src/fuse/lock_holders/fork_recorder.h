@@ -31,6 +31,7 @@ class ForkRecorder {
   Status set_subscription(bool is_subscribed);
   void stop_recording();
   Task<> monitor_socket();
+  std::vector<ForkRecord> read_queued_forks();
   void receive_events();
   void compact_records();
 

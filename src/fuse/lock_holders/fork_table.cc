@@ -36,6 +36,21 @@ std::vector<ForkRecord> ForkTable::remove_exited_processes(absl::FunctionRef<boo
   return result;
 }
 
+std::vector<uint64_t> ForkTable::list_child_ids() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> ids;
+  ids.reserve(records_.size());
+  for (const auto& [id, records] : records_) ids.push_back(id);
+  return ids;
+}
+
+std::shared_ptr<ForkTable> ForkTable::copy_table() const {
+  const std::scoped_lock lock(mutex_);
+  auto copy = std::make_shared<ForkTable>();
+  copy->records_ = records_;
+  return copy;
+}
+
 const ForkRecord* ForkTable::find_record(TaskIdentity process) const {
   const auto entry = records_.find(process.id);
   if (entry == records_.end()) return nullptr;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -36,6 +37,8 @@ class ForkTable {
   // Removes the processes that have exited, and links their descendants to their ancestors. Returns the
   // remaining records, in an order for add_record. Must not overlap another change.
   std::vector<ForkRecord> remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use);
+  std::vector<uint64_t> list_child_ids() const;
+  std::shared_ptr<ForkTable> copy_table() const;
 
  private:
   // Returns null if no child got process.id until process.time.
