@@ -28,7 +28,7 @@ A server that a holder has detached under its lock, such as a compiler daemon, i
 ## Left
 
 No process records a fork while the daemon is down, and the connector serves only the initial PID and network namespaces. A process that outlives the daemon would cover only the first case.
-`test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing` is the expected failure.
+[The groups of the holder](bug-orphan-without-fork-record.md) later covered most of both.
 
 An independent test of the change found [a race in the compaction](bug-compaction-loses-orphan.md).
 

@@ -11,7 +11,7 @@ import time
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_lost_locks import LOCK_STATEMENTS, Interpreter, drop_locks_of_first_node
+from test_lost_locks import LOCK_STATEMENTS, Interpreter
 from test_write_only_sizes import UNLOCKING_PROGRAM, UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -108,7 +108,7 @@ def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, prog
     assert run_untraceable_program(cluster, program) == 0
 
 
-@mark_known_issue("no process records a fork while the daemon is down")
+@mark_known_issue("the fork has no record, and the orphan shares all its groups with its new parent")
 def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
         holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",

@@ -13,6 +13,7 @@ import time
 import pytest
 from harness import open_descriptor
 from system_calls import call_fcntl_lock, expect_error
+from test_directory_moves import restart_without_capabilities
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 # Locks argv[1], and after the end of its input argv[2]. Exits with the errno value.
@@ -92,3 +93,19 @@ def test_exactly_one_request_of_a_deadlock_fails(cluster, node_indexes):
             process.kill()
             process.wait()
     assert exit_codes == [0] * (len(processes) - 1) + [errno.EDEADLK]
+
+
+@pytest.mark.parametrize("closed_index", [0, 1], ids=["older", "newer"])
+def test_close_releases_the_posix_lock_of_another_node_id(cluster, closed_index):
+    restart_without_capabilities(cluster, ["node-0"])
+    path, other_path = cluster.get_paths("file")
+    with open(path, "wb") as older_file, open_descriptor(other_path) as contender:
+        # Without the agent, the next lookup gives the file a new node id.
+        other_path.chmod(0o666)
+        with open(path, "ab") as newer_file:
+            files = [older_file, newer_file]
+            fcntl.lockf(files[1 - closed_index], fcntl.LOCK_EX)
+            with expect_error(errno.EAGAIN):
+                fcntl.lockf(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            files[closed_index].close()
+            fcntl.lockf(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -12,7 +12,8 @@ import subprocess
 import sys
 
 import pytest
-from harness import list_children, mount_in_pid_namespace, wait_until
+from harness import list_children, make_command, mount_in_pid_namespace, wait_until
+from process_control import Cgroup
 from system_calls import expect_error, open_on_failing_node
 
 PROC_PID_INIT_INO = 0xEFFFFFFC
@@ -27,10 +28,10 @@ os.umask(0)
 root = sys.argv[1]
 def lock_description(descriptor):
     fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
-def start_orphan():
+def start_orphan(**options):
     script = 'exec 8<&0; (while read line <&8; do LC_ALL=C touch "$0/new" 2>&1 && echo; done) &'
     shell = subprocess.Popen(["sh", "-c", script, root], text=True, stdin=subprocess.PIPE,
-                             stdout=subprocess.PIPE)
+                             stdout=subprocess.PIPE, **options)
     shell.wait()
     return shell
 def create_in_orphan(shell):
@@ -46,6 +47,7 @@ for line in sys.stdin:
 """
 LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_description(lock)",
                    "flock": "fcntl.flock(lock, fcntl.LOCK_EX)"}
+OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
 CHANGE_STATEMENTS = [
     "os.open(f'{root}/data', os.O_WRONLY)",
     "os.open(f'{root}/new', os.O_RDONLY | os.O_CREAT)",
@@ -85,9 +87,9 @@ done 2>/dev/null | cat
 
 
 class Interpreter(contextlib.AbstractContextManager):
-    def __init__(self, root, **options):
-        self.process = subprocess.Popen([sys.executable, "-c", INTERPRETER_PROGRAM, root], text=True,
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options)
+    def __init__(self, root, command_prefix=(), **options):
+        self.process = subprocess.Popen([*command_prefix, sys.executable, "-c", INTERPRETER_PROGRAM, root],
+                                        text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, **options)
 
     def __exit__(self, *_):
         self.process.communicate()
@@ -231,6 +233,91 @@ def test_jobs_that_are_orphaned_during_a_compaction_change_nothing(cluster):
         drop_locks_of_first_node(cluster, "expulsion")
         holder.run_statements(f"subprocess.run(['sh', '-c', {DOUBLE_FORK_SCRIPT!r}, root])")
     assert list(cluster.mounts[1].glob("job-*")) == []
+
+
+def remove_empty_cgroup(path):
+    with contextlib.suppress(OSError):
+        path.rmdir()
+    return not path.exists()
+
+
+def assert_only_job_of_holder_is_refused(holder, unrelated):
+    assert holder.get_error("create_in_orphan(job)") == errno.EIO
+    unrelated.run_statements("assert not os.path.exists(f'{root}/new')", "create_in_orphan(job)")
+    holder.run_statements("create_in_orphan(earlier_job)")
+    holder.get_error("os.close(lock)")
+    holder.run_statements("create_in_orphan(job)")
+
+
+def lock_after_starting_job(holder, family):
+    # The start times in /proc have a resolution of 10 ms.
+    holder.run_statements("earlier_job = start_orphan()", "os.system('sleep 0.02')", OPEN_STATEMENT,
+                          LOCK_STATEMENTS[family])
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize(("fault", "family", "holder_statement", "job_options"),
+                         [("kill", "posix", "os.setpgrp()", ""),
+                          ("terminate", "flock", "os.setsid()", "preexec_fn=os.setpgrp"),
+                          ("kill", "ofd", None, "preexec_fn=os.setsid")],
+                         ids=["process_group", "session", "cgroup"])
+def test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder(request, cluster, fault, family,
+                                                                          holder_statement, job_options):
+    root = cluster.mounts[0]
+    with Interpreter(root) as holder, Interpreter(root) as unrelated:
+        for program in (holder, unrelated):
+            if holder_statement:
+                program.run_statements(holder_statement)
+            else:
+                cgroup = Cgroup(2)
+                request.addfinalizer(lambda path=cgroup.path: wait_until(lambda: remove_empty_cgroup(path)))
+                cgroup.add_process(program.process.pid)
+        lock_after_starting_job(holder, family)
+        getattr(cluster, fault)("node-0")
+        for program in (holder, unrelated):
+            program.run_statements(f"job = start_orphan({job_options})")
+        with Interpreter(root) as sibling:
+            cluster.start("node-0")
+            sibling.run_statements("os.mkdir(f'{root}/sibling')")
+        assert_only_job_of_holder_is_refused(holder, unrelated)
+
+
+def test_orphan_beside_a_daemon_in_a_container_is_refused(cluster):
+    root = cluster.directory / "contained"
+    root.mkdir()
+    command = [str(argument) for argument in make_command("mount", cluster.config_path, root)]
+    (cluster.mounts[1] / "lock").touch()
+    with Interpreter(root, ["unshare", "--pid", "--kill-child", "--mount-proc"]) as container:
+        container.run_statements(f"daemon = subprocess.Popen({command!r}, stdout=sys.stderr)")
+        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        [init_pid] = list_children(container.process.pid, "")
+        prefix = ["nsenter", "--pid", "--mount", "--target", str(init_pid), "setsid"]
+        with Interpreter(root, prefix) as holder, Interpreter(root, prefix) as unrelated:
+            lock_after_starting_job(holder, "posix")
+            for program in (holder, unrelated):
+                program.run_statements("job = start_orphan()")
+            with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
+                container.run_statements(f"daemon.send_signal({signal.SIGSTOP:d})")
+                fcntl.lockf(successor, fcntl.LOCK_EX)
+                container.run_statements(f"daemon.send_signal({signal.SIGCONT:d})")
+            wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+            assert_only_job_of_holder_is_refused(holder, unrelated)
+        container.run_statements("daemon.terminate()", "assert daemon.wait() == 0")
+
+
+def test_unlock_from_the_end_of_a_deleted_file_ends_the_refusal(cluster):
+    path, other_path = cluster.get_paths("lock")
+    path.write_bytes(bytes(100))
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements("lock = os.open(f'{root}/lock', os.O_WRONLY)",
+                              "fcntl.lockf(lock, fcntl.LOCK_EX, 20, 0, os.SEEK_END)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        other_path.unlink()
+        wait_until(lambda: holder.get_error("os.fstat(lock)") == errno.EIO)
+        for start in (0, 10):
+            assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+            assert holder.get_error(f"fcntl.lockf(lock, fcntl.LOCK_UN, 10, {start}, os.SEEK_END)") != 0
+        holder.run_statements("os.mkdir(f'{root}/new')")
 
 
 @pytest.mark.sanitizer

@@ -87,6 +87,7 @@ void ForkRecorder::resume_recording() {
     unlink(path_.c_str());
     return;
   }
+  gap_time_ = get_boot_time();
   std::ifstream file(path_, std::ios::binary);
   for (ForkRecord record; file.read(reinterpret_cast<char*>(&record), sizeof(record));)
     table_->add_record(record);
@@ -100,7 +101,7 @@ void ForkRecorder::start_recording() {
   is_recording_ = status.ok();
   has_failed_ = !status.ok();
   if (status.ok()) return;
-  environment_.logger.warn("cannot record forks, so the orphaned jobs of a lost lock will not be refused: {}",
+  environment_.logger.warn("cannot record forks, so the orphaned jobs of a lost lock may not be refused: {}",
                            std::string(status.message()));
 }
 
@@ -153,6 +154,7 @@ void ForkRecorder::stop_recording() {
   set_subscription(false).IgnoreError();
   table_ = std::make_shared<ForkTable>();
   record_count_ = max_record_count_ = 0;
+  gap_time_ = TimePoint::max();
   file_.close();
   unlink(path_.c_str());
 }
@@ -173,6 +175,7 @@ std::vector<ForkRecord> ForkRecorder::read_queued_forks() {
     if (recv(socket_.native_handle(), message.data(), message.size(), 0) < 0) {
       if (errno != ENOBUFS) break;
       environment_.logger.warn("the process connector has dropped events, so some forks are not recorded");
+      gap_time_ = std::min(gap_time_, last_fork_time_);
       continue;
     }
     proc_event event{};

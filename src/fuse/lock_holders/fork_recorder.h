@@ -25,6 +25,9 @@ class ForkRecorder {
   void start_recording();
   // Returns the table, with each recorded fork that precedes this call.
   std::shared_ptr<const ForkTable> update_table();
+  // Returns the time since which a process without a record can descend from a lock holder, or
+  // TimePoint::max() if no fork has been missed.
+  TimePoint get_gap_time() const { return has_failed_ ? TimePoint::min() : gap_time_; }
 
  private:
   Status open_socket();
@@ -45,6 +48,7 @@ class ForkRecorder {
   // The value of record_count_ above which compact_records runs.
   size_t max_record_count_ = 0;
   TimePoint last_fork_time_;
+  TimePoint gap_time_ = TimePoint::max();
   bool is_recording_ = false;
   bool has_failed_ = false;
   Descriptor socket_;

@@ -14,6 +14,9 @@
 namespace gyrefs::fuse {
 namespace {
 
+// The unit of the start time in /proc/PID/stat.
+Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
+
 // What /proc shows of one process.
 class ProcessView {
  public:
@@ -21,6 +24,8 @@ class ProcessView {
   static Result<ProcessView> read_process(const CallerThread& thread) {
     // The indexes in /proc/PID/stat after the command name.
     constexpr size_t kParentIndex = 1;
+    constexpr size_t kGroupIndex = 2;
+    constexpr size_t kSessionIndex = 3;
     constexpr size_t kStartTimeIndex = 19;
     ProcessView process;
     process.thread_id_ = thread.get_id();
@@ -34,13 +39,20 @@ class ProcessView {
         !absl::SimpleAtoi(fields[kStartTimeIndex], &start_ticks)) {
       return make_error(EPROTO, "unknown format of /proc/PID/stat");
     }
-    process.start_time_ = TimePoint(Duration(1s) / sysconf(_SC_CLK_TCK) * start_ticks);
+    process.start_time_ = TimePoint(get_tick_duration() * start_ticks);
+    process.group_id_ = fields[kGroupIndex];
+    process.session_id_ = fields[kSessionIndex];
     return process;
   }
 
   uint32_t get_id() const { return id_; }
   uint32_t get_parent_id() const { return parent_id_; }
   TimePoint get_start_time() const { return start_time_; }
+
+  // Returns the process group, the session and the cgroups, which a child keeps after the exit of its parent.
+  std::array<std::string, 3> read_memberships(const CallerThread& observer) const {
+    return {group_id_, session_id_, observer.get_other_thread(thread_id_).read_file("cgroup").value_or("")};
+  }
 
   bool has_task(TaskIdentity task) {
     if (task.id == 0 || start_time_ > task.time) return false;
@@ -117,6 +129,8 @@ class ProcessView {
   uint32_t thread_id_ = 0;
   uint32_t parent_id_ = 0;
   TimePoint start_time_;
+  std::string group_id_;
+  std::string session_id_;
   std::optional<std::set<uint64_t>> thread_ids_;
   std::optional<Result<DescriptorList>> descriptors_;
   // By descriptor.
@@ -141,20 +155,27 @@ struct Ancestor {
   ProcessView process;
   // The descendant relies on the locks that `process` got until this time.
   TimePoint max_grant_time;
+  // Of the first known fork that has led to `process`, if no live process is known to have caused that.
+  // TimePoint::max() if its own fork is not recorded.
+  std::optional<TimePoint> unattributed_fork_time = std::nullopt;
 };
 
-// Returns the nearest ancestor in `forks` that has not exited.
-std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, const ProcessView& process,
+// Returns the nearest ancestor in `forks` that has not exited, or sets descendant.unattributed_fork_time.
+std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Ancestor& descendant,
                                                const ForkTable& forks) {
+  const ProcessView& process = descendant.process;
   std::optional<TaskIdentity> task =
       forks.find_ancestor({process.get_id(), TimePoint::max()}, process.get_start_time());
+  TimePoint fork_time = TimePoint::max();
   while (task) {
     Result<ProcessView> ancestor = ProcessView::read_process(observer.get_other_thread(task->id));
     if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task))
       return Ancestor{*std::move(ancestor), task->time};
+    fork_time = task->time;
     // The earlier time excludes a cycle.
     task = forks.find_ancestor({task->id, task->time - 1ns}, TimePoint::min());
   }
+  descendant.unattributed_fork_time = fork_time;
   return std::nullopt;
 }
 
@@ -175,10 +196,47 @@ std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView cal
       Result<ProcessView> parent = ProcessView::read_process(observer.get_other_thread(parent_id));
       if (parent.ok()) add_ancestor(*std::move(parent), max_grant_time);
     }
-    if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index].process, forks))
+    if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index], forks))
       add_ancestor(std::move(original->process), std::min(max_grant_time, original->max_grant_time));
   }
   return lineage;
+}
+
+// Returns true if `process` has started after the grant of one of `locks`, and shares a membership with the
+// holder that it cannot have inherited from its present parent.
+bool may_be_orphan_of_holder(const CallerThread& observer, const ProcessView& process, const LostLocks& locks,
+                             DescriptorCopies& copies) {
+  const auto precedes_process = [&](const LostLock& lock) {
+    return lock.holder.locker.time < process.get_start_time() + get_tick_duration();
+  };
+  if (process.get_parent_id() == 0 || std::ranges::none_of(locks.entries, precedes_process)) return false;
+  const Result<ProcessView> parent =
+      ProcessView::read_process(observer.get_other_thread(process.get_parent_id()));
+  if (!parent.ok()) return false;
+  const auto memberships = process.read_memberships(observer);
+  const auto parent_memberships = parent->read_memberships(observer);
+  if (memberships == parent_memberships) return false;
+  for (const LostLock& lock : locks.entries) {
+    for (const TaskIdentity& task : {lock.holder.locker, lock.holder.opener}) {
+      if (task.id == 0 || !precedes_process(lock)) continue;
+      Result<ProcessView> holder = ProcessView::read_process(observer.get_other_thread(task.id));
+      // The ids order the processes of one tick.
+      if (!holder.ok() || std::pair(holder->get_start_time(), holder->get_id()) >=
+                              std::pair(process.get_start_time(), process.get_id())) {
+        continue;
+      }
+      const auto holder_memberships = holder->read_memberships(observer);
+      for (size_t index = 0; index < memberships.size(); ++index) {
+        // The cgroups of a parent that has just exited are empty.
+        if (memberships[index] == holder_memberships[index] && !parent_memberships[index].empty() &&
+            memberships[index] != parent_memberships[index] &&
+            is_lock_holder(*holder, lock, locks.mount_device, copies)) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -187,11 +245,15 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
                                   const ForkTable& forks) {
   ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread));
   DescriptorCopies copies;
-  for (auto& [process, max_grant_time] : list_lineage(thread, std::move(caller), forks)) {
+  for (auto& [process, max_grant_time, unattributed_fork_time] :
+       list_lineage(thread, std::move(caller), forks)) {
     for (const LostLock& lock : locks.entries) {
       if (lock.holder.locker.time > max_grant_time) continue;
       if (is_lock_holder(process, lock, locks.mount_device, copies)) return true;
     }
+    const bool may_follow_gap =
+        locks.fork_gap_time != TimePoint::max() && unattributed_fork_time >= locks.fork_gap_time;
+    if (may_follow_gap && may_be_orphan_of_holder(thread, process, locks, copies)) return true;
   }
   return false;
 }

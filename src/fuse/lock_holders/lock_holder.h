@@ -27,10 +27,13 @@ struct LostLocks {
   std::vector<LostLock> entries;
   // Of the current mount. No request reports the close of a file on another device.
   uint64_t mount_device = 0;
+  // See ForkRecorder::get_gap_time.
+  TimePoint fork_gap_time = TimePoint::max();
 };
 
 // Returns true if the process of `thread`, or one of its ancestors, has one of `locks`. An ancestor that only
-// `forks` shows counts if it had the lock at the fork. Fails if /proc does not show `thread`. Blocks.
+// `forks` shows counts if it had the lock at the fork. After a gap in `forks`, so does a holder from which an
+// orphan may descend. Fails if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
 // Returns false if no process of the machine has the lock of `holder`, which is on a dead mount. Blocks.
 bool has_remaining_process(const CallerThread& observer, const LockHolder& holder);

@@ -143,7 +143,7 @@ bool LockHolderTable::has_lost_locks() const {
 }
 
 LostLocks LockHolderTable::list_lost_locks() const {
-  LostLocks locks{.mount_device = device_};
+  LostLocks locks{.mount_device = device_, .fork_gap_time = forks_.get_gap_time()};
   for (const auto& [owner_id, entry] : entries_) {
     if (is_lost(entry.incarnation)) locks.entries.push_back({entry.holder, entry.file_number});
   }

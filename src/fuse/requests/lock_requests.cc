@@ -92,6 +92,12 @@ Task<Status> verify_cached_size(const HandlerContext& context, const Request& re
   co_return context.calls.refuse_call(request, ENOLCK, "the range of a lock may derive from a stale size");
 }
 
+// An open file is deleted only after an expulsion. Its unlock fails, but must reach LockHolderTable, so it
+// uses the last known size. `size_status` is the result of the query of the true one.
+bool is_unlock_of_deleted_file(const fuse_lk_in& input, const Status& size_status) {
+  return input.lk.type == F_UNLCK && has_error(size_status, ESTALE);
+}
+
 // The kernel resolves l_whence = SEEK_END against its cached size, without a request. That may have been a
 // marker, and is not kept current for a write-only file. The range is then computed again from the
 // caller's argument and the true size.
@@ -112,14 +118,19 @@ Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const
     if (may_follow_marker)
       co_return make_error(ENOLCK, "the start of the lock may derive from the size marker");
     if (has_error(call, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
-    if (!was_size_watched) CO_RETURN_IF_ERROR(co_await verify_cached_size(context, request, cached_size));
+    if (was_size_watched) co_return input;
+    const Status status = co_await verify_cached_size(context, request, cached_size);
+    if (!status.ok() && !is_unlock_of_deleted_file(input, status)) co_return status;
     co_return input;
   }
   const struct flock* const argument = &call->argument;
   if (argument->l_whence != SEEK_END) co_return input;
-  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
-  const uint64_t start = attributes.size + argument->l_start + std::min<int64_t>(argument->l_len, 0);
+  const Result<fs::Attributes> attributes =
+      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode);
+  if (!attributes.ok() && !is_unlock_of_deleted_file(input, attributes.status()))
+    co_return attributes.status();
+  const uint64_t size = attributes.value_or(request.node->get_attributes()).size;
+  const uint64_t start = size + argument->l_start + std::min<int64_t>(argument->l_len, 0);
   if (start > fs::kMaxFileSize) co_return make_error(EINVAL);
   if (argument->l_len != 0) input.lk.end -= input.lk.start - start;
   input.lk.start = start;

@@ -1,0 +1,36 @@
+# An orphan without a fork record wrote under a lost lock
+
+Left open by [the fork recording](bug-orphaned-job-writes.md), model-labelled.
+
+## Symptom and cause
+
+A holder ran `sh -c 'job &'` while its daemon was down, or in the container of its daemon. After the loss of the lock, the job still created files. No process had received its fork event.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A recording process that outlives the daemon | Exact while it lives. It gets no event in a container, ends with the unit or the container of the daemon, and otherwise remains after an unmount. Not built. |
+| Refuse every process without a record that started after the grant | Misses nothing. In a container it refuses every later command, and on a host every service that started during the gap. |
+| Refuse the session, process group or cgroup of the holder | It includes the other commands of a shell, which must keep working. |
+| **The same, if the parent is outside that group and the origin is unknown** | Chosen. The commands of a shell have their parent in the group. An orphan has init or a subreaper. |
+
+The rule applies only after a gap: a restart, dropped events, or no connector. A chain of records that ends at an exited process without a record counts too, if that process forked after the gap.
+Under systemd, the cgroup also identifies a job that has called `setsid`.
+
+## Cost
+
+A process of unknown origin that is in the group for another reason gets EIO until the holder closes its lost lock. Examples are another orphan of the same login, and a later member of the holder's pipeline.
+Start times have a resolution of 10 ms, so that includes an orphan from just before the grant.
+
+## Left
+
+- An orphan whose new parent is in every group that it shares with the holder, as below a container's entry script. `/proc` shows it exactly like an ordinary child of that parent.
+  `test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing` is the expected failure, because the test process is such a subreaper.
+- Only the processes that opened and locked the file are compared. Finding a holder that has merely inherited the descriptor would search all processes for each change.
+- A holder outside the PID namespace, after a restart. Its requests carry the id 0 and a user, and the kernel hashes lock owners with a key for each mount, so they equal those of the user's other programs.
+  Refusing that user could not end either: the close goes to the dead mount, and `/proc` does not show the exit. The entry in `fusectl` lasts as long as any bind mount or working directory on the dead mount.
+
+## Tests
+
+`test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder` and `test_orphan_beside_a_daemon_in_a_container_is_refused` in `tests/system/test_lost_locks.py`
