@@ -24,10 +24,14 @@ The position no longer stays too high after a remote truncation: see [stale size
 `flock_to_posix_lock` gives EINVAL if a negative `l_start` from `SEEK_END` exceeds the cached size. `generic_write_checks` cuts the first append after a remote truncation if the
 old size was near an `RLIMIT_FSIZE`. Both precede any request. A size watch for writers with a limit [was undone](bug-limited-appender-killed-by-marker.md). Only the same announcements would fix both.
 
+A build in which every write-only file watched its size passed `test_write_only_descriptor_locks_the_last_record_of_another_node`. It also killed the appenders of both cases of
+`test_append_under_a_file_size_limit_survives_a_late_lease`, so it was dropped. A watch without a marker was not tried. It would announce each append of a shared log to every writer's node.
+
 ## `l_pid`
 
 `convert_fuse_file_lock` looks the reply's id up among the local processes, and stores 0 if it finds none. So `F_GETLK` cannot give the -1 of an OFD lock, and gives 0 for a remote holder,
-as a local disk does for one in another PID namespace. `kill(l_pid)` then signals the caller's own group. The remote id would name an unrelated local process, which is worse. No fix is left.
+as a local disk does for one in another PID namespace. `kill(l_pid)` then signals the caller's own group. The remote id would name an unrelated local process, which is worse.
+A build that replied with the id -1 still gave 0 on Linux 7.3. No fix is left.
 
 ## A process that relies on the lost lock of an unrelated one
 

@@ -11,4 +11,18 @@ A model-labelled review suspected it, and both parts reproduced with an inherite
 The remaining race lies between the kernel's use of the size and the arrival of the request, which has neither `l_whence` nor that size. Refusing each first lock after any correction since the open
 would be exact, but would fail the ordinary sequence of `fstat` and a lock at that offset.
 
-Tests: `test_untraceable_child_does_not_unlock_at_a_stale_end`, and the expected failure `test_lock_range_of_an_untraceable_child_starts_at_the_true_end`.
+## The second fix
+
+Two holders are worse than that error, so both open cases were fixed later. A third was found during that work: of several threads that made their first lock together, only the earliest was checked.
+
+| Case | Fix | Cost |
+|---|---|---|
+| The unlock at a cached size of 0 | A lock on the whole file starts the watch too, without an error. | That file gets announcements, and a marker at a late lease, which gives SIGXFSZ to an appender with an `RLIMIT_FSIZE`. |
+| The race with `fstat` | The first lock fails if the kernel may have had a lower size since the open or the last local change. `may_be_append_offset` already knew that. | ENOLCK once after a remote extension, also after `fstat`. Local changes cause none. |
+| Concurrent first locks | For 4 s after the correction, each thread fails once. | The same error for those threads |
+
+Left: a first lock from `SEEK_END` to infinity, at a cached size of 0, locks the whole file. That excludes too much, and gives no second holder. Its request equals the commonest lock of all, which cannot be refused.
+By reading, the race also remains if a local extension at the true end finishes between the kernel's use of the size and the request. A refusal after each local extension would fail programs on a single node.
+
+Tests: `test_untraceable_child_does_not_unlock_at_a_stale_end` and `test_lock_range_of_an_untraceable_child_starts_at_the_true_end`, whose two races failed in 2 and 3 of 4 runs without the fix.
+`test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end` is the expected failure.

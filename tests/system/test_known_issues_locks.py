@@ -12,22 +12,14 @@ import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
 from test_lost_locks import LOCK_STATEMENTS, Interpreter
-from test_write_only_sizes import UNLOCKING_PROGRAM, UNTRACEABLE_PROLOGUE, run_untraceable_program
+from test_write_only_sizes import UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
-# Makes the first lock of each of many descriptors while another thread calls fstat.
-RACING_PROGRAM = """
-import os, sys, threading
-descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT) for _ in range(300)]
-""" + UNTRACEABLE_PROLOGUE + """
-for descriptor in descriptors:
-    os.write(second, bytes(100))
-    thread = threading.Thread(target=os.fstat, args=[first])
-    thread.start()
-    assert lock_range(descriptor, 10, 0, os.SEEK_END) == 0 or lock_range(descriptor, 10, 0, os.SEEK_END) == 0
-    thread.join()
-    assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
-    os.close(descriptor)
+# The kernel still has the size 0, so it sends a request for the whole file.
+TAIL_LOCK_PROGRAM = UNTRACEABLE_PROLOGUE + """
+os.write(second, bytes(1000))
+assert lock_range(first, 0, 0, os.SEEK_END) == 0 or lock_range(first, 0, 0, os.SEEK_END) == 0
+assert lock_range(second, 1, 999) == 0
 """
 
 
@@ -103,9 +95,8 @@ def test_holder_of_a_description_lock_is_reported_as_minus_one(cluster):
 
 
 @mark_known_issue("a lock request has neither l_whence nor the size that the kernel has used")
-@pytest.mark.parametrize("program", [RACING_PROGRAM, UNLOCKING_PROGRAM], ids=["race", "empty_file"])
-def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, program):
-    assert run_untraceable_program(cluster, program) == 0
+def test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end(cluster):
+    assert run_untraceable_program(cluster, TAIL_LOCK_PROGRAM) == 0
 
 
 @mark_known_issue("the fork has no record, and the orphan shares all its groups with its new parent")

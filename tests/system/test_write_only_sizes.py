@@ -68,6 +68,50 @@ except OSError as error:
 assert lock_range(second, 1, 999) == errno.EAGAIN
 assert lock_range(second, 1, 1000) == 0
 """
+# Makes the first lock of each of many descriptors while another thread calls fstat.
+RACING_PROGRAM = """
+import os, sys, threading
+descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT) for _ in range(300)]
+""" + UNTRACEABLE_PROLOGUE + """
+for descriptor in descriptors:
+    os.write(second, bytes(100))
+    thread = threading.Thread(target=os.fstat, args=[first])
+    thread.start()
+    assert lock_range(descriptor, 10, 0, os.SEEK_END) == 0 or lock_range(descriptor, 10, 0, os.SEEK_END) == 0
+    thread.join()
+    assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
+    os.close(descriptor)
+"""
+# Several threads make the first lock of each descriptor at once. No byte before the end may be locked.
+CONCURRENT_LOCK_PROGRAM = """
+import os, sys, threading
+descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT) for _ in range(300)]
+""" + UNTRACEABLE_PROLOGUE + """
+def lock_end():
+    barrier.wait()
+    errors.append(lock_range(descriptor, 10, 0, os.SEEK_END) and lock_range(descriptor, 10, 0, os.SEEK_END))
+barrier, size = threading.Barrier(8), 0
+for descriptor in descriptors:
+    size += os.write(second, bytes(100))
+    errors, threads = [], [threading.Thread(target=lock_end) for _ in range(8)]
+    for method in (threading.Thread.start, threading.Thread.join):
+        list(map(method, threads))
+    assert errors == [0] * 8 and lock_range(second, size) == 0
+    fcntl.lockf(second, fcntl.LOCK_UN)
+    os.close(descriptor)
+"""
+# No other node changes the size, so no first lock may fail.
+LOCAL_CHANGE_PROGRAM = """
+import os, sys
+descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | flag) for flag in [0, 0, os.O_APPEND, 0, 0, 0]]
+""" + UNTRACEABLE_PROLOGUE + """
+calls = [(os.fstat,), (os.write, b"data"), (os.write, b"data"), (os.ftruncate, 500), (os.ftruncate, 100),
+         (os.posix_fallocate, 0, 9000)]
+for descriptor, (function, *arguments) in zip(descriptors, calls):
+    function(descriptor, *arguments)
+    assert lock_range(descriptor, 10, 0, os.SEEK_END) == 0, function
+    os.close(descriptor)
+"""
 
 
 @pytest.fixture
@@ -155,6 +199,13 @@ def test_untraceable_child_gets_no_lock_at_a_stale_end(cluster):
 def test_untraceable_child_does_not_unlock_at_a_stale_end(cluster):
     (cluster.mounts[0] / "log").write_bytes(bytes(10))
     assert run_untraceable_program(cluster, UNLOCKING_PROGRAM) == 0
+
+
+@pytest.mark.parametrize("program",
+                         [RACING_PROGRAM, UNLOCKING_PROGRAM, CONCURRENT_LOCK_PROGRAM, LOCAL_CHANGE_PROGRAM],
+                         ids=["race", "empty_file", "concurrent_locks", "local_changes"])
+def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, program):
+    assert run_untraceable_program(cluster, program) == 0
 
 
 def test_append_corrects_the_size_after_a_remote_truncation(cluster):

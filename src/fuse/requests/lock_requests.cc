@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include "base/timeouts.h"
 #include "fuse/channel/conversions.h"
 
 namespace gyrefs::fuse {
@@ -82,13 +83,32 @@ bool is_watched_since_open(const HandlerContext& context, const Request& request
 // For a caller whose l_whence is unknown, and which has inherited its descriptor from one that needs no
 // watched size. Fails if the range may derive from a stale size. The repetition of the call finds the true
 // one. `cached_size` is that at the arrival of `request`.
-Task<Status> verify_cached_size(const HandlerContext& context, const Request& request, uint64_t cached_size) {
+Task<Status> verify_cached_size(const HandlerContext& context, const Request& request, uint64_t cached_size,
+                                LockSizeCorrections& corrections) {
   const auto input = request.get_argument<fuse_lk_in>();
+  // A lock on the whole file starts the watch too, because an unlock from a stale end of 0 looks like one of
+  // the whole file.
   const bool is_whole_file = input.lk.start == 0 && input.lk.end == INT64_MAX;
-  if (is_whole_file) co_return Status();
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await watch_file_size(context, request, input.fh));
+  if (is_whole_file && (input.lk.type == F_UNLCK || request.has_opcode(FUSE_GETLK))) co_return Status();
+  if (const OpenFileTable::OpenFile* const file = context.files.find_file(input.fh);
+      file != nullptr && !is_size_watched(context, input.fh)) {
+    const uint64_t opening_size = file->minimum_cached_size;
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await watch_file_size(context, request, input.fh));
+    // A stat may have raised the cached size after the kernel read it, as for the offset of an append.
+    if (size != cached_size ||
+        (size > 0 && context.cache.may_be_append_offset(*request.node, opening_size, size - 1))) {
+      corrections[input.fh].deadline = request.deadline;
+    }
+  }
+  if (!corrections.contains(input.fh) ||
+      corrections[input.fh].answered_thread_ids.contains(request.header.pid))
+    co_return Status();
   CO_RETURN_IF_ERROR(co_await context.cache.synchronize_size(request.node, request.deadline));
-  if (size == cached_size) co_return Status();
+  LockSizeCorrection& correction = corrections[input.fh];
+  if (correction.answered_thread_ids.empty())
+    correction.deadline = context.runtime.get_time() + LeaseTiming(context.config).kernel_wait_timeout;
+  correction.answered_thread_ids.insert(request.header.pid);
+  if (is_whole_file) co_return Status();
   co_return context.calls.refuse_call(request, ENOLCK, "the range of a lock may derive from a stale size");
 }
 
@@ -101,7 +121,8 @@ bool is_unlock_of_deleted_file(const fuse_lk_in& input, const Status& size_statu
 // The kernel resolves l_whence = SEEK_END against its cached size, without a request. That may have been a
 // marker, and is not kept current for a write-only file. The range is then computed again from the
 // caller's argument and the true size.
-Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const Request& request) {
+Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const Request& request,
+                                            LockSizeCorrections& corrections) {
   auto input = request.get_argument<fuse_lk_in>();
   const bool has_high_start = input.lk.start >= kSizeMarker / 2;
   if ((input.lk_flags & FUSE_LK_FLOCK) != 0 || (!has_high_start && is_watched_since_open(context, request)))
@@ -110,16 +131,16 @@ Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const
   constexpr uint64_t kMaxMarkerDistance = uint64_t{1} << 39;
   const bool may_follow_marker = is_size_marker(input.lk.start + kMaxMarkerDistance) ||
                                  (has_high_start && context.cache.has_had_optional_marker(*request.node));
-  // Another request can correct the cached size, or start its watch, during the inspection.
-  const bool was_size_watched = is_size_watched(context, input.fh);
+  std::erase_if(corrections,
+                [&](const auto& entry) { return entry.second.deadline < context.runtime.get_time(); });
+  // Another request can correct the cached size during the inspection.
   const uint64_t cached_size = request.node->get_maximum_cached_size();
   const Result<FcntlCall> call = co_await context.calls.inspect_caller(request, read_fcntl_call);
   if (!call.ok()) {
     if (may_follow_marker)
       co_return make_error(ENOLCK, "the start of the lock may derive from the size marker");
     if (has_error(call, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
-    if (was_size_watched) co_return input;
-    const Status status = co_await verify_cached_size(context, request, cached_size);
+    const Status status = co_await verify_cached_size(context, request, cached_size, corrections);
     if (!status.ok() && !is_unlock_of_deleted_file(input, status)) co_return status;
     co_return input;
   }
@@ -145,7 +166,8 @@ LockOwnerName make_owner_name(const Request& request, fs::FileHandle file) {
 }  // namespace
 
 Task<Reply> LockRequests::test_lock(const Request& request) {
-  CO_ASSIGN_OR_RETURN(const fuse_lk_in input, co_await resolve_lock_range(context_, request));
+  CO_ASSIGN_OR_RETURN(const fuse_lk_in input,
+                      co_await resolve_lock_range(context_, request, size_corrections_));
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   const std::shared_ptr<LockOwner> owner = find_owner(request, file);
   token::FileLock lock = decode_lock(file.inode, input);
@@ -156,7 +178,8 @@ Task<Reply> LockRequests::test_lock(const Request& request) {
 }
 
 Task<Reply> LockRequests::set_lock(Request& request) {
-  CO_ASSIGN_OR_RETURN(const fuse_lk_in input, co_await resolve_lock_range(context_, request));
+  CO_ASSIGN_OR_RETURN(const fuse_lk_in input,
+                      co_await resolve_lock_range(context_, request, size_corrections_));
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   token::FileLock lock = decode_lock(file.inode, input);
   std::shared_ptr<LockOwner> owner = find_owner(request, file);

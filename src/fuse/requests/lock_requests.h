@@ -1,10 +1,20 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "fuse/requests/handlers.h"
 
 namespace gyrefs::fuse {
+
+// The correction of a stale cached size at the start of a watch. Until `deadline`, a lock request may have
+// been computed before it, unless its thread has had a reply since.
+struct LockSizeCorrection {
+  TimePoint deadline;
+  std::set<uint32_t> answered_thread_ids;
+};
+// By the number of the open file.
+using LockSizeCorrections = std::map<uint64_t, LockSizeCorrection>;
 
 // Serves the requests for fcntl and flock locks.
 class LockRequests {
@@ -30,6 +40,7 @@ class LockRequests {
   std::map<uint64_t, std::shared_ptr<Event>> lock_waits_;
   // The latest interrupts that found no waiting lock request. One can overtake its request.
   std::deque<uint64_t> unmatched_interrupts_;
+  LockSizeCorrections size_corrections_;
   bool is_shutting_down_ = false;
 };
 
