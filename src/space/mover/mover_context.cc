@@ -97,7 +97,9 @@ std::optional<RegionLayout> MoverContext::place_narrower_layout(const Region& re
     remaining_disks[disk] =
         disk != removed_disk && (state.is_up() || !state.needs_rebuild || !GYREFS_GUARD(dead_drain_target));
   }
-  if (ledger.needs_narrow_stripes(removed_disk)) {
+  // A stripe above the final width uses every remaining failure group, so it cannot avoid a full one.
+  if (ledger.needs_narrow_stripes(removed_disk) ||
+      region.layout.shards.size() > topology.get_full_shape(stripe_class, removed_disk).get_width()) {
     for (const DiskId disk : list_full_disks(region, disks)) disks[disk] = remaining_disks[disk] = false;
   }
   // A narrower stripe takes more sectors, so a removal that cannot finish must not start to copy.
