@@ -86,21 +86,31 @@ Task<> Election::wait_for_free_votes() {
         co_return;
     }
     has_seen_outage = !tally.has_quorum;
+    // Fewer changes cannot explain the outage, and are usual in a file that predates a replacement.
+    if (has_seen_outage)
+      report_changed_addresses(environment_.disk_directory.get_table(),
+                               environment_.config.fault_tolerance + 1);
     const TimePoint earliest_retry_time = runtime.get_time() + timing_.retry_interval;
     if (runtime.get_time() >= polling_end_) co_await polling_started_.wait_until(tally.retry_time);
     co_await runtime.sleep_until(earliest_retry_time);
   }
 }
 
-void Election::report_changed_addresses(const DiskTable& disks) {
-  if (std::exchange(has_compared_addresses_, true)) return;
+void Election::report_changed_addresses(const DiskTable& disks, size_t min_change_count) {
+  if (has_compared_addresses_) return;
+  std::map<DiskId, Address> changed_addresses;
   for (const BlockServerConfig& server : environment_.config.block_servers) {
     const std::optional<DiskId> disk = disks.find_disk(server.name);
-    if (!disk || disks.entries[*disk].address == server.address) continue;
+    if (disk && disks.entries[*disk].has_address() && disks.entries[*disk].address != server.address)
+      changed_addresses[*disk] = server.address;
+  }
+  if (changed_addresses.size() < min_change_count) return;
+  has_compared_addresses_ = true;
+  for (const auto& [disk, address] : changed_addresses) {
     environment_.logger.error(
         "{} has the address {} in the cluster record, but {} in the configuration file; to use the file's "
         "addresses, stop every process and raise address_generation above {}",
-        server.name, disks.entries[*disk].address.to_string(), server.address.to_string(),
+        disks.entries[disk].name, disks.entries[disk].address.to_string(), address.to_string(),
         disks.address_generation);
   }
 }
@@ -156,7 +166,7 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   disks.apply_config(environment_.config);
   co_await wait_for_longer_leases(**record, disks);
   const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
-  if (!tally.has_quorum) report_changed_addresses(disks);
+  if (!tally.has_quorum) report_changed_addresses(disks, 1);
   if (!is_sufficient(tally)) co_return nullptr;
   if (is_record_owner_) environment_.count_event("probe_leader_role_regained");
   if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");

@@ -31,8 +31,9 @@ class Election {
   // Follows the moves of the cluster record while this process may have missed them.
   Task<> run_table_fetches();
   Task<> wait_for_free_votes();
-  // Logs, once, the addresses in the configuration that differ from those in `disks`.
-  void report_changed_addresses(const DiskTable& disks);
+  // Logs, once, the addresses in the configuration that differ from those in `disks`, if there are
+  // `min_change_count` or more.
+  void report_changed_addresses(const DiskTable& disks, size_t min_change_count);
   bool is_sufficient(const VoteTally& tally) const;
   // If lease_duration has been lowered since `record` was written, keeps the votes until every lease of the
   // earlier setting has ended.

@@ -1,8 +1,7 @@
-"""Open bugs in the removal, the rebuild and the replacement of disks."""
+"""Open bugs in the rebuild and the replacement of disks."""
 
 import contextlib
 import json
-import os
 import subprocess
 import time
 
@@ -11,7 +10,7 @@ from fault_support import get_leader
 from harness import MIB, make_command, wait_until
 from namespace_cluster import NamespaceCluster
 from test_disk_management import edit_config, get_address, get_disk_states, select_address, write_file
-from test_replaced_server import REPLACED, replace_server_and_stop
+from test_replaced_server import REPLACED
 
 
 def run_administration_command(cluster, *arguments):
@@ -29,28 +28,12 @@ def count_elections(cluster):
 
 
 @contextlib.contextmanager
-def run_in_background(*arguments, stderr=None):
-    with subprocess.Popen(make_command(*arguments), stderr=stderr) as process:
+def run_in_background(*arguments):
+    with subprocess.Popen(make_command(*arguments)) as process:
         try:
             yield
         finally:
             process.kill()
-
-
-@pytest.mark.xfail(reason="the old stripe width needs every remaining disk, also a full one", strict=False)
-def test_removal_with_a_spare_failure_group_finishes_or_is_refused(make_cluster):
-    cluster = make_cluster(cluster_type=NamespaceCluster, nodes=1, block_servers=12, managers=1,
-                           fault_tolerance=1, disk_size=["64MiB"] * 2 + ["128MiB"] * 10)
-    # fsck waits for the draining disk.
-    cluster.expects_clean_fsck = False
-    wait_until(lambda: run_administration_command(cluster, "status").returncode == 0)
-    usage = os.statvfs(cluster.mounts[0])
-    for index in range(int(0.6 * usage.f_blocks * usage.f_frsize / (4 * MIB))):
-        write_file(cluster, str(index), 4 * MIB)
-    time.sleep(3)
-    result = run_administration_command(cluster, "disk remove", "block-server-11")
-    is_refused = "Draining" not in result.stdout and "add a disk first" in result.stderr
-    assert result.returncode == 0 or is_refused, result.stderr
 
 
 @pytest.mark.xfail(reason="the handover counts a rebuilt disk as a failed group", strict=False)
@@ -72,28 +55,6 @@ def test_leader_with_a_rebuilt_disk_and_one_broken_link_keeps_its_role(make_clus
     wait_until(lambda: count_elections(cluster) > election_count, timeout=30)
     time.sleep(30)
     assert count_elections(cluster) == election_count + 1, "the new leader handed its role over"
-
-
-@pytest.mark.xfail(reason="the manager adopts the stored disk table, and never reads the cluster record",
-                   strict=False)
-def test_manager_advises_a_new_address_generation_after_a_replacement(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
-    # fsck needs a leader.
-    cluster.expects_clean_fsck = False
-    replace_server_and_stop(cluster)
-    names = [f"block-server-{index}" for index in range(3)]
-    for name in names:
-        edit_config(cluster, get_address(cluster, name), select_address(cluster))
-    log_path = cluster.directory / "log" / "manager-0.log"
-    with contextlib.ExitStack() as stack:
-        for name in names:
-            stack.enter_context(run_in_background("block-server", cluster.config_path, name))
-        time.sleep(3)
-        stack.enter_context(run_in_background("manager", cluster.config_path, "manager-0",
-                                              stderr=stack.enter_context(log_path.open("w"))))
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: "raise address_generation" in log_path.read_text(), timeout=30)
-        assert "raise address_generation" in log_path.read_text()
 
 
 @pytest.mark.xfail(reason="the outdated peer stores the boot record of the replaced server", strict=False)

@@ -1,9 +1,10 @@
 """The old block server of a replaced disk, when it starts again with its old configuration file."""
 
+import contextlib
 import subprocess
 import time
 
-from harness import MIB, make_command
+from harness import MIB, make_command, wait_until
 from test_disk_management import (edit_config, get_address, has_contents, run_and_start_server,
                                   select_address, write_file)
 
@@ -78,3 +79,27 @@ def test_outdated_addresses_of_one_configuration_do_not_spread(make_cluster):
         finally:
             peer.kill()
     cluster.start("block-server-0")
+
+
+def test_manager_advises_a_new_address_generation_after_a_replacement(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
+    data = write_file(cluster, "data", MIB)
+    replace_server_and_stop(cluster)
+    names = [f"block-server-{index}" for index in range(3)]
+    for name in names:
+        edit_config(cluster, get_address(cluster, name), select_address(cluster))
+    log_path = cluster.directory / "log" / "manager-0.log"
+    with contextlib.ExitStack() as stack:
+        def start_process(role, name, stderr=None):
+            process = subprocess.Popen(make_command(role, cluster.config_path, name), stderr=stderr)
+            stack.callback(stack.enter_context(process).kill)
+
+        for name in names:
+            start_process("block-server", name)
+        # The manager then adopts the stored disk table before its first campaign.
+        time.sleep(3)
+        start_process("manager", "manager-0", stack.enter_context(log_path.open("w")))
+        wait_until(lambda: "raise address_generation" in log_path.read_text())
+    cluster.config_path.write_text("address_generation = 1\n" + cluster.config_path.read_text())
+    cluster.up()
+    assert has_contents(cluster.mounts[0], "data", data)
