@@ -14,8 +14,6 @@ size_t count_initial_servers(const Config& config) {
   return std::ranges::count_if(config.block_servers, &BlockServerConfig::is_initial);
 }
 
-constexpr std::string_view kFixedAdvice = "this setting cannot change";
-
 // A refusal names the first key that differs, so the count of the block servers precedes fault_tolerance,
 // whose default depends on it.
 constexpr auto kConfigKeys = std::to_array<ConfigKey>({
@@ -28,7 +26,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
      }},
     {"block_server.name", "the names and the order cannot change", nullptr,
      [](const BlockServerConfig& server) { return server.name; }},
-    {"block_server.failure_group", kFixedAdvice, nullptr,
+    {"block_server.failure_group", kFailureGroupAdvice, nullptr,
      [](const BlockServerConfig& server) { return server.failure_group; }},
     {"block_server.disk_size", kFixedAdvice, nullptr,
      [](const BlockServerConfig& server) { return std::to_string(server.disk_size); }},

@@ -18,6 +18,12 @@ struct ConfigKey {
   std::string (*format_server_value)(const BlockServerConfig&) = nullptr;
 };
 
+constexpr std::string_view kFixedAdvice = "this setting cannot change";
+constexpr std::string_view kFailureGroupAdvice =
+    "this setting cannot change; its default is the host of the address, so an entry with a new host must "
+    "set "
+    "failure_group to the cluster's value";
+
 // The parser accepts only these keys.
 std::span<const ConfigKey> get_config_keys();
 

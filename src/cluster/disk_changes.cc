@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/config_keys.h"
 #include "block/disk_layout.h"
 #include "cluster/group_plan.h"
 #include "cluster/view_codec.h"
@@ -18,16 +19,16 @@ Result<DiskId> find_existing_disk(const DiskTable& table, const std::string& nam
 }
 
 template <typename T>
-Status check_setting(const DiskEntry& entry, std::string_view key, const T& stored, const T& configured) {
+Status check_setting(const DiskEntry& entry, std::string_view key, const T& stored, const T& configured,
+                     std::string_view advice = kFixedAdvice) {
   if (stored == configured) return {};
-  return make_error(EINVAL,
-                    fmt::format("{} has {} = {} in the cluster, but {} in the configuration file; this "
-                                "setting cannot change",
-                                entry.name, key, stored, configured));
+  return make_error(EINVAL, fmt::format("{} has {} = {} in the cluster, but {} in the configuration file; {}",
+                                        entry.name, key, stored, configured, advice));
 }
 
 Status check_fixed_settings(const DiskEntry& entry, const DiskEntry& server) {
-  RETURN_IF_ERROR(check_setting(entry, "failure_group", entry.failure_group, server.failure_group));
+  RETURN_IF_ERROR(
+      check_setting(entry, "failure_group", entry.failure_group, server.failure_group, kFailureGroupAdvice));
   RETURN_IF_ERROR(check_setting(entry, "disk_size", entry.size, server.size));
   return check_setting(entry, "added or data_only", !entry.is_initial(), !server.is_initial());
 }

@@ -214,6 +214,17 @@ def test_removal_beside_a_small_disk_finishes(make_cluster):
         assert has_contents(cluster.mounts[0], name, data)
 
 
+def test_removal_with_a_spare_failure_group_finishes(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=11, managers=1, fault_tolerance=1, disk_size="128MiB")
+    format_with_small_disk(cluster, "128MiB")
+    wait_until(lambda: set(get_disk_states(cluster.config_path).values()) == {"up"})
+    file_count = int(0.65 * get_capacity(cluster) / (4 * MIB))
+    contents = {str(index): write_file(cluster, str(index), 4 * MIB) for index in range(file_count)}
+    remove_server(cluster, "block-server-10")
+    for name, data in contents.items():
+        assert has_contents(cluster.mounts[0], name, data)
+
+
 def test_replacement_counts_as_failed_until_it_has_caught_up(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=6, fault_tolerance=1, lease_duration="4s")
     # These disks share a placement group, and have no replica of the cluster record.
@@ -267,6 +278,8 @@ def test_invalid_changes_are_refused(make_cluster):
     assert "is still up" in get_refusal(cluster, "replace", "block-server-1")
     edit_config(cluster, "group-2", "another-group")
     assert "cannot change" in get_refusal(cluster, "replace", "block-server-2")
+    edit_config(cluster, 'failure_group = "another-group"', "")
+    assert "default is the host" in get_refusal(cluster, "replace", "block-server-2")
     cluster.config_path.write_text(original_text)
     assert has_contents(cluster.mounts[0], "data", write_file(cluster, "data", MIB))
 
