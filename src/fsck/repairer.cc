@@ -309,9 +309,8 @@ Task<Result<FsckReport>> run_repair(fs::NodeInstance& node, const RepairLog& log
     CO_ASSIGN_OR_RETURN(const bool has_changes, co_await Repairer(node, log, findings).repair_first_stage());
     if (has_changes) {
       co_await node.store_all_changes();
-    } else if (!findings.regions_with_invalid_sectors.empty()) {
-      // What a scrub leaves is on disks that are down.
-      if (std::exchange(has_scrubbed, true)) co_return std::move(findings.report);
+    } else if (!findings.regions_with_invalid_sectors.empty() && !std::exchange(has_scrubbed, true)) {
+      // What this leaves is on disks that are down, and needs no further repair.
       co_await scrub_regions(context, log, findings.regions_with_invalid_sectors);
     } else if (!damage.is_empty()) {
       co_await cluster::update_damage_report(context.runtime, context.membership, cluster::DamageReport(),

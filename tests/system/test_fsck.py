@@ -5,7 +5,7 @@ import random
 
 import pytest
 from file_layout import DIRECT_SHARD_WRITES, write_full_stripes
-from harness import MIB, corrupt_data_area, get_error_message, run_gyrefs, zero_file
+from harness import MIB, corrupt_data_area, get_error_message, run_gyrefs, wait_until, zero_file
 
 pytestmark = pytest.mark.sanitizer
 
@@ -48,6 +48,16 @@ def test_fsck_waits_for_the_repair_of_a_zeroed_disk(cluster):
         result = cluster.fsck()
         assert result.returncode == 0, result.stdout + result.stderr
     cluster.up()
+    assert (cluster.mounts[0] / "file").read_bytes() == CONTENTS
+
+
+def test_repair_beside_a_stopped_disk_leaves_no_damage_report(cluster):
+    cluster.terminate("node-0")
+    cluster.terminate("block-server-1")
+    result = run_gyrefs("fsck", cluster.config_path, "--repair", check=False)
+    assert "on disk 1 is unreadable" in result.stdout
+    cluster.up()
+    wait_until(lambda: run_gyrefs("status", cluster.config_path, check=False).returncode == 0)
     assert (cluster.mounts[0] / "file").read_bytes() == CONTENTS
 
 
