@@ -70,6 +70,7 @@ def test_zombie(make_cluster, settings, pause_seconds, write_size):
         assert client.submit(os.pread, descriptor, MIB, 0).exception().errno == errno.EIO
 
     wait_until(lambda: count_refused_requests(cluster) > 0)
+    wait_until(lambda: get_expelled_nodes(cluster))
     assert get_expelled_nodes(cluster) == {"node-0"}
     assert zombie_path.read_bytes() == other_path.read_bytes() == repeat_marker(NEW_MARKER)
     disks = read_disks(cluster)

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from fault_support import get_expelled_nodes
-from harness import open_descriptor
+from harness import open_descriptor, wait_until
 from namespace_cluster import NamespaceCluster
 
 # Keeps the file open, so that only a revoke sends its write to the metanode.
@@ -35,4 +35,6 @@ def test_file_is_readable_although_its_writer_cannot_flush(make_cluster):
         finally:
             cluster.heal()
             writer.kill()
+    # The expelled node can log its rejoin after the reader has returned.
+    wait_until(lambda: get_expelled_nodes(cluster))
     assert len(get_expelled_nodes(cluster)) == 1
