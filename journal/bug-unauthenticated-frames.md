@@ -28,6 +28,7 @@ A reply to a read had no frame checksum, because its reader verifies the sectors
 
 Every byte is read once more by its sender and its receiver. An independent test, model-labelled, measured 30 to 60% more processor time for each GiB on a busy machine.
 It also found that a very bad link now costs more: with 1 flipped bit in each MiB from all servers, a read of 32 MiB took 11 to 13 s in place of 1.5 s, and with 2 it could time out.
+This is an open regression: `test_read_succeeds_with_one_corrupt_sector_in_each_reply` passes on `caab361`, and gets EIO now. A code for each sector could fix it, and was not built.
 One such server does no harm. About 900 changed, repeated, dropped and reordered frames gave no error or wrong result.
 
 Tests: `tests/system/test_frame_authentication.py`, whose three tests fail without the fix, and `FrameChecksumTest`.
