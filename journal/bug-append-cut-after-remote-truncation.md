@@ -19,14 +19,25 @@ It does not watch, so it gets no marker. The same stale size misplaced an io_uri
 
 **Cost:** such a truncation asks the token server for the holders, and calls each of them. A holder that does not answer delays it until its expulsion.
 
-## Open
+## An append in progress
 
 The reply to an append raises the cached size to that append's own end, which derives from the old size. So a correction lasts only if it falls between two appends.
-Under `dd bs=100` on a loaded machine, before this fix, that took up to 0.25 s in 12 runs, with `O_RDWR` too. The notice does not change that:
-`test_continuous_appender_gets_no_sigxfsz_after_a_remote_truncation`. A correction under the agent's inode lock is left to try. An `open` that races with the truncation can miss the notice too.
+Under `dd bs=100` on a loaded machine, before this fix, that took up to 0.25 s in 12 runs, with `O_RDWR` too. The notice alone does not change that.
+
+So the node repeats the correction before it answers the notice, while it withholds the reply to the agent's REMOVEXATTR, which holds the inode lock. An announcement could not wait for that lock,
+because the append may wait for the announcement. The notice can, because the truncating node holds only its own kernel's inode lock by then. Two truncating nodes would wait for each other, so a pending SETATTR ends the wait.
+
+EINTR for the append in progress was rejected, because it would fail `echo >> log` during a rotation.
+
+**Cost:** two more agent commands on each writing node. The truncation waits for a write in progress, for at most 2 s.
+`test_continuous_appender_gets_no_sigxfsz_after_a_remote_truncation` fails without this, for both access modes.
+
+## Open
+
+After those 2 s the correction runs in the background. An `open` that races with the truncation can miss the notice.
 
 Without `CAP_DAC_READ_SEARCH`, the agent cannot open the file to lower its size, so the bug remains for an idle writer too. An independent test of the fixes found that.
-No fix was tried: `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
+A lookup by path that keeps the node id is left to try. It would miss a renamed file, and one that has got a new id: `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
 
 ## Test
 

@@ -15,10 +15,23 @@ are looser, and an ordinary append must not fail.
 
 **Cost:** none for an append, whose offset is within the bounds. A refusal takes one agent command.
 
+## Beyond a truncated end
+
+Such a write was still appended, because an append may have read the size before the truncation. `CachedSize` now keeps the highest offset that an append can have, and lowers it only under
+the inode lock: in a local SETATTR, or in the [correction after a remote truncation](bug-append-cut-after-remote-truncation.md#an-append-in-progress).
+`replaced_upper_bound` would not do, because the reply to a WRITE of the thread id 0 can raise the size after that bound is taken.
+`test_write_with_rwf_noappend_beyond_a_truncated_end_is_not_appended` fails without this.
+
+## An ambiguous io_uring entry
+
+If no append can have the offset, and an entry with `RWF_NOAPPEND` has exactly that offset and the data, the write is stored there. An error in the bounds alone thus still overwrites nothing.
+`test_overwrite_with_the_buffer_of_a_finished_append_is_not_appended` had asserted EOPNOTSUPP, and now asserts the result of a local disk.
+
 ## Open
 
-The write is still appended if its offset may be the cached size, which for an inherited write-only descriptor is any offset from the node's last write on. So is one beyond the end after a truncation,
-because an append may have read the earlier size: `test_untraceable_write_beyond_a_truncated_end_is_not_appended`. Without the agent nothing is refused.
+The write is still appended if its offset may be the cached size, which for an inherited write-only descriptor is any offset from the node's last write on. Without the agent nothing is refused.
+At the cached size itself no fix is possible: the request equals that of `echo >> log` after another node's append. Likewise `RWF_APPEND` at a stale size in a hole equals the `pwrite` of a rank that fills its part of a shared file.
+See `test_ambiguous_overwrite_at_the_cached_size_is_not_appended` and `test_ambiguous_append_is_not_stored_in_a_hole`.
 
 ## Test
 

@@ -10,5 +10,5 @@ A transfer of bytes that a finished `RWF_APPEND` entry also had was appended if 
 
 ## Open
 
-As before c275a8f, an entry loses its flags if it starts while its thread is in a `splice` to the same file: `test_entry_that_starts_during_a_splice_to_its_file_keeps_its_flags`.
+As before c275a8f, an entry lost its flags if it started while its thread was in a `splice` to the same file. [The kernel stack now decides](bug-ring-append-during-splice.md).
 That needs two concurrent writes of one thread to one file, whereas the regression needed no concurrency. The thread's kernel stack could distinguish the two. That was not tried, because no time was left for an independent test.

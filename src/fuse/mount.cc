@@ -101,6 +101,10 @@ class Mount::Session : public fs::KernelCacheListener {
   Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
     return cache_.update_size(inode, generation, size);
   }
+  Task<> finish_remote_truncation(InodeId inode, TimePoint deadline) override {
+    co_await watch_size_for_ring_writers(context_, inode, deadline);
+    co_await cache_.correct_size_between_writes(inode, deadline);
+  }
   Task<> suspend_size(InodeId inode) override { return cache_.suspend_size(inode); }
   Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) override {
     return cache_.try_to_suspend_size(inode, cause);

@@ -377,8 +377,30 @@ def test_overwrite_with_the_buffer_of_a_finished_append_is_not_appended(cluster)
     local, remote = cluster.get_paths("file")
     with open_descriptor(local, os.O_RDWR | os.O_CREAT | os.O_APPEND) as descriptor, Ring() as ring:
         assert ring.run_entries(make_write(descriptor, LOCAL_DATA)) == [6]
-        assert ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, RWF_NOAPPEND)) == [-errno.EOPNOTSUPP]
-    assert remote.read_bytes() == LOCAL_DATA.raw
+        assert ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, RWF_NOAPPEND)) == [6]
+        assert remote.read_bytes() == LOCAL_DATA.raw
+        assert ring.run_entries(make_write(descriptor, LOCAL_DATA, 2, RWF_NOAPPEND)) == [6]
+        assert ring.run_entries(make_write(descriptor, LOCAL_DATA)) == [6]
+    assert remote.read_bytes() == LOCAL_DATA.raw[:2] + 2 * LOCAL_DATA.raw
+
+
+def check_overwrites_with_reused_entries(ring, descriptor, path):
+    """Overwrites 96 bytes with 16 entries. `ring` has room for 8."""
+    entries = [make_write(descriptor, LOCAL_DATA, offset) for offset in range(0, 96, 6)]
+    ring.submit_entries(*entries[:8])
+    assert ring.run_entries(*entries[8:]) == [6] * 16
+    assert path.read_bytes() == LOCAL_DATA.raw * 16
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
+@pytest.mark.parametrize("opening_size", [0, 96])
+def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_rewrite(cluster, access_mode, opening_size):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(bytes(opening_size))
+    with open_descriptor(local, access_mode) as descriptor, Ring(8) as ring:
+        os.write(descriptor, b"a" * 96)
+        remote.write_bytes(b"b" * 96)
+        check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
 def test_untraceable_caller_overwrites_existing_data(cluster):

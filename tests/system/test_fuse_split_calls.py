@@ -284,4 +284,4 @@ def test_split_append_returns_its_full_count_if_its_expelled_node_stops(cluster)
         finally:
             cluster.resume("node-0")
         cluster.wait_for_exit("node-0")
-        assert isinstance(call.exception(), OSError) or call.result() == len(data)
+        assert call.result() == len(data)

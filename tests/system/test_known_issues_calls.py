@@ -6,22 +6,18 @@ import functools
 import json
 import os
 import random
-import resource
 import signal
-import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 import pytest
 import test_timeouts
-from harness import (KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently, run_gyrefs,
-                     wait_until)
-from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, IOSQE_IO_HARDLINK, RWF_NOAPPEND, Ring,
-                          allocate_range, get_cached_size, open_on_failing_node, submit_io_uring)
+from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently, run_gyrefs
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RWF_NOAPPEND, Ring, allocate_range,
+                          open_on_failing_node, submit_io_uring)
 from test_directory_moves import restart_without_capabilities
-from test_fuse_io_uring import LOCAL_DATA, REMOTE_DATA, make_read, make_write
+from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, check_overwrites_with_reused_entries, make_read,
+                                make_write)
 from test_fuse_split_calls import stop_node_during_split_call
 from test_known_issues_locks import is_successful, mark_known_issue
 from test_limited_appends import APPEND_FLAGS, append_under_limit
@@ -52,56 +48,36 @@ def test_untraceable_write_obeys_rwf_noappend(untraceable_paths):
     assert remote.read_bytes() == b"aaba"
 
 
-@mark_known_issue("after a truncation, an append can have an offset beyond the cached size too")
-def test_untraceable_write_beyond_a_truncated_end_is_not_appended(untraceable_paths):
-    local, remote = untraceable_paths
-    remote.write_bytes(b"aaaa")
-    with open_descriptor(local, os.O_WRONLY | os.O_APPEND) as descriptor:
-        os.truncate(remote, 1)
-        is_written = is_successful(os.pwritev, descriptor, [b"b"], 4, RWF_NOAPPEND)
-    assert remote.read_bytes() == (b"a\0\0\0b" if is_written else b"a")
+@mark_known_issue("a write with RWF_NOAPPEND at a stale cached size equals an append")
+def test_ambiguous_overwrite_at_the_cached_size_is_not_appended(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, APPEND_FLAGS) as descriptor, Ring() as ring:
+        ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        with open_descriptor(remote, APPEND_FLAGS) as remote_descriptor:
+            os.write(remote_descriptor, REMOTE_DATA)
+        ring.run_entries(make_write(descriptor, LOCAL_DATA, 6, RWF_NOAPPEND))
+    assert remote.read_bytes() == 2 * LOCAL_DATA.raw + REMOTE_DATA[6:]
+
+
+@mark_known_issue("a write with RWF_APPEND at a stale cached size equals a write into the hole")
+def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
+        ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        os.ftruncate(descriptor, 0)
+        os.truncate(remote, 100)
+        ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+    assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
 
 
 @mark_known_issue("a write at the truncated size may be an append, so it is refused with EINTR")
-def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_rewrite(cluster):
+def test_overwrite_through_a_later_ring_succeeds_after_a_remote_rewrite(cluster):
     local, remote = cluster.get_paths("file")
     remote.write_bytes(b"a" * 96)
-    with open_descriptor(local, os.O_WRONLY) as descriptor, Ring(8) as ring:
+    with open_descriptor(local, os.O_WRONLY) as descriptor:
         remote.write_bytes(b"b" * 96)
-        entries = [make_write(descriptor, LOCAL_DATA, offset) for offset in range(0, 96, 6)]
-        ring.submit_entries(*entries[:8])
-        assert ring.run_entries(*entries[8:]) == [6] * 16
-    assert remote.read_bytes() == LOCAL_DATA.raw * 16
-
-
-@mark_known_issue("each WRITE for the output file of a splice is attributed to that call")
-def test_entry_that_starts_during_a_splice_to_its_file_keeps_its_flags(cluster):
-    local, remote = cluster.get_paths("file")
-    trigger_reader, trigger_writer = os.pipe()
-    source_reader, source_writer = os.pipe()
-    trigger_buffer = ctypes.create_string_buffer(1)
-    call_path = Path(f"/proc/{threading.get_native_id()}/syscall")
-
-    def start_entry():
-        try:
-            wait_until(lambda: call_path.read_text().split()[1:2] == [hex(source_reader)])
-            os.write(trigger_writer, b"x")
-            wait_until(lambda: remote.read_bytes() != REMOTE_DATA)
-        finally:
-            os.close(source_writer)
-
-    with (open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor, Ring() as ring,
-          ThreadPoolExecutor(1) as executor):
-        remote.write_bytes(REMOTE_DATA)
-        ring.submit_entries(make_read(trigger_reader, trigger_buffer, 0, IOSQE_IO_HARDLINK),
-                            make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
-        starter = executor.submit(start_entry)
-        os.splice(source_reader, descriptor, 1)
-        starter.result()
-        ring.wait_for_results()
-    for pipe_end in (trigger_reader, trigger_writer, source_reader):
-        os.close(pipe_end)
-    assert remote.read_bytes() == REMOTE_DATA + LOCAL_DATA.raw
+        with Ring(8) as ring:
+            check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
 @mark_known_issue("only the agent lowers the cached size of an idle writer")
@@ -113,25 +89,6 @@ def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster):
         os.truncate(remote, 0)
         append_under_limit(descriptor)
     assert remote.read_bytes() == b"record"
-
-
-@mark_known_issue("the reply to an append in progress raises the cached size to the old end again")
-def test_continuous_appender_gets_no_sigxfsz_after_a_remote_truncation(cluster):
-    size_limit = 1 << 40
-    local, remote = cluster.get_paths("log")
-    for _ in range(10):
-        with open_descriptor(local, os.O_WRONLY | os.O_APPEND | os.O_CREAT) as descriptor:
-            os.ftruncate(descriptor, size_limit)
-            with subprocess.Popen(["dd", "if=/dev/zero", "bs=100"], stdout=descriptor) as appender:
-                try:
-                    resource.prlimit(appender.pid, resource.RLIMIT_CORE, (0, 0))
-                    wait_until(lambda: get_cached_size(descriptor) > size_limit)
-                    os.truncate(remote, 0)
-                    resource.prlimit(appender.pid, resource.RLIMIT_FSIZE, (size_limit, size_limit))
-                    time.sleep(0.2)
-                finally:
-                    appender.kill()
-        assert appender.returncode == -signal.SIGKILL
 
 
 @mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")
@@ -235,6 +192,11 @@ def count_outlasted_stalls(cluster, function):
     return run_concurrently([call_function], background=[stall_requests])[0]
 
 
+@mark_known_issue("a WRITE does not show that its thread has waited for the mutex of a pipe")
+def test_untraceable_splices_from_one_pipe_share_a_timeout(make_cluster):
+    test_timeouts.check_timeout_of_splices_from_one_pipe(make_cluster, is_traceable=False)
+
+
 @mark_known_issue("the requests of an untraceable sendfile equal those of a loop of writes")
 def test_stalls_of_an_untraceable_sendfile_share_its_timeout(make_cluster):
     cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="2s", lease_duration="60s")
@@ -244,26 +206,6 @@ def test_stalls_of_an_untraceable_sendfile_share_its_timeout(make_cluster):
         source.truncate(64 * MIB)
         send_file = functools.partial(os.sendfile, target, source.fileno(), 0, 64 * MIB)
         assert count_outlasted_stalls(cluster, send_file) < MAX_STALL_COUNT
-
-
-@mark_known_issue("a WRITE does not show that its thread has waited for the mutex of a pipe")
-def test_splices_from_one_pipe_share_a_timeout(make_cluster):
-    timeout_seconds, thread_count = 3, 4
-    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout=f"{timeout_seconds}s",
-                           lease_duration="60s")
-    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
-    reader, writer = os.pipe()
-    os.write(writer, bytes(thread_count))
-    os.close(writer)
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, reader)
-        descriptors = [stack.enter_context(open_on_failing_node(cluster.mounts[0] / str(index)))
-                       for index in range(thread_count)]
-        executor = stack.enter_context(ThreadPoolExecutor(thread_count))
-        cluster.pause(*block_servers)
-        stack.callback(cluster.resume, *block_servers)
-        calls = [executor.submit(os.splice, reader, descriptor, 1) for descriptor in descriptors]
-        assert not wait(calls, (thread_count - 1) * timeout_seconds).not_done
 
 
 @mark_known_issue("one agent waits for the inode locks of all files")

@@ -1,13 +1,16 @@
 """Appends under an RLIMIT_FSIZE, which the kernel compares with its cached size before any request."""
 
+import functools
 import os
 import resource
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
-from harness import MIB, open_descriptor
-from system_calls import open_on_failing_node
+from harness import MIB, open_descriptor, run_concurrently, wait_until
+from system_calls import get_cached_size, open_on_failing_node
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 # Appends to argv[1] under a limit of 1 MiB, and truncates argv[2] whenever the file is almost that long.
@@ -72,3 +75,36 @@ def test_truncation_completes_after_the_expulsion_of_a_paused_writer(cluster):
         finally:
             cluster.resume("node-0")
     assert other_path.read_bytes() == bytes(10)
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
+def test_continuous_appender_gets_no_sigxfsz_after_a_remote_truncation(cluster, access_mode):
+    size_limit = 1 << 40
+    local, remote = cluster.get_paths("log")
+    for _ in range(10):
+        with open_descriptor(local, access_mode | os.O_APPEND | os.O_CREAT) as descriptor:
+            os.ftruncate(descriptor, size_limit)
+            with subprocess.Popen(["dd", "if=/dev/zero", "bs=100"], stdout=descriptor) as appender:
+                try:
+                    resource.prlimit(appender.pid, resource.RLIMIT_CORE, (0, 0))
+                    wait_until(lambda: get_cached_size(descriptor) > size_limit)
+                    os.truncate(remote, 0)
+                    resource.prlimit(appender.pid, resource.RLIMIT_FSIZE, (size_limit, size_limit))
+                    time.sleep(0.2)
+                finally:
+                    appender.kill()
+        assert appender.returncode == -signal.SIGKILL
+
+
+def test_concurrent_truncations_do_not_wait_for_the_inode_lock_of_each_other(cluster):
+    round_count = 100
+
+    def append_and_truncate(path):
+        with open_descriptor(path, APPEND_FLAGS) as descriptor:
+            for _ in range(round_count):
+                os.write(descriptor, b"record")
+                os.ftruncate(descriptor, 0)
+
+    run_concurrently([functools.partial(append_and_truncate, path) for path in cluster.get_paths("log")])
+    # A loaded machine can cause a few timeouts.
+    assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) < round_count / 20

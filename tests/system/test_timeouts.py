@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
-from system_calls import expect_error
+from system_calls import expect_error, open_on_failing_node
 
 # CallTimer counts a wait of 1 s as a stall.
 STALL_DURATION = 1.3
@@ -243,3 +243,28 @@ def test_kernel_shows_a_write_that_timed_out_in_the_log(make_cluster):
         final_data = os.pread(descriptor, 100, 0)
         assert final_data.startswith(first_data)
         wait_until(lambda: read_cached_pages() == final_data)
+
+
+def check_timeout_of_splices_from_one_pipe(make_cluster, is_traceable):
+    timeout_seconds, thread_count = 3, 4
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout=f"{timeout_seconds}s",
+                           lease_duration="60s")
+    if not is_traceable:
+        cluster.restart_without_tracing("node-0")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    reader, writer = os.pipe()
+    os.write(writer, bytes(thread_count))
+    os.close(writer)
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, reader)
+        descriptors = [stack.enter_context(open_on_failing_node(cluster.mounts[0] / str(index)))
+                       for index in range(thread_count)]
+        executor = stack.enter_context(ThreadPoolExecutor(thread_count))
+        cluster.pause(*block_servers)
+        stack.callback(cluster.resume, *block_servers)
+        calls = [executor.submit(os.splice, reader, descriptor, 1) for descriptor in descriptors]
+        assert not wait(calls, (thread_count - 1) * timeout_seconds).not_done
+
+
+def test_splices_from_one_pipe_share_a_timeout(make_cluster):
+    check_timeout_of_splices_from_one_pipe(make_cluster, is_traceable=True)

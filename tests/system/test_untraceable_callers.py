@@ -10,9 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import open_descriptor, run_concurrently
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
 from records import count_records, make_record
 from system_calls import RWF_NOAPPEND, expect_error, submit_io_uring
+from test_known_issues_locks import is_successful
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
@@ -87,7 +88,7 @@ def test_write_with_rwf_noappend_is_not_appended(paths, is_written_locally, offs
     assert remote.read_bytes() == b"aaaac"
 
 
-def test_appends_are_not_refused_during_size_changes(cluster, paths):
+def append_during_size_changes(paths):
     def append_vectors():
         with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
             for index in range(300):
@@ -101,7 +102,16 @@ def test_appends_are_not_refused_during_size_changes(cluster, paths):
             os.utime(descriptor)
 
     run_concurrently([append_vectors] * 2, [functools.partial(change_size, path) for path in paths])
+
+
+def test_appends_are_not_refused_during_size_changes(cluster, paths):
+    append_during_size_changes(paths)
     assert "RWF_NOAPPEND" not in cluster.read_logs()["node-0"]
+
+
+def test_appends_outside_the_pid_namespace_are_not_refused_during_size_changes(cluster):
+    with mount_in_pid_namespace(cluster, cluster.directory / "container") as mount:
+        append_during_size_changes([mount / "file", cluster.mounts[1] / "file"])
 
 
 def test_vector_with_many_buffers_is_stored_whole(paths):
@@ -118,3 +128,14 @@ def test_probe_predicts_the_position_after_an_io_uring_write(cluster, paths, ope
         assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"data"), 4, -1) == 4
         position = os.lseek(descriptor, 0, os.SEEK_CUR)
     assert position == (0 if cluster.has_ring_offset_defect(open_flags) else 4)
+
+
+@pytest.mark.parametrize("truncating_node_index", [0, 1], ids=["local", "remote"])
+def test_write_with_rwf_noappend_beyond_a_truncated_end_is_not_appended(paths, truncating_node_index):
+    local, remote = paths
+    remote.write_bytes(b"aaaa")
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        os.truncate(paths[truncating_node_index], 1)
+        is_written = is_successful(os.pwritev, descriptor, [b"b"], 4, RWF_NOAPPEND)
+        os.write(descriptor, b"c")
+    assert remote.read_bytes() == (b"a\0\0\0bc" if is_written else b"ac")

@@ -38,6 +38,7 @@ class CachedSize {
   }
   uint64_t get_upper_bound() const { return upper_bound_; }
   uint64_t get_recent_upper_bound() const { return recent_upper_bound_; }
+  uint64_t get_max_append_offset() const { return max_append_offset_; }
   uint64_t get_locked_size() const { return locked_size_; }
   bool may_be_too_low() const { return lower_bound_ < size_; }
   bool may_be_too_high() const { return predates_truncation_ && upper_bound_ > size_; }
@@ -99,14 +100,17 @@ class CachedSize {
   }
   // The kernel's size is `size`, and no earlier reply can change it.
   void record_cached_size(uint64_t size) {
-    lower_bound_ = upper_bound_ = size;
+    lower_bound_ = upper_bound_ = max_append_offset_ = size;
     predates_truncation_ = false;
   }
+  // The agent holds the inode lock, so no append has taken its offset from an earlier size.
+  void lower_max_append_offset() { max_append_offset_ = std::min(max_append_offset_, upper_bound_); }
   // The kernel's size is observed between these two calls, after all earlier replies have taken effect.
   void begin_refresh() { recent_upper_bound_ = 0; }
   void finish_refresh(uint64_t observed_size) {
     lower_bound_ = std::min(lower_bound_, observed_size);
     upper_bound_ = std::max(observed_size, recent_upper_bound_);
+    if (!is_size_marker(observed_size)) max_append_offset_ = std::max(max_append_offset_, observed_size);
     predates_truncation_ = upper_bound_ > size_;
   }
 
@@ -135,6 +139,8 @@ class CachedSize {
   // with attributes (FUSE_I_SIZE_UNSTABLE), also while that call waits for locked pages after its own reply.
   bool may_be_unstable = false;
   bool has_deferred_correction = false;
+  // Non-null while a correction waits until the agent holds the inode lock, and set after that correction.
+  std::shared_ptr<Event> locked_correction;
   // Non-null while the agent that has removed kSizeMarker waits for a page, and set afterwards. Meanwhile
   // page READs end at the upper bound, and no correction raises that.
   std::shared_ptr<Event> marker_removal;
@@ -151,6 +157,7 @@ class CachedSize {
   void raise_upper_bound(uint64_t size) {
     upper_bound_ = std::max(upper_bound_, size);
     recent_upper_bound_ = std::max(recent_upper_bound_, size);
+    if (!is_size_marker(size)) max_append_offset_ = std::max(max_append_offset_, size);
   }
 
   uint64_t generation_ = 0;
@@ -161,6 +168,8 @@ class CachedSize {
   uint64_t upper_bound_ = 0;
   // No later append has a lower offset.
   uint64_t locked_size_ = 0;
+  // No append has a higher offset, except one that derives from a marker. A refresh does not lower this.
+  uint64_t max_append_offset_ = 0;
   // Covers only what has happened since begin_refresh.
   uint64_t recent_upper_bound_ = 0;
   // The upper bound may stem from an earlier generation. Otherwise it exceeds size_ only by local writes.

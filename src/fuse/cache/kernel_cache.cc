@@ -126,6 +126,52 @@ Task<> KernelCache::raise_locked_size(NodeReference node) {
   if (replaced_bound_count == node->size.replaced_bound_count) node->size.replaced_upper_bound = 0;
 }
 
+Task<> KernelCache::correct_size_between_writes(InodeId inode, TimePoint deadline) {
+  Runtime& runtime = environment_.runtime;
+  for (const NodeReference& node : nodes_.get_nodes(inode)) {
+    CachedSize& size = node->size;
+    if (size.get_max_append_offset() <= size.get_size() || tasks_.is_cancelled()) continue;
+    std::shared_ptr<Event> corrected = size.locked_correction;
+    if (corrected == nullptr) {
+      corrected = size.locked_correction = std::make_shared<Event>();
+      tasks_.spawn(request_locked_correction(node, corrected));
+    }
+    // A SETATTR holds the inode lock, and may wait for the truncating node. Its reply replaces the size.
+    while (!corrected->is_set() && node->pending_change_count == 0 && runtime.get_time() < deadline)
+      co_await corrected->wait_until(runtime.get_time() + kBlockedCorrectionDelay);
+    if (runtime.get_time() >= deadline) environment_.count_event("locked_correction_timeout_count");
+  }
+}
+
+Task<> KernelCache::request_locked_correction(NodeReference node, std::shared_ptr<Event> corrected) {
+  (co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node->id)).IgnoreError();
+  // The agent has failed before its request.
+  if (node->size.locked_correction == corrected) std::exchange(node->size.locked_correction, nullptr)->set();
+}
+
+Task<> KernelCache::run_locked_correction(NodeReference node) {
+  const std::shared_ptr<Event> corrected = std::exchange(node->size.locked_correction, nullptr);
+  if (corrected == nullptr) co_return;
+  const absl::Cleanup report_end = [&corrected] { corrected->set(); };
+  // The threads of these replies have released the inode lock.
+  node->unapplied_replies.remove_if(
+      [](const UnappliedReply& reply) { return reply.header.opcode == FUSE_WRITE; });
+  end_page_zeroing(*node);
+  const TimePoint deadline = environment_.runtime.get_time() + kInodeLockTimeout;
+  (co_await run_correction(node, deadline, lower_size_under_inode_lock(node))).IgnoreError();
+}
+
+Task<bool> KernelCache::lower_size_under_inode_lock(NodeReference node) {
+  // The reply to a WRITE of the thread id 0 may have raised the size after the last refresh.
+  const Result<AgentResult> cached =
+      co_await kernel_.run_agent_command(AgentOperation::kReadCachedAttributes, node->id);
+  if (!cached.ok() || is_size_marker(cached->size)) co_return false;
+  if (cached->size > node->size.get_upper_bound()) node->size.record_excessive_size(cached->size);
+  if (node->size.may_be_too_high()) co_await try_to_synchronize_size(node);
+  node->size.lower_max_append_offset();
+  co_return true;
+}
+
 Task<Status> KernelCache::synchronize_readers(InodeId inode, TimePoint deadline, NodeId excluded_id) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
     // The kernel compares RLIMIT_FSIZE with the size of a write-only file. A superseded id is either about to
@@ -285,8 +331,9 @@ Task<bool> KernelCache::rules_out_append(NodeReference node, uint64_t opening_si
   if (may_be_append_offset(*node, has_unknown_writer ? opening_size : 0, offset)) co_return false;
   const bool is_beyond_end = offset > node->size.get_upper_bound();
   // An append may have taken its offset before a truncation.
-  if (is_beyond_end && (!has_unknown_writer || node->size.lowest_truncated_size != UINT64_MAX ||
-                        node->size.replaced_bound_count > 0))
+  if (is_beyond_end && offset <= node->size.get_max_append_offset() &&
+      (!has_unknown_writer || node->size.lowest_truncated_size != UINT64_MAX ||
+       node->size.replaced_bound_count > 0))
     co_return false;
   const Result<AgentResult> cached =
       co_await kernel_.run_agent_command(AgentOperation::kReadCachedAttributes, node->id);

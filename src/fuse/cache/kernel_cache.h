@@ -76,6 +76,11 @@ class KernelCache {
   Task<Status> synchronize_size(NodeReference node, TimePoint deadline);
   // Calls it in the background if `node` is open for reading, and the kernel may have missed a truncation.
   void start_size_correction(NodeReference node);
+  // Follows another node's truncation. The reply to a write in progress undoes any other correction, so this
+  // one runs while the agent holds the inode lock. After `deadline` it continues in the background.
+  Task<> correct_size_between_writes(InodeId inode, TimePoint deadline);
+  // Runs that correction, if one is due. Precedes the reply to the agent's REMOVEXATTR.
+  Task<> run_locked_correction(NodeReference node);
   // Starts the correction of a cached size that may be kSizeMarker.
   // The marker stays if `receives_announcements` is false: see CachedSize.
   void remove_size_marker(NodeReference node, bool receives_announcements);
@@ -193,6 +198,8 @@ class KernelCache {
   Task<bool> confirm_cached_size(NodeReference node, uint64_t expected_size);
   Task<> wait_for_locked_size(NodeReference node);
   Task<> raise_locked_size(NodeReference node);
+  Task<> request_locked_correction(NodeReference node, std::shared_ptr<Event> corrected);
+  Task<bool> lower_size_under_inode_lock(NodeReference node);
   Task<Status> record_applied_foreign_reply(NodeReference node, TimePoint deadline);
   Task<> wait_for_foreign_reply(NodeReference node, uint64_t size);
   Task<> repair_after_foreign_reply(NodeReference node, uint64_t unique);

@@ -152,7 +152,7 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
   }
   const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
   const TimePoint begin =
-      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(request, now)) : now;
+      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(request, call, now)) : now;
   // The time outside this file system does not count, such as that in which sendfile waits for a socket.
   const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
   for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;
@@ -210,13 +210,20 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   } else {
     return;
   }
-  const Stall latest{call.start_time, *call.lock_stall_end, get_written_inode(request)};
+  const Stall latest{call.start_time, *call.lock_stall_end, get_written_inode(request), call.pipe_inode};
   // find_lock_holder_start never needs a stall that started later and ended earlier than this one.
   std::erase_if(recent_stalls_, [&](const Stall& stall) {
     return stall.call_start >= latest.call_start && stall.end <= latest.end &&
-           (!latest.written_inode || stall.written_inode == latest.written_inode);
+           (!latest.written_inode ||
+            (stall.written_inode == latest.written_inode && stall.pipe_inode == latest.pipe_inode));
   });
   recent_stalls_.push_back(latest);
+}
+
+bool CallTimer::has_recent_splice_stall(TimePoint now) const {
+  return std::ranges::any_of(recent_stalls_, [&](const Stall& stall) {
+    return stall.pipe_inode && now <= stall.end + kStallDuration;
+  });
 }
 
 void CallTimer::add_pending_request(const Request& request, PendingRequest& pending) {
@@ -246,20 +253,21 @@ void CallTimer::update_write_stall(const Request& request, const CallState& call
     if (now - call.start_time < kStallDuration) return;
     std::erase_if(write_stalls_,
                   [&](const auto& entry) { return has_expired(entry.second.call_start, now); });
-    write_stalls_[request.inode] = {call.start_time, now, request.inode};
+    write_stalls_[request.inode] = {call.start_time, now, request.inode, call.pipe_inode};
   } else if (const auto stall = write_stalls_.find(request.inode); stall != write_stalls_.end()) {
     if (is_page_read(request) && now - begin >= kStallDuration && begin <= stall->second.end + kStallDuration)
       stall->second.end = now;
   }
 }
 
-TimePoint CallTimer::find_lock_holder_start(const Request& request, TimePoint now) {
+TimePoint CallTimer::find_lock_holder_start(const Request& request, const CallState& call, TimePoint now) {
   std::erase_if(recent_stalls_, [&](const Stall& stall) { return now > stall.end + kStallDuration; });
   TimePoint start_time = now;
   const std::optional<InodeId> written_inode = get_written_inode(request);
   for (const Stall& stall : recent_stalls_) {
-    // Writes of different files share no kernel lock.
-    if (!written_inode || !stall.written_inode || stall.written_inode == written_inode)
+    // Writes of different files share no kernel lock, except the mutex of a pipe.
+    const bool has_same_pipe = call.pipe_inode && stall.pipe_inode == call.pipe_inode;
+    if (!written_inode || !stall.written_inode || stall.written_inode == written_inode || has_same_pipe)
       start_time = std::min(start_time, stall.call_start);
   }
   const auto write = write_stalls_.find(request.inode);

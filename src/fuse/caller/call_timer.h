@@ -66,6 +66,9 @@ struct CallState {
   std::vector<AmbiguousCall> ambiguous_calls;
   // Set by CallTracker for a stalled sendfile. Every request then belongs to this call.
   std::optional<SendfileCall> sendfile_call;
+  // Set by CallTracker for a WRITE of splice that stalls or follows such a stall: the inode number of the
+  // pipe whose mutex the thread holds.
+  std::optional<uint64_t> pipe_inode;
 };
 
 // A request in progress, whose caller may hold a kernel lock.
@@ -103,6 +106,9 @@ class CallTimer {
   void end_request(const Request& request, const Reply& reply, CallState& call, TimePoint begin,
                    TimePoint now);
 
+  // True if a WRITE at `now` may have waited for the mutex of a pipe, so that it needs CallState::pipe_inode.
+  bool has_recent_splice_stall(TimePoint now) const;
+
   // Lists `pending` until its destruction, if the caller of `request` may hold a kernel lock.
   void add_pending_request(const Request& request, PendingRequest& pending);
   // The daemon cannot fail a call that waits for a kernel lock. So if `request` resolves a path and has
@@ -117,10 +123,11 @@ class CallTimer {
     TimePoint end;
     // Set for a WRITE or FSYNC.
     std::optional<InodeId> written_inode;
+    std::optional<uint64_t> pipe_inode;
   };
 
   // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
-  TimePoint find_lock_holder_start(const Request& request, TimePoint now);
+  TimePoint find_lock_holder_start(const Request& request, const CallState& call, TimePoint now);
   void update_write_stall(const Request& request, const CallState& call, TimePoint begin, TimePoint now);
 
   // Returns true if every call that began at `start_time` has been failed by `now`.

@@ -26,6 +26,15 @@ Result<std::optional<SendfileCall>> read_sendfile_call(const CallerThread& threa
   return SendfileCall{registers, finished_call_count};
 }
 
+// Returns the inode number of the input of the thread's splice, or nullopt for another call.
+Result<std::optional<uint64_t>> read_splice_pipe(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const SystemCall registers, thread.get_system_call());
+  if (registers.number != SYS_splice) return std::nullopt;
+  ASSIGN_OR_RETURN(const uint64_t pipe_inode,
+                   thread.get_inode_number(static_cast<int>(registers.arguments[0])));
+  return std::optional(pipe_inode);
+}
+
 // The kernel sends no request when a call ends early, for example because its thread is killed.
 Task<> expire_split_call(Environment environment, SplitCall& call) {
   // A pause of the daemon, during which the call cannot continue, counts for only one step.
@@ -69,6 +78,8 @@ Task<> CallTracker::set_deadline(Request& request, TaskGroup& request_tasks) {
     if (current.ok() ? *current != call.sendfile_call : !has_error(current, ETIMEDOUT))
       call.end_sendfile_call();
   }
+  call.pipe_inode.reset();
+  if (timer_.has_recent_splice_stall(environment_.runtime.get_time())) co_await record_splice_pipe(request);
   request.deadline = timer_.begin_request(request, call, environment_.runtime.get_time());
   const bool may_be_sendfile =
       request.header.pid != 0 && request.has_opcode(FUSE_READ, FUSE_WRITE) && call.executed_node_id == 0;
@@ -79,9 +90,17 @@ Task<> CallTracker::set_deadline(Request& request, TaskGroup& request_tasks) {
 Task<> CallTracker::detect_stalled_sendfile(const Request& request) {
   co_await environment_.runtime.sleep_for(CallTimer::kStallDuration / 2);
   const std::optional<SendfileCall> call = (co_await find_sendfile_call(request)).value_or(std::nullopt);
-  if (!call) co_return;
+  if (!call) co_return co_await record_splice_pipe(request);
   environment_.count_event("watched_call_count");
   request.thread->call.sendfile_call = call;
+}
+
+Task<> CallTracker::record_splice_pipe(const Request& request) {
+  if (!request.has_opcode(FUSE_WRITE) || request.header.pid == 0) co_return;
+  const TimePoint deadline = environment_.runtime.get_time() + kPathInspectionTimeout;
+  const Result<std::optional<uint64_t>> pipe_inode =
+      co_await inspect_thread(request.header.uid, request.header.pid, deadline, &read_splice_pipe);
+  request.thread->call.pipe_inode = pipe_inode.value_or(std::nullopt);
 }
 
 Task<Result<std::optional<SendfileCall>>> CallTracker::find_sendfile_call(const Request& request) {

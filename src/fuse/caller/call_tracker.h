@@ -118,6 +118,7 @@ class CallTracker {
 
   Task<Result<std::optional<SendfileCall>>> find_sendfile_call(const Request& request);
   Task<> detect_stalled_sendfile(const Request& request);
+  Task<> record_splice_pipe(const Request& request);
   RingState& get_ring_state(const Transfer& transfer) {
     return ring_states_[{transfer.file_number, transfer.direction}];
   }

@@ -326,6 +326,10 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   }
   call.is_identified = !candidates.empty() && candidates[0].match != MatchLevel::kUnconfirmed;
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
+  call.has_overwriting_entry = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
+           !is_appending(candidate, transfer);
+  });
   // A read that is longer may be the one that this request continues.
   if (call.is_identified && transfer.direction == Direction::kRead)
     call.is_identified = candidates[0].match == MatchLevel::kExact;
@@ -378,6 +382,32 @@ std::optional<int> find_transfer_descriptor(const SystemCall& call, Direction di
   return std::nullopt;
 }
 
+// Returns true if the kernel stack shows that io_uring has sent the thread's WRITE, and false if a function
+// whose name contains `call_function` has. Reading the stack needs CAP_SYS_ADMIN and the kernel's symbols.
+std::optional<bool> is_in_ring_write(const CallerThread& thread, const char* call_function) {
+  const std::string stack = thread.read_file("stack").value_or("");
+  if (absl::StrContains(stack, " io_write") || absl::StrContains(stack, "io_issue_sqe")) return true;
+  if (absl::StrContains(stack, call_function)) return false;
+  return std::nullopt;
+}
+
+// Returns `call`, which the registers show, unless io_uring may have sent the WRITE `transfer` during it.
+// Only the stack tells an entry in progress from a finished one with equal data.
+Result<TransferCall> exclude_ring_write(const CallerThread& thread, const SystemCall& system_call,
+                                        const Transfer& transfer, TransferCall call) {
+  if (transfer.direction == Direction::kRead) return call;
+  const std::optional<bool> is_ring_write = is_in_ring_write(thread, call.is_libaio ? "aio_write" : "splice");
+  if (is_ring_write == true) return identify_ring_entry(thread, system_call, transfer);
+  if (is_ring_write == false) return call;
+  ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction));
+  const bool is_ambiguous = std::ranges::any_of(
+      select_candidates(thread, filter_by_request(rings.submissions, transfer), transfer),
+      [&](const Candidate& entry) {
+        return entry.match != MatchLevel::kUnconfirmed && is_appending(entry, transfer) != call.is_append;
+      });
+  return is_ambiguous ? TransferCall() : call;
+}
+
 }  // namespace
 
 TransferCall make_kernel_call(const Transfer& transfer) {
@@ -393,16 +423,15 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
     ASSIGN_OR_RETURN(const auto submissions,
                      read_libaio_submissions(thread, system_call, transfer.direction));
     if (!filter_by_request(submissions, transfer).empty()) {
-      return identify_libaio_call(thread, submissions, transfer);
+      ASSIGN_OR_RETURN(TransferCall call, identify_libaio_call(thread, submissions, transfer));
+      return exclude_ring_write(thread, system_call, transfer, std::move(call));
     }
   } else if (is_kernel_transfer(system_call)) {
     const Submission arguments{.descriptor = find_transfer_descriptor(system_call, transfer.direction),
                                .offset = transfer.offset};
-    // The call has no buffer to compare, so a finished entry with equal data must not override it.
-    if (has_same_file(thread, arguments, transfer).value_or(false) ||
-        !may_be_ring_request(thread, arguments, transfer)) {
-      return make_kernel_call(transfer);
-    }
+    if (has_same_file(thread, arguments, transfer).value_or(false))
+      return exclude_ring_write(thread, system_call, transfer, make_kernel_call(transfer));
+    if (!may_be_ring_request(thread, arguments, transfer)) return make_kernel_call(transfer);
   }
   if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) return TransferCall();
   return identify_ring_entry(thread, system_call, transfer);

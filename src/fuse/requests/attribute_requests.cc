@@ -283,6 +283,7 @@ Task<Reply> handle_listxattr(const HandlerContext& context, const Request& reque
 }
 
 Task<Reply> handle_setxattr(const HandlerContext& context, const Request& request) {
+  if (request.is_from_agent) co_await context.cache.run_locked_correction(request.node);
   const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;
   const std::string name = request.get_string(is_removal ? 0 : FUSE_COMPAT_SETXATTR_IN_SIZE);
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));

@@ -61,6 +61,9 @@ bool tolerates_size_marker(const Request& request, const Result<SystemCall>& cal
 // Watches the size until the release of the write-only file `number` of `request`, and returns the size.
 Task<Result<uint64_t>> watch_file_size(const HandlerContext& context, const Request& request,
                                        uint64_t number);
+// Follows another node's truncation of `inode`. Each writer that may use io_uring then gets the treatment of
+// an untraceable one, because an overwrite with a replaced entry is refused at a stale cached size.
+Task<> watch_size_for_ring_writers(const HandlerContext& context, InodeId inode, TimePoint deadline);
 // True if the file `number` itself keeps the cached size current. Another file of its node may be closed at
 // any time, or its open may not have corrected that size yet.
 bool is_size_watched(const HandlerContext& context, uint64_t number);

@@ -36,6 +36,57 @@ std::optional<bool> has_file_size_limit(const Request& request) {
   return limit.rlim_cur != RLIM_INFINITY;
 }
 
+Task<Result<uint64_t>> add_size_watcher(const HandlerContext& context, NodeReference node, uint64_t number,
+                                        TimePoint deadline) {
+  const InodeId inode = node->attributes.inode;
+  const ExactSizePin pin = node->exact_size_pins.add_pin();
+  CO_ASSIGN_OR_RETURN(
+      const fs::FileHandle handle,
+      co_await context.node.call(deadline, &fs::FileSystem::open, inode, fs::OpenMode::kReadable));
+  const uint64_t watcher_number =
+      context.files.add_file({.handle = handle, .read_node = node, .exact_size_pin = pin});
+  absl::Cleanup release_watcher = [&] { context.tasks->spawn(release_file(context, watcher_number)); };
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await context.node.call(deadline, &fs::FileSystem::get_attributes, inode));
+  node->record_attributes(attributes);
+  OpenFileTable::OpenFile* const file = context.files.find_file(number);
+  if (file != nullptr && file->size_watcher_number == 0) {
+    file->size_watcher_number = watcher_number;
+    std::move(release_watcher).Cancel();
+  }
+  co_return attributes.size;
+}
+
+Result<bool> has_ring(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, Direction::kWrite));
+  return rings.has_entries;
+}
+
+Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t number) {
+  const OpenFileTable::OpenFile* const file = context.files.find_file(number);
+  // A watcher gets the size marker, which a file with a pin does not tolerate.
+  if (file == nullptr || file->claim == nullptr || file->is_executed || file->exact_size_pin != nullptr)
+    co_return Status();
+  const NodeReference node = context.entries.find_node(file->node_id);
+  if (node == nullptr || (node->has_unknown_writer && is_size_watched(context, number))) co_return Status();
+  const InodeId inode = node->attributes.inode;
+  const TimePoint deadline = context.runtime.get_time() + context.config.operation_timeout;
+  // If the opener has ended, an unknown process has the descriptor.
+  const Result<bool> uses_ring =
+      co_await context.calls.inspect_thread(file->opener_user_id, file->opener.id, deadline, &has_ring);
+  if (!uses_ring.value_or(true) || context.files.find_file(number) == nullptr) co_return Status();
+  // An append in progress may have taken the truncated size.
+  for (const uint64_t other_number : context.files.list_files(inode))
+    context.files.find_file(other_number)->minimum_cached_size = 0;
+  if (!is_size_watched(context, number))
+    CO_RETURN_IF_ERROR((co_await add_size_watcher(context, node, number, deadline)).status());
+  if (!is_size_watched(context, number)) co_return Status();
+  node->has_unknown_writer = true;
+  const fs::Attributes attributes = node->get_attributes();
+  co_await context.cache.update_size(inode, attributes.generation, attributes.size);
+  co_return Status();
+}
+
 }  // namespace
 
 // Before it sends a request, the kernel compares its cached size with 2 GiB for an open without O_LARGEFILE,
@@ -79,12 +130,14 @@ Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Reque
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
                       co_await context.call(request, &fs::FileSystem::open, inode, mode));
   const uint64_t number = context.files.add_file({.handle = file,
+                                                  .node_id = node->id,
                                                   .read_node = is_readable ? node : nullptr,
                                                   .can_be_reopened = (flags & O_ACCMODE) == O_RDONLY,
                                                   .is_executed = use == fs::FileUse::kExecute,
                                                   .claim = std::move(claim),
                                                   .exact_size_pin = std::move(file_pin),
-                                                  .opener = {request.header.pid, get_boot_time()}});
+                                                  .opener = {request.header.pid, get_boot_time()},
+                                                  .opener_user_id = request.header.uid});
   node->has_unknown_writer |= is_unknown_writer;
   if (is_readable) {
     absl::Cleanup release_on_failure = [&] { context.tasks->spawn(release_file(context, number)); };
@@ -109,22 +162,16 @@ Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Reque
 
 Task<Result<uint64_t>> watch_file_size(const HandlerContext& context, const Request& request,
                                        uint64_t number) {
-  const ExactSizePin pin = request.node->exact_size_pins.add_pin();
-  CO_ASSIGN_OR_RETURN(
-      const fs::FileHandle handle,
-      co_await context.call(request, &fs::FileSystem::open, request.inode, fs::OpenMode::kReadable));
-  const uint64_t watcher_number =
-      context.files.add_file({.handle = handle, .read_node = request.node, .exact_size_pin = pin});
-  absl::Cleanup release_watcher = [&] { context.tasks->spawn(release_file(context, watcher_number)); };
-  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                      co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
-  request.node->record_attributes(attributes);
-  OpenFileTable::OpenFile* const file = context.files.find_file(number);
-  if (file != nullptr && file->size_watcher_number == 0) {
-    file->size_watcher_number = watcher_number;
-    std::move(release_watcher).Cancel();
+  return add_size_watcher(context, request.node, number, request.deadline);
+}
+
+Task<> watch_size_for_ring_writers(const HandlerContext& context, InodeId inode, TimePoint deadline) {
+  for (const uint64_t number : context.files.list_files(inode)) {
+    if (context.tasks->is_cancelled()) break;
+    const auto finished = std::make_shared<Event>();
+    context.tasks->spawn(set_event_after(watch_size_for_ring_writer(context, number), finished));
+    co_await finished->wait_until(deadline);
   }
-  co_return attributes.size;
 }
 
 bool is_size_watched(const HandlerContext& context, uint64_t number) {

@@ -66,7 +66,7 @@ Task<Status> refuse_append_at_marker(const HandlerContext& context, const Reques
 
 Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Request& request,
                                          const Transfer& transfer, const TransferCall& call, Buffer data) {
-  const std::optional<bool> is_append = call.is_append;
+  std::optional<bool> is_append = call.is_append;
   const uint64_t generation = request.node->get_generation();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
   // Without O_APPEND, the next write would start at the position that this append leaves.
@@ -81,10 +81,13 @@ Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Re
   if (!is_append && transfer.has_append_descriptor && !transfer.may_be_append) {
     const uint64_t opening_size = context.files.find_file(transfer.file_number)->minimum_cached_size;
     if (co_await context.cache.rules_out_append(request.node, opening_size, transfer.offset)) {
-      co_return context.calls.refuse_call(
-          request, EOPNOTSUPP,
-          "the offset of a write with O_APPEND is not the cached size, and the "
-          "daemon cannot confirm that its call has RWF_NOAPPEND");
+      if (!call.has_overwriting_entry) {
+        co_return context.calls.refuse_call(
+            request, EOPNOTSUPP,
+            "the offset of a write with O_APPEND is not the cached size, and the "
+            "daemon cannot confirm that its call has RWF_NOAPPEND");
+      }
+      is_append = false;
     }
   }
   if (is_append.value_or(transfer.has_append_descriptor)) {
