@@ -11,9 +11,10 @@ import threading
 import time
 
 import pytest
-from harness import open_descriptor
+from harness import open_descriptor, wait_until
 from system_calls import call_fcntl_lock, expect_error
 from test_directory_moves import restart_without_capabilities
+from test_lost_locks import Interpreter
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 # Locks argv[1], and after the end of its input argv[2]. Exits with the errno value.
@@ -27,6 +28,21 @@ try:
     fcntl.lockf(second, fcntl.LOCK_EX)
 except OSError as error:
     sys.exit(error.errno)
+"""
+# Starts a thread that waits for byte 0 through the descriptor `first`, and stores its errno value.
+WAITER_PROGRAM = """
+import ctypes, pathlib, signal, threading, time
+signal.signal(signal.SIGUSR1, lambda *_: None)
+def wait_for_byte():
+    request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0)
+    result = ctypes.CDLL(None, use_errno=True).fcntl(first, fcntl.F_SETLKW, request)
+    waiter.error = result and ctypes.get_errno()
+waiter = threading.Thread(target=wait_for_byte, daemon=True)
+waiter.start()
+while "request_wait_answer" not in pathlib.Path(f"/proc/self/task/{waiter.native_id}/wchan").read_text():
+    time.sleep(0.01)
+# Nothing shows when the daemon has registered the request.
+time.sleep(2)
 """
 
 
@@ -109,3 +125,40 @@ def test_close_releases_the_posix_lock_of_another_node_id(cluster, closed_index)
                 fcntl.lockf(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
             files[closed_index].close()
             fcntl.lockf(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@contextlib.contextmanager
+def close_descriptor_of_waiter(cluster, contender, **options):
+    """Yields a process that waits for byte 0 through a closed descriptor, and has locked byte 100 since."""
+    fcntl.lockf(contender, fcntl.LOCK_EX, 1)
+    with Interpreter(cluster.mounts[0], **options) as process:
+        open_expression = "os.open(f'{root}/file', os.O_RDWR)"
+        [first] = options.get("pass_fds", [open_expression])
+        process.run_statements(f"first, second = {first}, {open_expression}", f"exec({WAITER_PROGRAM!r})",
+                               "os.close(first)", "fcntl.lockf(second, fcntl.LOCK_EX, 1, 100)")
+        yield process
+
+
+def is_byte_locked(descriptor, offset):
+    return call_fcntl_lock(descriptor, fcntl.F_GETLK, fcntl.F_WRLCK, offset, 1)[0] != fcntl.F_UNLCK
+
+
+def test_interrupted_wait_through_a_closed_descriptor_leaves_other_locks(cluster):
+    with (open_descriptor(cluster.mounts[1] / "file") as contender,
+          close_descriptor_of_waiter(cluster, contender) as process):
+        process.run_statements("signal.pthread_kill(waiter.ident, signal.SIGUSR1)", "waiter.join()",
+                               "assert waiter.error == errno.EINTR")
+        # The RELEASE request is asynchronous.
+        time.sleep(0.5)
+        assert is_byte_locked(contender, 100)
+
+
+@pytest.mark.parametrize("statement", ["pass", "os.dup2(second, first)"], ids=["closed", "reused"])
+def test_granted_wait_through_a_closed_descriptor_leaves_no_lock(cluster, statement):
+    path, other_path = cluster.get_paths("file")
+    with (open_descriptor(other_path) as contender, open_descriptor(path) as shared,
+          close_descriptor_of_waiter(cluster, contender, pass_fds=[shared]) as process):
+        process.run_statements(statement)
+        fcntl.lockf(contender, fcntl.LOCK_UN)
+        process.run_statements("waiter.join()", "assert waiter.error == errno.EBADF")
+        wait_until(lambda: not is_byte_locked(contender, 0))

@@ -40,6 +40,7 @@ std::shared_ptr<LockOwner> LockOwnerTable::close_process_owner(const LockOwnerNa
   if (entry == owners_.end()) return nullptr;
   std::shared_ptr<LockOwner> owner = entry->second;
   owner->locks = {};
+  ++owner->close_count;
   if (owner->request_count == 0) owners_.erase(entry);
   return owner;
 }

@@ -21,10 +21,12 @@ struct LockOwner {
   Incarnation incarnation = kNoIncarnation;
   token::LockFamily family{};
   LockScope scope{};
-  // The file of the latest lock request.
+  // The file of the latest grant. Without one, or after the RELEASE of that file, that of a lock request.
   uint64_t file_number = 0;
   // The lock requests in progress.
   size_t request_count = 0;
+  // The FLUSH requests of its process.
+  uint64_t close_count = 0;
   bool may_have_been_granted = false;
   // The locks that the application has been told of, and has not given up.
   token::ModeRanges locks;

@@ -74,6 +74,20 @@ Task<LockScope> find_lock_scope(const HandlerContext& context, const Request& re
   co_return is_description_lock ? LockScope::kDescription : LockScope::kProcess;
 }
 
+// Returns true if the descriptor in the fcntl call of `request` is known to name its file no longer. The
+// kernel then turns a grant into EBADF, and from Linux 6.10 on sends no unlock.
+Task<bool> is_lock_descriptor_closed(const HandlerContext& context, const Request& request) {
+  const auto get_file_number = [file = context.lock_holders.identify_file(request.inode)](
+                                   const CallerThread& thread) -> Result<uint64_t> {
+    ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
+    if (call.number != SYS_fcntl) return make_error(ENOLCK);
+    return DescriptorCopies().get_file_number(thread.get_id(), static_cast<int>(call.arguments[0]), file);
+  };
+  const Result<uint64_t> file_number = co_await context.calls.inspect_caller(request, get_file_number);
+  co_return file_number.ok() ? *file_number != request.get_argument<fuse_lk_in>().fh
+                             : has_error(file_number, EBADF);
+}
+
 // True if the cached size has been current ever since the open of the file of the lock `request`.
 bool is_watched_since_open(const HandlerContext& context, const Request& request) {
   const OpenFileTable::OpenFile* const file = context.files.find_file(request.get_argument<fuse_lk_in>().fh);
@@ -205,14 +219,20 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   if (owner->scope == LockScope::kDescription && lock.family == token::LockFamily::kFcntl)
     lock.process_id = 0;
   ++owner->request_count;
-  const Status status = co_await acquire_lock(request, file, lock, *owner);
+  const uint64_t close_count = owner->close_count;
+  Status status = co_await acquire_lock(request, file, lock, *owner);
+  if (status.ok() && owner->close_count != close_count) {
+    const bool is_closed = co_await is_lock_descriptor_closed(context_, request);
+    if (is_closed) status = make_error(EBADF);
+  }
   --owner->request_count;
-  owner->file_number = input.fh;
+  // The RELEASE of the file of a failed request must leave the locks that another file has got.
+  if (status.ok() || context_.files.find_file(owner->file_number) == nullptr) owner->file_number = input.fh;
   if (status.ok()) {
     owner->locks.raise_mode(lock.range, lock.mode);
     if (lock.mode == token::TokenMode::kRead) owner->locks.lower_mode(lock.range, lock.mode);
     context_.lock_holders.add_holder(request, owner);
-  } else if (has_error(status, EIO) || has_error(status, EINTR)) {
+  } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
     withdraw_grant(file, lock, *owner);
   } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
     context_.lock_holders.record_conflict(request, lock);
