@@ -36,6 +36,9 @@ A lookup of the link moved it, and a later one superseded the id, since the link
 Each id now keeps its last 64 earlier locations, and a lookup of one of them searches for a mount before it gives another id. The decision is also repeated after a wait for the removal of a link.
 A search for the names of all links at each new id was the alternative. It needs the same list, and would keep outdated attributes for names without a mount.
 
+Lookups of over 64 other names evicted the mount point from that list. Without a limit, temporary links would grow it for ever. The first search after such an id has become outdated now puts back each
+mount point that no id has. Our first version had no effect: the failed correction had superseded the id already, so no search ran. The case with 70 links of `test_file_mount_outlasts_new_node_id_of_its_hard_link` shows it.
+
 ## Cost
 
 The first lookup of a cached file after a remote `chmod`, `chown` or truncation waits for one command of the agent. A search of the mount tables reads two links
@@ -44,7 +47,6 @@ for each process, and one table for each namespace. Without the agent, each such
 ## Left
 
 The search cannot see a namespace without a process in the daemon's `/proc`. Such a mount is still lost if a lookup by a visible caller times out, or if the agent fails.
-By reading, so is the mount on a file that gets a new id after lookups of over 64 of its other names, with none of the mount point between them.
 
 ## Tests
 

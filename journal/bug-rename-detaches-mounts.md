@@ -1,12 +1,12 @@
 # A remote rename detaches the mounts below its directory
 
-Found by an independent application test, model-labelled. `caab361` has it too. The bug is open: the fix in `7af040a` was reverted.
+Found by an independent application test, model-labelled. `caab361` has it too. The first fix, `7af040a`, was reverted. A local rename lost mounts in the same way.
 
 One node called `stat run` in a loop, and had a tmpfs below `run`. Another node ran `mv run run.done`. The tmpfs was lost in 5 of 5 runs, within 13 rounds.
 
 A revalidation of the old name got ENOENT between the commit and the agent's move of the entry. The kernel then drops that entry with its mounts, even if it has moved it meanwhile.
 
-## The attempt
+## The first attempt
 
 | Reply | Verdict |
 |---|---|
@@ -39,16 +39,55 @@ from the table of a chroot. Until then, such a false match had only changed the 
 
 The second was that few lookups race with a rename. Each one made up to three scans of `/proc`, in one queue, and the remote rename waited for all of them. That cost is the caller count times the process count.
 
-The old bug needs a mount below a directory that another node renames, whereas the regressions hit ordinary programs. A further attempt needs a search that matches the whole path, and one scan shared by all waiting lookups.
-That was not tried, because no time was left to test it independently.
+The old bug needs a mount below a directory that another node renames, whereas the regressions hit ordinary programs.
 
-## Related cases that the attempt did not fix
+## The fix
 
-- Without a mount, `getcwd` gives ENOENT until the agent has added the entry again. ENOMEM for every racing lookup would be the more frequent error. An exact fix must hide the rename from all nodes until each has moved its entry.
-- With callers outside the daemon's PID namespace, the same test of the change lost the mount in 7 of 7 runs. The daemon cannot read their stacks.
-- A remote `RENAME_EXCHANGE` detaches mounts, because the lookup that moves one entry drops the other. An exchange by the agent would keep both, and was not tried.
+We read `lookup_fast`, `__lookup_slow` and `vfs_rename` (`fs/namei.c`), and `d_invalidate` and `d_splice_alias` (`fs/dcache.c`), of Linux 6.12. A thread holds the entry that it has found, whatever its name becomes.
+Only its own id, ENOMEM and EINTR keep that entry. So the reply is still ENOMEM, and `MountGuard` replaces the three weak parts.
+
+| Part | `7af040a` | Now |
+|---|---|---|
+| Which directory has a mount | Any with a matching name | Each mount path is resolved through the node table and the moves in progress. A record of a chroot counts only if no other table shows its parent. |
+| Searches | Up to three for each lookup | All lookups of one move share one. |
+| Which lookup may hold the entry | The caller's kernel stack | The kernel sends a GETATTR of the parent before it looks for the entry. If that followed the end of the move, the thread cannot have found it. |
+
+Threads without an id share that record. After a move with a mount and a concurrent lookup, their GETATTR therefore waits for 200 ms, in which the earlier lookups arrive.
+
+| Median rename with 64 pollers and 1,000 further processes, two runs | Seconds |
+|---|---|
+| Without a fix | 0.016, 0.017 |
+| One shared pass over `/proc` | 0.20, 0.22 |
+| **The kernel's list of namespaces, if that is complete** | 0.030, 0.023 |
+
+The list needs Linux 6.12 and `CAP_SYS_ADMIN` in the initial namespaces. Other daemons pay the second row, for an exchange and for a rename that races with a lookup.
+
+### Exchanges
+
+The agent's lookup of one name would drop the other directory, so it gets ENOMEM too. The agent then calls `RENAME_EXCHANGE` itself. The kernel refuses that for mount points, and an expelled node can have missed
+a longer cycle. In those cases a lookup first moves one entry to a temporary name, which `getcwd` can show for a moment.
+
+### Faults during the work
+
+- A caller without a thread id got a new node id for the new name, so the entry with the mount never moved. That lookup is now refused too. We found this by reading.
+- After a local rename had returned, the old name gave ENOMEM in 11 of 12 runs. We guessed that an update had stored an outdated location, and excluded that, to no effect. The cause was a lookup that had read the name
+  before the commit, and entered the table after the reply. A local rename now repeats such lookups, as a notice does.
+
+## Left
+
+| Bug | Why |
+|---|---|
+| ENOMEM for the names of a directory with a mount, during its rename | The old id is right only for a call that began before the commit. |
+| `getcwd` gives ENOENT for a moment in a directory without a mount | ENOMEM for every racing lookup would be the more frequent error. |
+| A mount in a namespace that the search cannot see is still detached. | The same |
+
+One design would end most cases of all three, and was not built. The renamer tells the watchers before its commit. After the commit, they delay each GETATTR of the parent until the entry has moved, and earlier lookups get the old id.
+It cannot be exact. `may_create` and `may_delete` send the same GETATTR under the parent's lock, which the move needs, so the delay needs a timeout. And a first lookup that gets the old id moves the entry back.
+It would also delay every path through the parent at each rename.
+
+By reading, a thread without an id still detaches a mount if it is preempted between finding the entry and sending its LOOKUP: for over 200 ms, or across the whole rename if no other lookup meets that.
 
 ## Tests
 
-`test_mount_follows_a_rename_during_lookups_of_the_old_name` and the tests of the related cases are expected failures in `tests/system/test_known_issues_entries.py`.
-`test_lookup_during_a_rename_ignores_unrelated_mounts` fails with `7af040a`. It also asserts that no search runs, which was the cause of the stall.
+`test_mount_follows_a_rename_during_lookups_of_the_old_name` and the tests of exchanges and cycles in `tests/system/test_nested_mounts.py` fail without the fix. `test_lookup_during_a_rename_ignores_unrelated_mounts` fails with `7af040a`.
+It had also asserted that no search runs. `test_lookups_during_a_rename_share_a_search_for_mounts` now bounds their number. The open bugs are in `tests/system/test_known_issues_entries.py`.

@@ -74,6 +74,19 @@ def test_removed_working_directory_has_no_path(cluster, is_replaced):
             os.getcwd()
 
 
+@pytest.mark.parametrize("renamer_index", [0, 1], ids=["local", "remote"])
+def test_path_returns_after_a_rename_during_lookups_of_the_old_name(cluster, renamer_index):
+    """Nothing looks up the new name, so only the agent can add a dropped entry again."""
+    local, root = cluster.mounts[0], cluster.mounts[renamer_index]
+    (local / "0").mkdir()
+    with open_descriptor(local / "0", os.O_PATH) as descriptor:
+        for index in range(300):
+            source, target = str(index), str(index + 1)
+            run_concurrently([functools.partial(os.rename, root / source, root / target)],
+                             background=[functools.partial(os.path.exists, local / source)] * 8)
+            wait_until(lambda: get_cached_path(descriptor) == str(local / target))
+
+
 def try_to_rename(source, target):
     try:
         source.rename(target)

@@ -1,15 +1,16 @@
 """Open bugs of directory entries and of their permissions. Each test asserts the result of a local disk."""
 
 import contextlib
+import errno
+import functools
 import os
 
-import pytest
 from harness import mount_in_pid_namespace, run_concurrently
 from system_calls import RENAME_EXCHANGE, rename_with_flags
 from test_authorization import verify_stalled_unlink_is_refused
-from test_directory_moves import restart_without_capabilities
 from test_known_issues_locks import is_successful, mark_known_issue
-from test_nested_mounts import MOUNTED_DATA, bind_file, get_attributes  # noqa: F401
+from test_nested_mounts import (MOUNTED_DATA, bind_file, bind_file_in_unused_namespace,  # noqa: F401
+                                collect_lookup_errors, mount_tmpfs, read_in_namespace, rename_repeatedly)
 
 
 @mark_known_issue("neither the groups of the caller nor the attributes of its check are known")
@@ -24,11 +25,7 @@ def test_getcwd_succeeds_while_the_old_name_of_a_renamed_directory_is_looked_up(
     local, remote = make_cluster(nodes=2).mounts
     (remote / "old").mkdir()
     results = set()
-
-    def rename_directory():
-        for _ in range(50):
-            (remote / "old").rename(remote / "new")
-            (remote / "new").rename(remote / "old")
+    rename_directory = functools.partial(rename_repeatedly, remote / "old", remote / "new", 50)
 
     def look_up_old_name():
         os.path.exists(local / "old")
@@ -39,45 +36,37 @@ def test_getcwd_succeeds_while_the_old_name_of_a_renamed_directory_is_looked_up(
     assert results == {True}
 
 
-@mark_known_issue("after ENOENT for the old name, the kernel drops the entry and detaches its mounts")
-@pytest.mark.parametrize(("target_name", "is_traceable"),
-                         [("finished", True), ("archive/finished", True), ("finished", False)])
-def test_mount_follows_a_rename_during_lookups_of_the_old_name(make_cluster, bind_file,  # noqa: F811
-                                                               tmp_path, target_name, is_traceable):
-    cluster = make_cluster(nodes=2)
-    local, remote = cluster.mounts
-    (local / "archive").mkdir()
-
-    def rename_directory():
-        for _ in range(25):
-            (remote / "running").rename(remote / target_name)
-            (remote / target_name).rename(remote / "running")
-
-    with contextlib.ExitStack() as stack:
-        if not is_traceable:
-            local = stack.enter_context(mount_in_pid_namespace(cluster, tmp_path / "mount"))
-        stack.enter_context(bind_file(local / "running/file"))
-        run_concurrently([rename_directory], background=[lambda: os.path.exists(local / "running")])
-        assert (local / "running/file").read_bytes() == MOUNTED_DATA
-
-
-@mark_known_issue("the lookup that would move one entry drops the other")
-def test_mounts_follow_a_remote_exchange_of_their_directories(make_cluster, bind_file):  # noqa: F811
+@mark_known_issue("after any other error, the kernel would detach the mount")
+def test_old_name_of_a_renamed_directory_with_a_mount_gives_enoent(make_cluster, bind_file):  # noqa: F811
     local, remote = make_cluster(nodes=2).mounts
-    with bind_file(local / "first/file"), bind_file(local / "second/file"):
-        rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
-        assert [(local / name / "file").read_bytes() for name in ("first", "second")] == [MOUNTED_DATA] * 2
+    with bind_file(local / "old/file"):
+        rename_directory = functools.partial(rename_repeatedly, remote / "old", remote / "new", 25)
+        assert collect_lookup_errors(rename_directory, [local / "old"]) <= {errno.ENOENT}
 
 
-@mark_known_issue("a node id records only its last 65 names")
-def test_file_mount_outlasts_new_node_id_of_many_hard_links(make_cluster, bind_file):  # noqa: F811
-    cluster = make_cluster(nodes=2)
-    restart_without_capabilities(cluster, ["node-0"])
-    local, remote = cluster.mounts
-    with bind_file(local / "file"):
-        for index in range(70):
-            os.link(remote / "file", remote / f"link-{index}")
-            (local / f"link-{index}").stat()
-        (remote / "file").chmod(0o600)
-        assert get_attributes(local / "link-0") == get_attributes(remote / "link-0")
-        assert (local / "file").read_bytes() == MOUNTED_DATA
+@mark_known_issue("the search for mounts cannot see that namespace")
+def test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    [remote] = cluster.mounts
+    (remote / "old").mkdir()
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          bind_file_in_unused_namespace(tmp_path / "source", local / "old/file") as namespace):
+        rename_directory = functools.partial(rename_repeatedly, remote / "old", remote / "new", 25)
+        collect_lookup_errors(rename_directory, [local / "old"])
+        assert read_in_namespace(namespace, local / "old/file") == MOUNTED_DATA
+
+
+@mark_known_issue("the kernel exchanges no mount points, so the agent moves one to a third name")
+def test_exchanged_mount_point_has_no_temporary_name(make_cluster):
+    local, remote = make_cluster(nodes=2).mounts
+    names = set()
+
+    def exchange_directories():
+        for _ in range(50):
+            rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
+
+    with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
+        for name in ("first", "second"):
+            with contextlib.chdir(local / name):
+                run_concurrently([exchange_directories], [lambda: names.add(os.path.basename(os.getcwd()))])
+    assert names <= {"first", "second"}

@@ -3,15 +3,20 @@
 import contextlib
 import errno
 import fcntl
+import functools
+import itertools
 import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from delayed_processes import run_process
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
-from system_calls import RENAME_NOREPLACE, UNPRIVILEGED_ID, drop_privileges, rename_with_flags
+from fault_support import SHORT_LEASE
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, UNPRIVILEGED_ID, drop_privileges,
+                          rename_with_flags)
 from test_directory_moves import restart_without_capabilities
 
 pytestmark = pytest.mark.sanitizer
@@ -75,14 +80,16 @@ def test_file_mount_outlasts_remote_changes(make_cluster, bind_file, has_agent):
         assert (get_attributes(local), local.read_bytes()) == (get_attributes(remote), remote.read_bytes())
 
 
-def test_file_mount_outlasts_new_node_id_of_its_hard_link(make_cluster, bind_file):
+@pytest.mark.parametrize("extra_link_count", [0, 70])
+def test_file_mount_outlasts_new_node_id_of_its_hard_link(make_cluster, bind_file, extra_link_count):
     cluster = make_cluster(nodes=2)
     # Without the agent, each remote chmod requires a new id.
     restart_without_capabilities(cluster, ["node-0"])
     local, remote = cluster.mounts
     with bind_file(local / "file"):
-        os.link(remote / "file", remote / "link")
-        assert (local / "link").read_bytes() == b"covered"
+        for name in ["link", *(f"link-{index}" for index in range(extra_link_count))]:
+            os.link(remote / "file", remote / name)
+            assert (local / name).read_bytes() == b"covered"
         (remote / "file").chmod(0o600)
         assert get_attributes(local / "link") == get_attributes(remote / "link")
         assert (local / "file").read_bytes() == MOUNTED_DATA
@@ -131,18 +138,27 @@ def test_mount_outlasts_lookup_that_times_out(make_cluster, bind_file, name):
         assert path.read_bytes() == MOUNTED_DATA
 
 
+def bind_file_in_unused_namespace(source, path):
+    """Like `bind_file`, in a mount namespace without a process. Returns the open file of that namespace."""
+    source.write_bytes(MOUNTED_DATA)
+    path.write_bytes(b"covered")
+    script = 'mount --bind "$0" "$1" && echo mounted && read line'
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, source, path], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as creator:
+        assert creator.stdout.readline() == "mounted\n"
+        return open(f"/proc/{creator.pid}/ns/mnt")
+
+
+def read_in_namespace(namespace, path):
+    option = f"--mount=/proc/{os.getpid()}/fd/{namespace.fileno()}"
+    return subprocess.check_output(["nsenter", option, "cat", path])
+
+
 def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_cluster, tmp_path, request):
     cluster = make_cluster(nodes=2)
     restart_without_capabilities(cluster, ["node-0"])
     local, remote = cluster.get_paths("covered")
-    local.write_bytes(b"covered")
-    (tmp_path / "source").write_bytes(MOUNTED_DATA)
-    script = 'mount --bind "$0" "$1" && echo mounted && read line'
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, tmp_path / "source", local], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as creator:
-        assert creator.stdout.readline() == "mounted\n"
-        namespace = open(f"/proc/{creator.pid}/ns/mnt")
-    with namespace:
+    with bind_file_in_unused_namespace(tmp_path / "source", local) as namespace:
         try:
             os.close(fcntl.ioctl(namespace, NS_MNT_GET_PREV, bytearray(16)))
         except OSError as error:
@@ -150,8 +166,7 @@ def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_clus
                                                   reason="the kernel lists no mount namespace", strict=False))
         remote.chmod(0o600)
         assert local.read_bytes() == b"covered"
-        command = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace.fileno()}", "cat", local]
-        assert subprocess.check_output(command) == MOUNTED_DATA
+        assert read_in_namespace(namespace, local) == MOUNTED_DATA
 
 
 def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file):
@@ -170,7 +185,127 @@ def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file
 
     with bind_file(local / "unrelated/staging"):
         run_concurrently([rename_directories], background=[look_up_old_name])
-    assert cluster.get_stats(0).get("mount_search_count", 0) == 0
+
+
+@contextlib.contextmanager
+def mount_with_daemon(cluster, daemon_type):
+    """Yields the mount point of a node other than node-1."""
+    if daemon_type == "pid_namespace":
+        with mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount:
+            yield mount
+        return
+    if daemon_type == "no_capabilities":
+        restart_without_capabilities(cluster, ["node-0"])
+    yield cluster.mounts[0]
+
+
+def collect_lookup_errors(function, paths):
+    """Calls `function` while one thread polls each of `paths`, and returns the set of their error numbers."""
+    error_numbers = set()
+
+    def look_up_path(path):
+        try:
+            path.stat()
+        except OSError as error:
+            error_numbers.add(error.errno)
+
+    run_concurrently([function], background=[functools.partial(look_up_path, path) for path in paths])
+    return error_numbers
+
+
+def rename_repeatedly(source, target, round_count):
+    for _ in range(round_count):
+        source.rename(target)
+        target.rename(source)
+
+
+@pytest.mark.parametrize("daemon_type", ["default", "pid_namespace", "no_capabilities"])
+@pytest.mark.parametrize("is_remote", [True, False], ids=["remote", "local"])
+def test_mount_follows_a_rename_during_lookups_of_the_old_name(make_cluster, bind_file, daemon_type,
+                                                               is_remote):
+    cluster = make_cluster(nodes=2)
+    names = ["running", "finished", "archive/finished"]
+
+    def rename_directory():
+        root = cluster.mounts[1] if is_remote else local
+        for source, target in itertools.pairwise(names * 8 + names[:1]):
+            (root / source).rename(root / target)
+            assert not (local / source).exists()
+            assert (local / target / "file").read_bytes() == MOUNTED_DATA
+
+    with mount_with_daemon(cluster, daemon_type) as local, bind_file(local / "running/file"):
+        (local / "archive").mkdir()
+        collect_lookup_errors(rename_directory, [local / name for name in names])
+
+
+@pytest.mark.parametrize("daemon_type", ["default", "pid_namespace", "no_capabilities"])
+@pytest.mark.parametrize("has_lookups", [False, True], ids=["idle", "lookups"])
+def test_mounts_follow_a_remote_exchange_of_their_directories(make_cluster, bind_file, daemon_type,
+                                                              has_lookups):
+    cluster = make_cluster(nodes=2)
+    remote = cluster.mounts[1]
+    (remote / "parent/unmounted").mkdir(parents=True)
+
+    def exchange_directories():
+        for other in ["second", "parent/third", "parent/unmounted"] * 2:
+            for name, other_name in ((other, "first"), ("first", other)):
+                rename_with_flags(remote / name, remote / other_name, RENAME_EXCHANGE)
+                assert (local / name / "file").read_bytes() == MOUNTED_DATA
+                if other != "parent/unmounted":
+                    assert (local / other_name / "other").read_bytes() == MOUNTED_DATA
+
+    with (mount_with_daemon(cluster, daemon_type) as local, bind_file(local / "first/file"),
+          bind_file(local / "second/other"), bind_file(local / "parent/third/other")):
+        (local / "parent/unmounted").stat()
+        names = ["first", "second", "parent/third", "parent/unmounted"] if has_lookups else []
+        collect_lookup_errors(exchange_directories, [local / name for name in names])
+
+
+@contextlib.contextmanager
+def mount_tmpfs(path):
+    """Mounts a tmpfs on the new directory `path`. Its file "file" contains the name of `path`."""
+    path.mkdir()
+    subprocess.run(["mount", "--types", "tmpfs", "test", path], check=True)
+    try:
+        (path / "file").write_text(path.name)
+        yield
+    finally:
+        subprocess.run(["umount", path], stderr=subprocess.DEVNULL)
+
+
+def test_mounts_follow_a_remote_exchange_of_their_mount_points(make_cluster):
+    local, remote = make_cluster(nodes=2).mounts
+    with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
+        rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
+        assert [(local / name / "file").read_text() for name in ("first", "second")] == ["second", "first"]
+
+
+def test_mounts_follow_a_cycle_of_renames_during_an_expulsion(make_cluster, bind_file):
+    cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE)
+    local, remote = cluster.mounts
+    with contextlib.ExitStack() as stack:
+        for name in "abc":
+            stack.enter_context(bind_file(local / name / name))
+        cluster.pause("node-0")
+        try:
+            for source, target in ("cd", "bc", "ab", "da"):
+                (remote / source).rename(remote / target)
+        finally:
+            cluster.resume("node-0")
+        paths = [local / "b/a", local / "c/b", local / "a/c"]
+        stack.callback(subprocess.run, ["umount", *paths], stderr=subprocess.DEVNULL)
+        wait_until(lambda: all(f" {path} " in Path("/proc/self/mountinfo").read_text() for path in paths))
+
+
+def test_lookups_during_a_rename_share_a_search_for_mounts(make_cluster):
+    cluster = make_cluster(nodes=2)
+    local, remote = cluster.mounts
+    (local / "old").mkdir()
+    round_count = 5
+    rename_directory = functools.partial(rename_repeatedly, remote / "old", remote / "new", round_count)
+    assert collect_lookup_errors(rename_directory, [local / "old"] * 32) <= {errno.ENOENT}
+    # A rename has further searches if updates for the previous one are still running.
+    assert cluster.get_stats(0).get("mount_search_count", 0) <= 16 * round_count
 
 
 def test_mount_outlasts_expulsion_during_lookup(make_cluster, bind_file):

@@ -88,6 +88,8 @@ struct ThreadState {
   int adjacent_lookup_count = 0;
   // These two were the lookups of one rename.
   bool was_rename_target = false;
+  // From NodeTable::advance_sequence, at the last GETATTR.
+  uint64_t path_step_sequence = 0;
   // Held after a failed lookup of a directory's entry.
   std::shared_ptr<EntryLookups> entry_lookups;
   // Only a rename uses the second, for the directory that it has found at its target.

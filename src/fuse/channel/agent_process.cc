@@ -191,10 +191,13 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
   const absl::Cleanup close_node = [node] { close(node); };
   if (command.operation == AgentOperation::kWaitForInodeLock) return wait_for_inode_lock(node);
   const char* const name = command.entry.name.data();
-  if (command.operation == AgentOperation::kRename) {
+  const bool is_exchange = command.operation == AgentOperation::kExchange;
+  if (command.operation == AgentOperation::kRename || is_exchange) {
     ASSIGN_OR_RETURN(const int target, open_directory(command.target));
     const absl::Cleanup close_target = [target] { close(target); };
-    return renameat(node, name, target, command.target.name.data()) == 0 ? Status() : make_error(errno);
+    const unsigned flags = is_exchange ? RENAME_EXCHANGE : 0;
+    return renameat2(node, name, target, command.target.name.data(), flags) == 0 ? Status()
+                                                                                 : make_error(errno);
   }
   struct stat ignored{};
   if (command.operation == AgentOperation::kStat &&

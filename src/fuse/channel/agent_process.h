@@ -31,6 +31,8 @@ enum class AgentOperation : uint8_t {
   kDrop,
   // Takes and releases the inode lock, and causes a REMOVEXATTR that has no effect.
   kWaitForInodeLock,
+  // Like kRename, with RENAME_EXCHANGE.
+  kExchange,
 };
 
 struct AgentCommand {

@@ -1,6 +1,7 @@
 #include "fuse/entries/directory_tracker.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
 #include <sys/stat.h>
 
 #include "base/timeouts.h"
@@ -13,6 +14,12 @@ namespace {
 constexpr size_t kScanBatchSize = 4096;
 constexpr Duration kEntryLookupTimeout = 200ms;
 constexpr Duration kRenewalTimeout = 2s;
+
+Reply make_lookup_reply(KernelNode& node) {
+  if (node.lookup_count == 0) return make_error(ENOENT);
+  ++node.lookup_count;
+  return make_reply(encode_entry(node.id, node.get_attributes()));
+}
 
 }  // namespace
 
@@ -61,6 +68,10 @@ bool DirectoryTracker::is_watched_since(InodeId inode, uint64_t sequence) const 
   return watch != watches_.end() && watch->second.sequence <= sequence;
 }
 
+void DirectoryTracker::invalidate_lookups(InodeId inode) {
+  if (const auto watch = watches_.find(inode); watch != watches_.end()) watch->second.sequence = ++sequence_;
+}
+
 void DirectoryTracker::release_watch(InodeId inode) {
   if (nodes_.get_nodes(inode).empty()) watches_.erase(inode);
 }
@@ -91,13 +102,12 @@ Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {
 
 std::shared_ptr<Event> DirectoryTracker::start_update(InodeId inode, std::vector<std::string> names) {
   auto finished = std::make_shared<Event>();
-  const auto watch = watches_.find(inode);
   // A process can refer to a directory only after a lookup, which starts a watch.
-  if (watch == watches_.end() || tasks_.is_cancelled()) {
+  if (!watches_.contains(inode) || tasks_.is_cancelled()) {
     finished->set();
     return finished;
   }
-  watch->second.sequence = ++sequence_;
+  invalidate_lookups(inode);
   tasks_.spawn(
       set_event_after(names.empty() ? drop_entry(inode) : update_entry(inode, std::move(names)), finished));
   return finished;
@@ -155,6 +165,9 @@ Task<> DirectoryTracker::update_entry(InodeId inode, std::vector<std::string> na
   const bool is_temporary =
       has_error(status, ClusterError::kConflict) || has_error(status, EIO) || has_error(status, ENOMEM);
   if (is_temporary && failed_updates_.insert(inode).second) tasks_.spawn(repeat_update(inode));
+  // Otherwise, the old name of a directory with a mount would give ENOMEM for good.
+  if (const NodeReference node = nodes_.find_current_node(inode); node != nullptr && !is_temporary)
+    nodes_.finish_moves(*node);
 }
 
 // The notice has been answered, so that a directory that cannot be read does not block all renames.
@@ -184,7 +197,10 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   CO_ASSIGN_OR_RETURN(std::string name, co_await find_name(attributes->parent, inode, std::move(names)));
   const NodeReference parent = nodes_.find_current_node(attributes->parent);
   const Location target{parent == nullptr ? 0 : parent->id, std::move(name)};
-  if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice) co_return Status();
+  if (node != nullptr && node->location == target && !node->may_have_moved && !is_notice &&
+      !nodes_.has_unfinished_move(*node)) {
+    co_return Status();
+  }
 
   // The thread of an earlier LOOKUP would move the entry back.
   if (node != nullptr) co_await wait_for_replies_(*node);
@@ -192,9 +208,13 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   const bool used_paths = uses_paths_;
   if (used_paths) CO_RETURN_IF_ERROR(co_await update_path(attributes->parent));
   Status status = make_error(EBADF);
+  const Location source = node == nullptr ? Location() : node->location;
   if (parent != nullptr)
     status = (co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(target))).status();
   if (switch_to_paths(status, used_paths)) co_return make_error(ClusterError::kConflict);
+  // A later rename has outdated `target`.
+  if (node != nullptr && node->location != source && node->location != target)
+    co_return make_error(ClusterError::kConflict);
   switch (get_error_number(status)) {
     case 0:
       co_return node == nullptr ? status : co_await confirm_location(*node, target);
@@ -207,11 +227,14 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       // A lookup moves an entry only if the kernel's rename locks are free. A rename call waits for them.
       if (node == nullptr) break;
       environment_.count_event("probe_directory_moved_by_rename");
-      move_ = {node, target};
+      move_ = {.node = node, .target = target};
       (co_await agent_.run_command(AgentOperation::kRename, make_agent_entry(node->location),
                                    make_agent_entry(target)))
           .IgnoreError();
       move_.reset();
+      break;
+    case ENOMEM:
+      co_await vacate_location(node, target);
       break;
     case ENOENT:
       break;
@@ -224,6 +247,52 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       co_return status;
   }
   co_return make_error(ClusterError::kConflict);
+}
+
+Task<> DirectoryTracker::vacate_location(NodeReference node, Location target) {
+  NodeReference other_node;
+  for (const std::shared_ptr<DirectoryMove>& move : nodes_.get_moves()) {
+    const NodeReference directory = nodes_.find_node(move->id);
+    if (!move->is_finished() && move->location == target && directory != node && is_live_directory(directory))
+      other_node = directory;
+  }
+  if (other_node == nullptr) co_return;
+  co_await wait_for_replies_(*other_node);
+  if (node != nullptr && (co_await exchange_entries(node, other_node, target)).ok()) co_return;
+  // The kernel exchanges no mount points, and the renames that an expelled node has missed can form any
+  // cycle.
+  environment_.count_event("probe_directory_moved_to_temporary_name");
+  const Location location{target.parent, absl::StrCat(".gyrefs-move-", other_node->id)};
+  temporary_move_ = {.node = other_node, .target = location};
+  const bool has_moved =
+      (co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(location))).ok();
+  temporary_move_.reset();
+  if (has_moved) nodes_.finish_moves(*other_node);
+  tasks_.spawn(update_entry(other_node->attributes.inode, {}));
+}
+
+// Fails unless `other_node` has got the name of `node`, and the kernel has its entry there afterwards.
+Task<Status> DirectoryTracker::exchange_entries(NodeReference node, NodeReference other_node,
+                                                Location target) {
+  const Location source = node->location;
+  const NodeReference parent = nodes_.find_node(source.parent);
+  if (parent == nullptr) co_return make_error(EBADF);
+  CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
+                      co_await call(&fs::FileSystem::lookup, parent->attributes.inode, source.name));
+  if (attributes.inode != other_node->attributes.inode) co_return make_error(ENOENT);
+  move_ = {node, target, other_node, source};
+  const Result<AgentResult> result = co_await agent_.run_command(
+      AgentOperation::kExchange, make_agent_entry(source), make_agent_entry(target));
+  move_.reset();
+  if (result.ok()) {
+    nodes_.finish_moves(*node);
+  } else {
+    // This lookup drops the entry of `node`, unless that has a mount too.
+    CO_RETURN_IF_ERROR(co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(source)));
+  }
+  nodes_.set_location(*other_node, source);
+  nodes_.finish_moves(*other_node);
+  co_return Status();
 }
 
 Task<Status> DirectoryTracker::update_path(InodeId inode) {
@@ -266,19 +335,29 @@ bool DirectoryTracker::switch_to_paths(const Status& status, bool used_paths) {
 // Fails with kConflict if a lookup of the previous location may have made the kernel drop the moved entry.
 Task<Status> DirectoryTracker::confirm_location(KernelNode& node, Location location) {
   nodes_.set_location(node, std::move(location));
+  nodes_.finish_moves(node);
   const std::shared_ptr<EntryLookups> lookups = std::exchange(node.entry_lookups, nullptr);
   // The kernel follows each drop with another LOOKUP. A thread that found no entry may send no further
   // request.
-  const TimePoint deadline = environment_.runtime.get_time() + kEntryLookupTimeout;
-  while (lookups.use_count() > 1 && environment_.runtime.get_time() < deadline)
+  TimePoint deadline = environment_.runtime.get_time() + kEntryLookupTimeout;
+  while (lookups.use_count() > 1 && environment_.runtime.get_time() < deadline) {
+    const bool has_search = lookups->search_count > 0;
     co_await environment_.runtime.sleep_for(200us);
+    if (has_search) deadline = environment_.runtime.get_time() + kEntryLookupTimeout;
+  }
   node.may_have_moved = lookups != nullptr && lookups->has_failure;
   co_return node.may_have_moved ? make_error(ClusterError::kConflict) : Status();
 }
 
 std::optional<Reply> DirectoryTracker::answer_move_request(const Request& request) {
   if (!is_agent_request(request)) return std::nullopt;
-  if (request.header.opcode == FUSE_RENAME) {
+  if (move_ && move_->other_node != nullptr) return answer_exchange_request(request);
+  if (temporary_move_ && request.has_opcode(FUSE_LOOKUP) &&
+      temporary_move_->target == Location{request.header.nodeid, request.get_string()}) {
+    nodes_.set_location(*temporary_move_->node, temporary_move_->target);
+    return make_lookup_reply(*temporary_move_->node);
+  }
+  if (request.has_opcode(FUSE_RENAME, FUSE_RENAME2)) {
     if (!move_) return make_error(EIO);
     nodes_.set_location(*move_->node, move_->target);
     move_->node->may_have_moved = true;
@@ -287,9 +366,25 @@ std::optional<Reply> DirectoryTracker::answer_move_request(const Request& reques
   if (request.header.opcode != FUSE_LOOKUP || !move_) return std::nullopt;
   const Location location{request.header.nodeid, request.get_string()};
   if (location != move_->node->location && location != move_->target && uses_paths_) return std::nullopt;
-  if (location != move_->node->location || move_->node->lookup_count == 0) return make_error(ENOENT);
-  ++move_->node->lookup_count;
-  return make_reply(encode_entry(move_->node->id, move_->node->get_attributes()));
+  return location == move_->node->location ? make_lookup_reply(*move_->node) : make_error(ENOENT);
+}
+
+std::optional<Reply> DirectoryTracker::answer_exchange_request(const Request& request) {
+  const auto& [node, target, other_node, source] = *move_;
+  if (request.has_opcode(FUSE_RENAME)) return make_error(EIO);
+  if (request.has_opcode(FUSE_RENAME2)) {
+    nodes_.set_location(*node, target);
+    nodes_.set_location(*other_node, source);
+    return make_reply();
+  }
+  const Location location{request.header.nodeid, request.get_string()};
+  if (!request.has_opcode(FUSE_LOOKUP) || (location != source && location != target)) return std::nullopt;
+  // The lookup of an application may have moved one entry, which another id would drop.
+  if (node->location != source || other_node->location != target || node->may_have_moved ||
+      other_node->may_have_moved) {
+    return make_error(ENOMEM);
+  }
+  return make_lookup_reply(location == source ? *node : *other_node);
 }
 
 // An inode does not store its name, so without a matching candidate the directory is listed.

@@ -24,6 +24,8 @@ class DirectoryTracker {
   // A directory is watched from before the result was valid, and has had no notice since. The caller adds the
   // result to the table without a suspension.
   Task<Result<fs::Attributes>> look_up_entry(const Request& request, LookupCheck check);
+  // Makes look_up_entry repeat the lookups in progress that give the renamed directory `inode`.
+  void invalidate_lookups(InodeId inode);
   // Ends the watch of `inode` if the kernel has no id for it.
   void release_watch(InodeId inode);
   // For the end of an incarnation, during which notices may have been missed.
@@ -49,6 +51,9 @@ class DirectoryTracker {
   struct Move {
     NodeReference node;
     Location target;
+    // For an exchange: the directory at `target`, and the location of `node`.
+    NodeReference other_node;
+    Location source;
   };
 
   template <typename Method, typename... Arguments>
@@ -66,6 +71,10 @@ class DirectoryTracker {
   Task<> repeat_update(InodeId inode);
   // Fails with kConflict if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
+  // Moves the entry of another renamed directory, which has a mount, away from the `target` of `node`.
+  Task<> vacate_location(NodeReference node, Location target);
+  Task<Status> exchange_entries(NodeReference node, NodeReference other_node, Location target);
+  std::optional<Reply> answer_exchange_request(const Request& request);
   // From the root down to `inode`.
   Task<Status> update_path(InodeId inode);
   AgentEntry make_agent_entry(const Location& location) const;
@@ -96,6 +105,8 @@ class DirectoryTracker {
   Mutex update_mutex_;
   // The rename call that the agent is making.
   std::optional<Move> move_;
+  // The lookup of a temporary name that the agent is making.
+  std::optional<Move> temporary_move_;
   TaskGroup tasks_;
 };
 

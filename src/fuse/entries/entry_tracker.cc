@@ -3,11 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include "base/timeouts.h"
 #include "fuse/channel/conversions.h"
-#include "fuse/entries/mount_search.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fuse {
@@ -18,7 +16,6 @@ constexpr std::array kCreatingCalls{
     SYS_mkdir,   SYS_mknod,   SYS_link,   SYS_symlink,
 #endif
     SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat};
-constexpr Duration kMinMountSearchTimeout = 900ms;
 
 }  // namespace
 
@@ -31,7 +28,7 @@ EntryTracker::EntryTracker(const Environment& environment, fs::Node& node, NodeT
       calls_(calls),
       cache_(cache),
       retain_handle_(std::move(retain_handle)),
-      device_(launcher.get_device()),
+      mounts_(environment, node, nodes, calls, cache, launcher.get_device()),
       directories_(
           environment, node, nodes,
           [&cache](KernelNode& entry) -> Task<> {
@@ -46,9 +43,9 @@ void EntryTracker::forget_node(NodeId id, uint64_t lookup_count) {
 
 Task<Reply> EntryTracker::look_up_entry(const Request& request) {
   const Location location{request.header.nodeid, request.get_string()};
-  const NodeReference cached = nodes_.find_entry(location);
+  const NodeReference cached = find_revalidated_directory(request);
   std::shared_ptr<EntryLookups> lookups;
-  if (cached != nullptr && S_ISDIR(cached->attributes.mode)) {
+  if (cached != nullptr) {
     if (cached->entry_lookups == nullptr) cached->entry_lookups = std::make_shared<EntryLookups>();
     lookups = cached->entry_lookups;
   }
@@ -56,7 +53,7 @@ Task<Reply> EntryTracker::look_up_entry(const Request& request) {
   // An expulsion fails the calls in progress, and that error would make the kernel drop a valid entry.
   for (bool is_interrupted = true; is_interrupted;) {
     const Incarnation incarnation = node_.get_incarnation();
-    result = co_await look_up_node(request);
+    result = co_await look_up_node(request, lookups.get());
     is_interrupted = has_error(result, EIO) && incarnation != node_.get_incarnation() &&
                      environment_.runtime.get_time() < request.deadline;
   }
@@ -64,8 +61,15 @@ Task<Reply> EntryTracker::look_up_entry(const Request& request) {
   ThreadState& thread = *request.thread;
   thread.record_lookup({location, node == nullptr ? 0 : node->id});
   if (lookups != nullptr && node != cached) {
-    lookups->has_failure = true;
-    if (!request.is_from_agent) thread.entry_lookups = lookups;
+    const bool keeps_entry = has_error(result, ENOMEM);
+    lookups->has_failure |= !keeps_entry;
+    if (!request.is_from_agent && !keeps_entry) thread.entry_lookups = lookups;
+    // The rename may be local, its node may have died, or its update may have ended before this request.
+    const bool needs_update =
+        (keeps_entry ? nodes_.has_unfinished_move(*cached) : cached->location != location) &&
+        !request.is_from_agent && cached->entry_lookups == lookups;
+    if (needs_update && !std::exchange(lookups->has_update, true))
+      directories_.start_update(cached->attributes.inode, {cached->location.name});
   }
   if (node == nullptr) co_return result.status();
   co_return co_await cache_.make_entry_reply(request, node, node->attributes.link_count);
@@ -79,7 +83,7 @@ Task<Status> EntryTracker::select_lookup_error(const Request& request, Status st
                           (has_error(status, EACCES) || has_error(status, ESTALE));
   if (!has_error(status, EIO) && !is_refusal) co_return status;
   // The mount table of a caller without a thread id may be missing from /proc.
-  if ((request.header.pid == 0 && cached != nullptr) || co_await may_have_mount(request)) {
+  if ((request.header.pid == 0 && cached != nullptr) || co_await mounts_.may_have_mount(request)) {
     environment_.count_event("retained_mount_entry_count");
     co_return make_error(ENOMEM, "the lookup of an entry with a mount has failed");
   }
@@ -89,17 +93,11 @@ Task<Status> EntryTracker::select_lookup_error(const Request& request, Status st
   co_return status;
 }
 
-Task<bool> EntryTracker::may_have_mount(const Request& request) {
-  environment_.count_event("mount_search_count");
-  // The search may follow the timeout of the call, and gets the rest of kMaxSystemCallDuration.
-  const Duration timeout =
-      std::max(kMinMountSearchTimeout,
-               kMaxSystemCallDuration - environment_.config.operation_timeout - 3 * kMaxGracePeriod);
-  const TimePoint deadline = std::max(request.deadline, environment_.runtime.get_time() + timeout);
-  const Result<bool> has_mount = co_await calls_.inspect_thread(
-      BlockingThreadPool::kFirstMountSearchQueue + request.header.uid, getpid(), deadline,
-      std::bind_front(find_mount_below_entry, device_, request.get_string()));
-  co_return has_mount.value_or(true);
+NodeReference EntryTracker::find_revalidated_directory(const Request& request) const {
+  NodeReference cached = nodes_.find_entry({request.header.nodeid, request.get_string()});
+  if (cached != nullptr && S_ISDIR(cached->attributes.mode)) return cached;
+  const std::vector<std::shared_ptr<DirectoryMove>> moves = mounts_.find_overlapping_moves(request);
+  return moves.empty() ? nullptr : nodes_.find_node(moves.back()->id);
 }
 
 NodeReference EntryTracker::find_cached_entry(const Request& request, InodeId inode) const {
@@ -107,7 +105,15 @@ NodeReference EntryTracker::find_cached_entry(const Request& request, InodeId in
   return node != nullptr && node->attributes.inode == inode ? node : nullptr;
 }
 
-Task<Result<NodeReference>> EntryTracker::look_up_node(const Request& request) {
+Task<Result<NodeReference>> EntryTracker::look_up_node(const Request& request, EntryLookups* lookups) {
+  const NodeReference cached = nodes_.find_entry({request.header.nodeid, request.get_string()});
+  const auto protect_mounts = [&](NodeReference entry, InodeId inode) -> Task<Status> {
+    if (lookups != nullptr) ++lookups->search_count;
+    const absl::Cleanup end_search = [&] {
+      if (lookups != nullptr) --lookups->search_count;
+    };
+    co_return co_await mounts_.verify_lookup(request, std::move(entry), inode);
+  };
   // A refusal would drop a cached entry for all users. The kernel has checked the permissions of this call,
   // so such an entry is confirmed even if they have been revoked since, as on a local disk.
   const Status access = co_await authorizer_.verify_access(request, X_OK);
@@ -115,11 +121,15 @@ Task<Result<NodeReference>> EntryTracker::look_up_node(const Request& request) {
   IdSelection selection;
   Result<fs::Attributes> result =
       co_await directories_.look_up_entry(request, [&](const fs::Attributes& attributes) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await protect_mounts(cached, attributes.inode));
         if (!access.ok() && find_cached_entry(request, attributes.inode) == nullptr) co_return access;
         co_return co_await check_result(request, attributes, selection);
       });
   if (result.ok()) co_return add_lookup(request, *result, selection);
-  if (!access.ok()) co_return access;
+  // select_lookup_error handles EIO. Only ENOENT shows that `cached` has lost the name.
+  if (!has_error(result, EIO) && !has_error(result, ENOMEM))
+    CO_RETURN_IF_ERROR(co_await protect_mounts(has_error(result, ENOENT) ? cached : nullptr, 0));
+  if (!access.ok() && !has_error(result, ENOMEM)) co_return access;
   // Without a target, the kernel still checks the permission to remove the source of a rename.
   if (has_error(result, ENOENT) && request.header.uid != 0)
     CO_RETURN_IF_ERROR(co_await check_rename_target(request, {}));
@@ -169,12 +179,17 @@ Task<NodeReference> EntryTracker::find_mounted_file(const Request& request,
   // The table has only one current location for a node with hard links.
   if (node == nullptr) node = nodes_.find_previous_entry(attributes.inode, location);
   if (node == nullptr) node = nodes_.find_current_node(attributes.inode);
+  for (const NodeReference& superseded_node : nodes_.get_nodes(attributes.inode)) {
+    if (node == nullptr && superseded_node->has_evicted_locations) node = superseded_node;
+  }
   if (node == nullptr || node->has_unclaimed_program) co_return nullptr;
   // As in add_lookup, one id must not serve both lookups of a rename.
   if (request.header.pid == 0 && node->location != location) co_return nullptr;
   node->record_attributes(attributes);
   if (!node->is_superseded && !node->needs_new_id(&location)) co_return nullptr;
-  co_return co_await may_have_mount(request) ? node : nullptr;
+  if (co_await mounts_.may_have_mount(request)) co_return node;
+  mounts_.restore_mounted_locations(*node);
+  co_return nullptr;
 }
 
 // A call that creates an entry is not repeated if the kernel fails to move a cached directory to that name.
@@ -187,7 +202,7 @@ Task<bool> EntryTracker::is_creation_at_moved_directory(const Request& request, 
   }
   if (!co_await calls_.is_in_system_call(request, kCreatingCalls)) co_return false;
   // A mount at the new name shows that the kernel has moved the entry already.
-  co_return !co_await may_have_mount(request);
+  co_return !co_await mounts_.may_have_mount(request);
 }
 
 // A rename holds the lock of the target's directory, so the kernel has had this entry since before the lookup
@@ -197,7 +212,7 @@ Task<bool> EntryTracker::is_established_entry(const Request& request, const fs::
   const NodeReference node = find_cached_entry(request, target.inode);
   if (node != nullptr && (S_ISDIR(target.mode) || node->attributes.change_time == target.change_time))
     co_return true;
-  co_return !nodes_.get_nodes(target.inode).empty() && co_await may_have_mount(request);
+  co_return !nodes_.get_nodes(target.inode).empty() && co_await mounts_.may_have_mount(request);
 }
 
 // The kernel ends a rename without a request if its two lookups give one id, or if RENAME_NOREPLACE finds a
@@ -349,6 +364,15 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
                         target_directory, target_name, mode, std::move(caller));
     });
   };
+  // The directories that the kernel moves, with their lookup counts.
+  std::vector<std::pair<NodeReference, uint64_t>> moved_directories;
+  for (const Location& location : {source, target}) {
+    const NodeReference node = nodes_.find_entry(location);
+    if (node != nullptr && S_ISDIR(node->attributes.mode) &&
+        (location == source || mode == fs::RenameMode::kExchange)) {
+      moved_directories.emplace_back(node, node->lookup_count);
+    }
+  }
   Task<Status> change = renames_.run_change(request, {source, target}, attempt_rename);
   if (mode != fs::RenameMode::kExchange) change = run_removal(request, target, std::move(change));
   CO_RETURN_IF_ERROR(co_await change);
@@ -363,6 +387,16 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
     if (node->is_removed) directories_.start_update(node->attributes.inode, {location.name});
   }
   nodes_.move_entry(source, target, mode == fs::RenameMode::kExchange);
+  for (const auto& [directory, lookup_count] : moved_directories) {
+    directories_.invalidate_lookups(directory->attributes.inode);
+    // The thread of a failed lookup may drop the entry after the kernel has moved it.
+    if (directory->entry_lookups != nullptr && directory->entry_lookups->has_failure)
+      directories_.start_update(directory->attributes.inode, {directory->location.name});
+    for (const std::shared_ptr<DirectoryMove>& move : nodes_.finish_moves(*directory)) {
+      move->has_unapplied_rename = request.header.pid != 0;
+      move->has_concurrent_lookup |= directory->lookup_count != lookup_count;
+    }
+  }
   co_return make_reply();
 }
 

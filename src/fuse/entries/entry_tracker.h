@@ -3,6 +3,7 @@
 #include "fuse/cache/kernel_cache.h"
 #include "fuse/entries/authorizer.h"
 #include "fuse/entries/directory_tracker.h"
+#include "fuse/entries/mount_guard.h"
 #include "fuse/entries/rename_serializer.h"
 
 namespace gyrefs::fuse {
@@ -18,6 +19,7 @@ class EntryTracker {
 
   Authorizer& get_authorizer() { return authorizer_; }
   DirectoryTracker& get_directories() { return directories_; }
+  MountGuard& get_mounts() { return mounts_; }
   NodeReference find_node(NodeId id) const { return nodes_.find_node(id); }
 
   Task<Reply> look_up_entry(const Request& request);
@@ -48,7 +50,10 @@ class EntryTracker {
     NodeReference mounted_node;
   };
 
-  Task<Result<NodeReference>> look_up_node(const Request& request);
+  // Returns the directory whose entry the thread of the LOOKUP `request` may have found, or null.
+  NodeReference find_revalidated_directory(const Request& request) const;
+  // `lookups` are those of that directory, or null.
+  Task<Result<NodeReference>> look_up_node(const Request& request, EntryLookups* lookups);
   // Fails with kConflict if the lookup of `attributes` must be repeated.
   Task<Status> check_result(const Request& request, const fs::Attributes& attributes, IdSelection& selection);
   // Returns the node at the name of the LOOKUP `request` if that belongs to `inode`, and otherwise null.
@@ -57,8 +62,6 @@ class EntryTracker {
   Task<> correct_cached_file(const Request& request, const fs::Attributes& attributes);
   // Returns the value for IdSelection::mounted_node.
   Task<NodeReference> find_mounted_file(const Request& request, const fs::Attributes& attributes);
-  // Returns true if a mount may be at or below the entry of the LOOKUP `request`.
-  Task<bool> may_have_mount(const Request& request);
   // Returns true if the lookup of `target` revalidates an entry that the kernel must keep.
   Task<bool> is_established_entry(const Request& request, const fs::Attributes& target);
   Task<Status> retain_file(const Request& request, InodeId inode);
@@ -77,7 +80,7 @@ class EntryTracker {
   CallTracker& calls_;
   KernelCache& cache_;
   const RetainFunction retain_handle_;
-  const std::string device_;
+  MountGuard mounts_;
   Authorizer authorizer_{environment_, node_, nodes_, calls_};
   DirectoryTracker directories_;
   RenameSerializer renames_{environment_, node_, nodes_, calls_};

@@ -2,14 +2,15 @@
 
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/nsfs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <climits>
-#include <optional>
 #include <utility>
 
 #include "runtime/linux/raw_calls.h"
@@ -38,8 +39,11 @@ struct MountStatus {
   uint32_t major_number;
   uint32_t minor_number;
   std::array<char, 24> unused_superblock_fields;
-  uint64_t parent_id;
-  std::array<char, 48> unused_mount_fields;
+  uint64_t unused_unique_parent_id;
+  // These two ids are those of /proc/PID/mountinfo.
+  uint32_t id;
+  uint32_t parent_id;
+  std::array<char, 40> unused_mount_fields;
   // In `strings`.
   uint32_t root_offset;
   uint32_t path_offset;
@@ -56,17 +60,17 @@ constexpr std::array kAdjacentNamespaceCommands{_IOR(NSIO, 11, MountNamespaceInf
 // STATMOUNT_SB_BASIC, STATMOUNT_MNT_BASIC, STATMOUNT_MNT_ROOT and STATMOUNT_MNT_POINT.
 constexpr uint64_t kMountFieldMask = 0x1 | 0x2 | 0x8 | 0x10;
 
-std::optional<MountRecord> read_mount_record(uint64_t namespace_id, uint64_t mount_id) {
+void add_mount_record(uint64_t namespace_id, uint64_t mount_id, MountRecords& records) {
   const MountQuery query{.mount_id = mount_id, .parameter = kMountFieldMask, .namespace_id = namespace_id};
   MountStatus status{};
   if (syscall(kStatmountCall, &query, &status, sizeof(status), 0) != 0 ||
       (status.field_mask & kMountFieldMask) != kMountFieldMask) {
-    return std::nullopt;
+    return;
   }
-  return MountRecord{.parent_id = absl::StrCat(status.parent_id),
-                     .device = absl::StrCat(status.major_number, ":", status.minor_number),
-                     .root = &status.strings.at(status.root_offset),
-                     .path = &status.strings.at(status.path_offset)};
+  records[absl::StrCat(status.id)] = {.parent_id = absl::StrCat(status.parent_id),
+                                      .device = absl::StrCat(status.major_number, ":", status.minor_number),
+                                      .root = &status.strings.at(status.root_offset),
+                                      .path = &status.strings.at(status.path_offset)};
 }
 
 MountRecords read_mount_records(uint64_t namespace_id) {
@@ -77,31 +81,43 @@ MountRecords read_mount_records(uint64_t namespace_id) {
     std::array<uint64_t, 256> mount_ids{};
     const int64_t mount_count = syscall(kListmountCall, &query, mount_ids.data(), mount_ids.size(), 0);
     if (mount_count <= 0) return records;
-    for (int64_t index = 0; index < mount_count; ++index) {
-      if (std::optional<MountRecord> record = read_mount_record(namespace_id, mount_ids[index]))
-        records.emplace(absl::StrCat(mount_ids[index]), *std::move(record));
-    }
+    for (int64_t index = 0; index < mount_count; ++index)
+      add_mount_record(namespace_id, mount_ids[index], records);
     query.parameter = mount_ids[mount_count - 1];
   }
 }
 
+// Without CAP_SYS_ADMIN in the initial user namespace, the listing skips namespaces without an error.
+bool has_global_admin_capability() {
+  // PROC_USER_INIT_INO.
+  constexpr ino_t kInitialUserNamespaceInode = 0xEFFFFFFD;
+  struct stat status{};
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  return syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/user", &status, 0) == 0 &&
+         status.st_ino == kInitialUserNamespaceInode &&
+         syscall(SYS_capget, &header, capabilities.data()) == 0 &&
+         (capabilities[0].effective >> CAP_SYS_ADMIN & 1) != 0;
+}
+
 }  // namespace
 
-std::vector<MountRecords> read_mount_namespaces(const std::set<std::string>& excluded_names) {
-  std::vector<MountRecords> tables;
+MountNamespaces read_mount_namespaces() {
+  MountNamespaces namespaces{.is_complete = has_global_admin_capability()};
   for (const auto command : kAdjacentNamespaceCommands) {
     int descriptor = open_raw("/proc/self/ns/mnt", O_RDONLY);
+    namespaces.is_complete &= descriptor >= 0;
     while (descriptor >= 0) {
       MountNamespaceInfo info;
-      close_raw(std::exchange(descriptor, static_cast<int>(send_raw_ioctl(descriptor, command, &info))));
-      struct stat status{};
-      if (descriptor >= 0 && syscall(SYS_fstat, descriptor, &status) == 0 &&
-          !excluded_names.contains(absl::StrCat("mnt:[", status.st_ino, "]"))) {
-        tables.push_back(read_mount_records(info.id));
+      const int next_descriptor = static_cast<int>(send_raw_ioctl(descriptor, command, &info));
+      namespaces.is_complete &= next_descriptor >= 0 || errno == ENOENT;
+      close_raw(std::exchange(descriptor, next_descriptor));
+      if (descriptor >= 0) {
+        namespaces.is_complete &= !namespaces.tables.emplace_back(read_mount_records(info.id)).empty();
       }
     }
   }
-  return tables;
+  return namespaces;
 }
 
 }  // namespace gyrefs::fuse

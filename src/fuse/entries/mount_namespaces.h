@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -19,8 +18,14 @@ struct MountRecord {
 // By mount id.
 using MountRecords = std::map<std::string, MountRecord>;
 
-// Returns the mounts of each other mount namespace whose name ("mnt:[INODE]") is not in `excluded_names`,
-// also if it has no process. The result is empty before Linux 6.12, and without CAP_SYS_ADMIN. Blocks.
-std::vector<MountRecords> read_mount_namespaces(const std::set<std::string>& excluded_names);
+struct MountNamespaces {
+  std::vector<MountRecords> tables;
+  // The kernel has listed every namespace of the machine.
+  bool is_complete = false;
+};
+
+// Returns the mounts of each other mount namespace, also if it has no process. The result is empty before
+// Linux 6.12, and without CAP_SYS_ADMIN. Blocks.
+MountNamespaces read_mount_namespaces();
 
 }  // namespace gyrefs::fuse

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
@@ -27,64 +28,81 @@ MountRecords parse_mount_records(std::istream& table) {
   return records;
 }
 
-// The name of a mount namespace, and a root directory.
-using MountTableKey = std::vector<std::string>;
-
-// Returns a key that is equal for processes with one mount table, or nullopt if the daemon may not read it.
-std::optional<MountTableKey> get_mount_table_key(int process_id) {
-  MountTableKey key;
-  for (const char* const name : {"ns/mnt", "root"}) {
-    std::error_code error;
-    key.push_back(
-        std::filesystem::read_symlink(absl::StrCat("/proc/", process_id, "/", name), error).string());
-    if (error) return std::nullopt;
-  }
-  return key;
+// Returns an empty string if the daemon may not read the link.
+std::string read_link(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error).string();
 }
 
-bool has_record_below_entry(const MountRecords& records, const std::string& device, const std::string& name) {
-  for (const auto& [id, record] : records) {
-    std::string path = record.path;
-    // The table of a process omits the mount that contains its root directory after a chroot.
-    if (const auto entry = records.find(record.parent_id); entry != records.end()) {
+Result<std::vector<MountRecords>> read_process_tables(const std::vector<int>& process_ids,
+                                                      const CallerThread& observer) {
+  std::vector<MountRecords> tables;
+  // Processes with one mount namespace and one root directory have one table.
+  std::set<std::pair<std::string, std::string>> searched_keys;
+  std::set<std::string> searched_namespaces;
+  std::set<std::string> table_texts;
+  for (const int process_id : process_ids) {
+    const std::string namespace_name = read_link(absl::StrCat("/proc/", process_id, "/ns/mnt"));
+    if (searched_namespaces.contains(namespace_name)) continue;
+    const std::string root = read_link(absl::StrCat("/proc/", process_id, "/root"));
+    if (searched_keys.contains({namespace_name, root})) continue;
+    const Result<std::string> text = observer.get_other_thread(process_id).read_file("mountinfo");
+    if (has_error(text, ECANCELED)) return text.status();
+    // The process has ended.
+    if (!text.ok() || text->empty()) continue;
+    if (table_texts.insert(*text).second) {
+      std::istringstream table(*text);
+      tables.push_back(parse_mount_records(table));
+    }
+    if (namespace_name.empty() || root.empty()) continue;
+    searched_keys.emplace(namespace_name, root);
+    if (root == "/") searched_namespaces.insert(namespace_name);
+  }
+  return tables;
+}
+
+MountPaths collect_mount_paths(const std::vector<MountRecords>& tables, const std::string& device) {
+  MountPaths paths;
+  std::set<std::string> resolved_ids;
+  for (const MountRecords& records : tables) {
+    for (const auto& [id, record] : records) {
+      // The table of a process omits the mount that contains its root directory after a chroot.
+      const auto entry = records.find(record.parent_id);
+      if (entry == records.end()) continue;
+      resolved_ids.insert(id);
       const MountRecord& parent = entry->second;
       if (parent.device != device) continue;
-      path = absl::StrCat(parent.root, "/", path.substr(std::min(parent.path.size(), path.size())));
+      paths.complete_paths.insert(absl::StrCat(
+          parent.root, "/", record.path.substr(std::min(parent.path.size(), record.path.size()))));
     }
-    if (absl::StrContains(absl::StrCat("/", path, "/"), absl::StrCat("/", name, "/"))) return true;
   }
-  return false;
+  for (const MountRecords& records : tables) {
+    for (const auto& [id, record] : records) {
+      if (!resolved_ids.contains(id)) paths.partial_paths.insert(record.path);
+    }
+  }
+  return paths;
 }
 
 }  // namespace
 
-bool has_mount_below_entry(std::istream& table, const std::string& device, const std::string& name) {
-  return has_record_below_entry(parse_mount_records(table), device, name);
+bool has_component(const std::set<std::string>& paths, const std::string& name) {
+  return std::ranges::any_of(paths, [&](const std::string& path) {
+    return absl::StrContains(absl::StrCat("/", path, "/"), absl::StrCat("/", name, "/"));
+  });
 }
 
-Result<bool> find_mount_below_entry(const std::string& device, const std::string& name,
-                                    const CallerThread& observer) {
-  ASSIGN_OR_RETURN(const std::vector<int> process_ids, list_numbered_entries("/proc"));
-  std::set<MountTableKey> searched_keys;
-  for (const int process_id : process_ids) {
-    const std::optional<MountTableKey> key = get_mount_table_key(process_id);
-    if (key && searched_keys.contains(*key)) continue;
-    const Result<std::string> text = observer.get_other_thread(process_id).read_file("mountinfo");
-    if (has_error(text, ECANCELED)) return text.status();
-    // The process has ended.
-    if (!text.ok()) continue;
-    std::istringstream table(*text);
-    if (has_mount_below_entry(table, device, name)) return true;
-    if (key) searched_keys.insert(*key);
-  }
+Result<MountPaths> read_mount_paths(const std::string& device, const CallerThread& observer) {
   // A descriptor, or a mount of its file in /proc, keeps a namespace without a process alive.
-  std::set<std::string> searched_namespaces;
-  for (const MountTableKey& key : searched_keys) {
-    if (key.back() == "/") searched_namespaces.insert(key.front());
+  MountNamespaces namespaces = read_mount_namespaces();
+  // A rename can wait for this search, so it avoids a pass over all processes if it can.
+  std::vector<int> process_ids{1};
+  if (!namespaces.is_complete || !absl::SimpleAtoi(read_link("/proc/self"), &process_ids.emplace_back())) {
+    ASSIGN_OR_RETURN(process_ids, list_numbered_entries("/proc"));
   }
-  return std::ranges::any_of(read_mount_namespaces(searched_namespaces), [&](const MountRecords& records) {
-    return has_record_below_entry(records, device, name);
-  });
+  ASSIGN_OR_RETURN(std::vector<MountRecords> tables, read_process_tables(process_ids, observer));
+  std::ranges::move(namespaces.tables, std::back_inserter(tables));
+  return collect_mount_paths(tables, device);
 }
 
 }  // namespace gyrefs::fuse

@@ -170,7 +170,10 @@ Task<Reply> RequestServer::handle_timed_request(Request& request, SharedState::R
   TaskGroup inspection(context_.runtime);
   co_await context_.calls.set_deadline(request, inspection);
   if (is_change(request)) entry.set_change_deadline(request.deadline);
-  if (request.has_opcode(FUSE_GETATTR)) co_await context_.entries.wait_before_retry(request);
+  if (request.has_opcode(FUSE_GETATTR)) {
+    co_await context_.entries.wait_before_retry(request);
+    co_await context_.entries.get_mounts().begin_path_step(request);
+  }
   PendingRequest pending;
   context_.calls.get_timer().add_pending_request(request, pending);
   // A lock holder may have appeared since an earlier request of the call has stalled.
