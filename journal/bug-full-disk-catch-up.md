@@ -26,11 +26,6 @@ replicas. A leader moves live data off a disk whose log is fuller than calls can
 
 The first attempt freed only the ends of shards: a trim that splits a run enlarges its entry, which the full log refused. These trims now may use all of it.
 
-## What remains
-
-A disk that is full of live data cannot catch up while the election needs it, because a move needs a leader. The cluster then waits for the other disk. If
-that one is destroyed, its zeroed replacement catches up from the two others, and completes the majority.
-
 ## Cost
 
 The leader makes one call every 5 s to each disk with less than 1/16 available. A narrowed region takes more space until it is widened again. A quota that
@@ -42,6 +37,7 @@ a server raises without a leader can take sectors that were withheld for preallo
 
 ## A later attempt at the remainder
 
+A disk that was full of live data still could not catch up while the election needed it, because a move needs a leader.
 A cluster of format 1 has the same cycle. `d6dd66b` filled six disks with file data until ENOSPC, and then with attributes until it stalled. The current version did not
 mount it within 120 s. Three disks that were filled in the same way mounted.
 
@@ -55,4 +51,20 @@ A trial build let a catch-up skip the entries that do not fit. That is unsafe af
 By reading, a read must store its result on a majority, so the missing entries need the space anyway. The only other space holds live shards. With `f` groups down, dropping one
 makes its rows unreadable. The format 1 cluster could give up parity sectors while all disks are up, which lowers the redundancy of stored data, and was not tried.
 
-Test, expected to fail: `test_cluster_starts_with_an_outdated_disk_that_is_full_of_live_data`. Format 1 was [fixed later](bug-full-format-1-cluster.md).
+Format 1 was [fixed later](bug-full-format-1-cluster.md).
+
+## The start with deferred blocks
+
+The trial had filled the log before it skipped entries. A catch-up now [defers](bug-restart-during-full-upgrade.md) object blocks from 53 units on, which leaves 8
+units for the leader. With 3,000 missed files, the cluster mounted, and returned the large file and the listing. After the deletion of that file, it returned all
+3,000. Test: `test_cluster_starts_with_an_outdated_disk_that_is_full_of_live_data`.
+
+Without the deletion, reads stalled after about 900 and 1,050 files in two runs, and finished when the third disk started. No fix for that keeps the other promises:
+
+| Option | Verdict |
+|---|---|
+| Answer from memory, or from the peer alone | The block may be a write in doubt that only the peer has. A later majority without the peer would return the older value. |
+| Store only the version | That majority would then stall or lose a value that was read, with only `f` groups down. |
+| Drop live shards | With `f` groups down, their rows become unreadable. |
+
+Test, expected to fail: `test_outdated_disk_that_is_full_of_live_data_serves_all_missed_files`.

@@ -8,13 +8,17 @@ space for those, and only the replay frees any. Skipping them did not help, beca
 A complete replica now keeps such blocks in memory, and stores each before it serves a request for that key. So it hides no version, unlike a skip. Meanwhile the
 replay opens each object in the round of its first record. A larger log capacity and dropped parity were considered: the first does not scale, and the second loses redundancy.
 
-Cost: up to 64 MiB of memory for each replica, and one protocol field. Only a disk with an incomplete shard table defers, so an outdated disk of a later format that is full
-of live data is not covered. By reading, neither are logs that a failed start of another version has filled to the catch-up level.
+Cost: up to 64 MiB of memory for each replica, and one protocol field. By reading, logs that a failed start of another version has filled to the
+catch-up level are not covered.
 
 Test: `test_completely_full_cluster_of_format_1_starts`.
 
-## Left
+## The count of 126 directories
 
-An independent test of the change, model-labelled, killed all processes during that replay, which takes about 1.5 s. The cluster then did not start. By reading, the shard tables
-become complete before the replay has freed space, so the next boot defers nothing. The fix to try is a stored flag that lasts until the replay ends.
-`test_upgrade_of_a_full_cluster_of_format_1_survives_a_crash` is the expected failure. Only a part of the replay is affected, so it tries three delays, and can pass.
+5fc6e93 lowered the expected count from 127, which is the count of another image, and the output of the generator was not kept. Two checks support 126:
+
+- A separate parser read the six disk logs. The node's metadata log has 126 attribute values, and ends with the one of directory `125` on all five replicas.
+  The raw bytes of every disk have the directory key of `125`, and none has that of `126`.
+- d6dd66b filled a new cluster in the same way, and stalled after confirming 125 directories and their attributes. The upgrade returned 125 of each.
+
+A [restart during the replay](bug-restart-during-full-upgrade.md) needed a further fix.

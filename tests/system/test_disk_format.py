@@ -1,5 +1,6 @@
 """Every version opens the image of each released disk format. Never regenerate one to make this pass."""
 
+import contextlib
 import hashlib
 import json
 import mmap
@@ -9,6 +10,7 @@ import secrets
 import shutil
 import subprocess
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -115,10 +117,27 @@ def test_divergent_full_replicas_merge_on_disks_without_zeroed_sectors(make_clus
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_completely_full_cluster_of_format_1_starts(make_cluster):
+def crash_during_replay(cluster, crash_delay):
+    """Starts all servers, and kills them `crash_delay` seconds after the fencing of node-0."""
+    config = cluster.load_config()
+    log_path = cluster.directory / "servers.log"
+    with log_path.open("w") as log, contextlib.ExitStack() as stack:
+        for role in ("block-server", "manager"):
+            for server in config[role.replace("-", "_")]:
+                command = make_command(role, cluster.config_path, server["name"])
+                stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).kill)
+        wait_until(lambda: "fenced node-0" in log_path.read_text())
+        time.sleep(crash_delay)
+
+
+@pytest.mark.parametrize("crash_delay", [None, 0.2, 0.5, 0.9])
+def test_completely_full_cluster_of_format_1_starts(make_cluster, crash_delay):
     cluster = make_cluster(start=False)
     extract_archive(cluster, FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256)
-    cluster.up(nodes=1, address_generation=1)
+    cluster.config_path.write_text("address_generation = 1\n" + cluster.config_path.read_text())
+    if crash_delay is not None:
+        crash_during_replay(cluster, crash_delay)
+    cluster.up(nodes=1)
     mount = cluster.mounts[0]
     byte_count = (mount / "large").read_bytes().count(b"z")
     assert byte_count == 231_145_472

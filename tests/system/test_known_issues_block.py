@@ -4,11 +4,13 @@ import os
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, wait_until
+from harness import wait_until
 from test_damage import DATA_OFFSET, list_object_blocks, stop_without_logs
-from test_disk_management import ADDED, append_server, format_with_small_disk, run_disk_command
+from test_disk_management import ADDED, append_server, run_disk_command
+from test_full_disk_catch_up import check_attributes, start_with_outdated_full_disk
 
 REMAINING_NAMES = ("block-server-0", "block-server-1", "manager-0")
 
@@ -41,20 +43,14 @@ def test_rollback_that_only_an_absent_disk_knows_returns_no_old_contents(make_cl
     assert path.read_bytes() == b"new"
 
 
-@pytest.mark.xfail(reason="only a leader moves live data, and its election needs the full disk",
-                   raises=AssertionError, strict=False)
-def test_cluster_starts_with_an_outdated_disk_that_is_full_of_live_data(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="160MiB", lease_duration="4s")
-    cluster.expects_clean_fsck = False
-    format_with_small_disk(cluster, "160MiB")
-    (cluster.mounts[0] / "large").write_bytes(os.urandom(130 * MIB))
-    cluster.terminate("block-server-0")
-    for index in range(3000):
-        path = cluster.mounts[0] / f"small{index}"
-        path.touch()
-        os.setxattr(path, "user.value", os.urandom(3000))
-    cluster.down()
-    start_and_wait_for_leader(cluster, REMAINING_NAMES)
+@pytest.mark.xfail(reason="a read stores its block on a majority, which needs the full disk", strict=False)
+def test_outdated_disk_that_is_full_of_live_data_serves_all_missed_files(make_cluster):
+    cluster = start_with_outdated_full_disk(make_cluster)
+    with ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(check_attributes, cluster).result(timeout=15)
+        finally:
+            cluster.start("block-server-2")
 
 
 @pytest.mark.xfail(reason="recovery cannot tell which records an invalid batch had", raises=AssertionError,

@@ -55,6 +55,7 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
   reply.set_unreadable_sector_count(count_unreadable_sectors());
   reply.set_is_caught_up(is_caught_up_());
   *reply.mutable_metadata_usage() = store_.get_usage();
+  reply.mutable_metadata_usage()->set_has_deferred_entries(has_deferred_entries(replicas_));
   reply.set_has_metadata_loss(has_loss());
   reply.set_needs_salvage(needs_salvage(replicas_));
   co_return reply;

@@ -347,4 +347,8 @@ Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set) 
                     fmt::format("this block server is not in replica set {}", replica_set));
 }
 
+bool has_deferred_entries(const ReplicaTable& replicas) {
+  return std::ranges::any_of(replicas | std::views::values, &Replica::has_deferred_entries);
+}
+
 }  // namespace gyrefs::block

@@ -79,6 +79,7 @@ class Replica {
   // Stores the deferred entry of `key`, if there is one. Fails if the log is full.
   Task<Status> merge_deferred_entry(EntryKey key);
   bool has_deferred_entries() const { return !deferred_entries_.empty(); }
+  uint64_t get_deferred_bytes() const { return deferred_bytes_; }
   EntryKey get_first_deferred_key() const { return deferred_entries_.begin()->first; }
 
   // Asks for a round of anti-entropy.
@@ -135,5 +136,6 @@ using ReplicaTable = std::map<ReplicaSetId, Replica>;
 
 // Fails with kUnavailable unless the replica is or has been a member, and is not dropped.
 Result<Replica*> find_replica(ReplicaTable& replicas, ReplicaSetId replica_set);
+bool has_deferred_entries(const ReplicaTable& replicas);
 
 }  // namespace gyrefs::block

@@ -11,6 +11,12 @@
 namespace gyrefs::block {
 namespace {
 
+// True if the log would still have space for a replay after storing all deferred entries of `replica`.
+bool can_store_deferred_entries(const MetadataStore& store, const Replica& replica) {
+  return store.get_index().get_live_bytes() + replica.get_deferred_bytes() <=
+         store.get_unit_size() * kTransactionLevel;
+}
+
 // The peers have the entries, so this disk needs them more than the file data that the leader plans.
 void raise_quota_for_merge(MetadataStore& store, const Replica& replica) {
   const bool is_log_full = store.get_index().get_live_bytes() > store.get_unit_size() * kWriteLevel;
@@ -23,12 +29,16 @@ void raise_quota_for_merge(MetadataStore& store, const Replica& replica) {
   }
 }
 
-// Disk format 1 can fill both the log and the data area. Only a replay frees space then, and it needs the
-// catch-up and the rest of the log. A complete replica has stored all that it has acknowledged, so the
-// objects of its peers can stay in memory meanwhile.
+// With a full log and a full data area, only a leader frees space, and it needs the catch-up and the rest of
+// the log. A complete replica has stored all that it has acknowledged, so the objects of its peers can stay
+// in memory meanwhile.
 bool should_defer_objects(MetadataStore& store, const Replica& replica) {
-  return (!store.get_page_area().is_allocation_enabled() || replica.has_deferred_entries()) &&
-         replica.get_state().integrity() == proto::ReplicaState::COMPLETE && lacks_page_quota(store);
+  if (replica.get_state().integrity() != proto::ReplicaState::COMPLETE || !lacks_page_quota(store))
+    return false;
+  const PageArea& area = store.get_page_area();
+  const bool lacks_free_sectors = area.get_needed_quota() > area.get_used_count() + area.get_free_count();
+  return !area.is_allocation_enabled() || replica.has_deferred_entries() ||
+         (!replica.is_caught_up() && lacks_free_sectors);
 }
 
 }  // namespace
@@ -281,7 +291,11 @@ bool Synchronizer::is_beyond_fault_tolerance() const {
 }
 
 Task<bool> Synchronizer::run_anti_entropy_round() {
-  while (replica_.has_deferred_entries() && !should_defer_objects(store_, replica_)) {
+  while (replica_.has_deferred_entries()) {
+    if (should_defer_objects(store_, replica_) && !can_store_deferred_entries(store_, replica_)) {
+      store_.get_page_area().raise_quota(kInfinity);
+      break;
+    }
     if (!(co_await replica_.merge_deferred_entry(replica_.get_first_deferred_key())).ok()) co_return false;
   }
   co_await store_.wait_for_space();

@@ -57,9 +57,8 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
   GYREFS_CHECK_INVARIANT(I2, replica->get_state().integrity() == proto::ReplicaState::COMPLETE);
   *call.reply.mutable_boot_numbers() = replica->get_state().boot_numbers();
   *call.reply.mutable_usage() = store_.get_usage();
-  call.reply.mutable_usage()->set_has_deferred_entries(
-      is_congested(call.reply.usage()) &&
-      std::ranges::any_of(replicas_ | std::views::values, &Replica::has_deferred_entries));
+  call.reply.mutable_usage()->set_has_deferred_entries(is_congested(call.reply.usage()) &&
+                                                       has_deferred_entries(replicas_));
   call.reply.set_slot(replica->get_own_slot());
   call.reply.set_set_count(replica->get_state().set_count());
   call.reply.set_object_count(store_.get_index().get_sums(request.replica_set()).object_count);

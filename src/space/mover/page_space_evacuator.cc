@@ -43,7 +43,8 @@ Task<> PageSpaceEvacuator::serve_disk(DiskId disk) {
   const proto::MetadataUsage& usage = status->metadata_usage();
   // A catch-up copies logs and reservations too, which the disk cannot refuse.
   const uint64_t byte_count = status->is_caught_up() ? block::get_permanent_bytes(usage) : usage.live_bytes();
-  if (byte_count <= block::get_level_bytes(usage, block::kShardTableLevel + 2)) co_return;
+  const uint64_t level = block::kShardTableLevel + (usage.has_deferred_entries() ? 0 : 2);
+  if (byte_count <= block::get_level_bytes(usage, level)) co_return;
   uint64_t needed_count = (byte_count - block::get_level_bytes(usage, block::kNearlyFullLevel)) / kSectorSize;
   for (RegionId cursor = 0; needed_count > 0 && is_full(disk);
        co_await context_.environment.runtime.yield()) {

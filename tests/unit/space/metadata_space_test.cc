@@ -89,6 +89,13 @@ class FullDiskCatchUpTest : public MetadataSpaceTest {
   void write_filler_blocks() {
     while (filler_block_count_ * kFillerBlockSize < 9 * kMiB) write_filler_block();
   }
+  void restart_without_last_disk() {
+    for (const auto& member : fixture_.get_members()) member->get_process().crash();
+    for (const DiskId disk : {1, 2}) fixture_.get_block_server(disk).crash();
+    for (const DiskId disk : {0, 1}) fixture_.get_block_server(disk).restart();
+    for (const auto& member : fixture_.get_members()) member->get_process().restart();
+    simulator_.run_for(60s);
+  }
 
   std::vector<StoredData> writes_;
 };
@@ -99,17 +106,25 @@ TEST_F(FullDiskCatchUpTest, TrimsDeadRowsWithoutALeader) {
     writes_by_parity.at(index % 2).push_back(writes_[index]);
   cluster_.free(0, writes_by_parity[1]);
   write_filler_blocks();
-  for (const auto& member : fixture_.get_members()) member->get_process().crash();
-  for (const DiskId disk : {1, 2}) fixture_.get_block_server(disk).crash();
-  for (const DiskId disk : {0, 1}) fixture_.get_block_server(disk).restart();
-  for (const auto& member : fixture_.get_members()) member->get_process().restart();
-  simulator_.run_for(60s);
+  restart_without_last_disk();
   ASSERT_TRUE(fetch_server_status(0).is_caught_up());
   fixture_.wait_until_ready();
   // Without disk 2, these reads need every live row of disk 0.
   cluster_.expect_readable(0, writes_by_parity[0]);
   fixture_.get_block_server(2).restart();
   cluster_.expect_consistent(writes_by_parity[0]);
+}
+
+TEST_F(FullDiskCatchUpTest, DefersObjectsUntilLiveRowsCanMove) {
+  write_filler_blocks();
+  restart_without_last_disk();
+  fixture_.wait_until_ready();
+  cluster_.expect_readable(0, writes_);
+  EXPECT_FALSE(fetch_server_status(0).is_caught_up());
+  fixture_.get_block_server(2).restart();
+  simulator_.run_for(60s);
+  EXPECT_TRUE(fetch_server_status(0).is_caught_up());
+  cluster_.expect_readable(0, writes_);
 }
 
 TEST_F(FullDiskCatchUpTest, LeaderMovesLiveRowsOffTheDisk) {
