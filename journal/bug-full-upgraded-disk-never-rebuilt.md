@@ -19,3 +19,11 @@ The catch-up of a replacement now raises the quota from 50 units of permanent by
 Cost: without a leader, the log of a replacement stays nearly full until the first grant.
 
 Test: `test_replacement_in_a_full_upgraded_cluster_finishes`.
+
+## Pages in flight counted twice
+
+A developer, model-labelled, saw that case fail again in 6 of 16 runs on a loaded machine. It failed exactly when the pages of the replacement had more sectors than
+those of its peers, by 3 to 99.
+
+The new quota was the used sectors plus the excess of the log. During an eviction, both include the pages that are being written, so each entry that arrived then
+raised the quota again. The sum now starts from the pages in the index. All of 16 runs then passed, with at least 85 sectors to spare.

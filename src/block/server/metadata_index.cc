@@ -196,6 +196,7 @@ void MetadataIndex::count_entry(Bucket& bucket, const EntryKey& key, const Entry
 
 void MetadataIndex::count_page(Bucket& bucket, const Page& page, int64_t sign) {
   const PageDescriptor& descriptor = page.descriptor;
+  page_sector_count_ += sign * descriptor.get_sector_count();
   count_record(bucket, descriptor.keys.last, page.location,
                {.digest = descriptor.digest,
                 .stored_bytes = descriptor.get_sector_count() * kSectorSize,

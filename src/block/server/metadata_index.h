@@ -97,6 +97,7 @@ class MetadataIndex {
   uint64_t get_live_bytes() const { return live_bytes_; }
   // The size of the resident entries in object buckets.
   uint64_t get_resident_bytes() const { return resident_bytes_; }
+  uint64_t get_page_sector_count() const { return page_sector_count_; }
   // Depends on the positions and sets of all records. It identifies the set of live records.
   uint64_t get_content_digest() const { return content_digest_; }
   uint64_t get_log_bytes() const { return log_bytes_; }
@@ -140,6 +141,7 @@ class MetadataIndex {
   std::vector<Range> released_sectors_;
   uint64_t live_bytes_ = 0;
   uint64_t resident_bytes_ = 0;
+  uint64_t page_sector_count_ = 0;
   uint64_t content_digest_ = 0;
   uint64_t log_bytes_ = 0;
   std::array<uint64_t, 2> reserved_bytes_{};

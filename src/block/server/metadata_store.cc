@@ -232,8 +232,9 @@ Status MetadataStore::merge(const StoreKey& key, Version version, std::string_vi
 
 bool MetadataStore::raise_quota_of_full_log() {
   const Range excess{get_unit_size() * kFullLevel, index_.get_live_bytes()};
+  // The entries of a page that is being written are still in `excess`, so its sectors must not count too.
   const uint64_t quota = std::min(page_area_.get_needed_quota(),
-                                  page_area_.get_used_count() + excess.get_length() / kSectorSize);
+                                  index_.get_page_sector_count() + excess.get_length() / kSectorSize);
   page_area_.raise_quota(quota);
   return page_area_.get_quota() >= quota;
 }
