@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 from delayed_processes import occupy_processor
 from fault_support import SHORT_LEASE
-from harness import MIB, list_children, make_command, open_descriptor, run_concurrently, wait_until
+from harness import list_children, make_command, open_descriptor, run_concurrently, wait_until
 from page_readers import PageReader
-from system_calls import FALLOC_FL_ZERO_RANGE, LIBC, UNPRIVILEGED_ID, drop_privileges, get_cached_size
+from system_calls import LIBC, UNPRIVILEGED_ID, drop_privileges, get_cached_size
 from test_directory_moves import restart_without_capabilities
-from test_mapped_file_changes import poll_mapping, race_zeroing_with_remote_write
+from test_mapped_file_changes import poll_mapping
 from test_splice_barrier import run_spinner, splice_page, start_barrier_check
 
 IN_CREATE = 0x100
@@ -119,11 +119,6 @@ def test_mapping_outlasts_truncation_and_growth(make_cluster):
           open_descriptor(paths[3], os.O_WRONLY) as writer):
         run_concurrently([lambda: [os.ftruncate(truncator, 100) for _ in range(200)]],
                          background=[lambda: os.pwrite(writer, b"x" * 100, 100)])
-
-
-@mark_known_issue("a later step of the call needs the pin, so the write can precede the kernel's zeroing")
-def test_mapping_outlasts_large_zero_range_that_races_with_a_remote_write(cluster):
-    race_zeroing_with_remote_write(cluster, FALLOC_FL_ZERO_RANGE, 2 * MIB)
 
 
 @contextlib.contextmanager

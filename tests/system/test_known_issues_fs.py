@@ -4,14 +4,11 @@ import contextlib
 import errno
 import os
 import stat
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, open_descriptor, wait_until
-from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range, open_on_failing_node
+from harness import open_descriptor, wait_until
+from system_calls import open_on_failing_node
 from test_aborted_calls import abort_change, kill_with_supervisor
-from test_sparse_files import PUNCH_MODE
 from test_stalled_extensions import read_with_sendfile
 
 
@@ -53,31 +50,3 @@ def test_removed_inode_can_be_changed_through_its_descriptor(make_cluster, file_
         with contextlib.suppress(AssertionError):
             wait_until(lambda: get_error_number(os.listxattr, f"/proc/self/fd/{descriptor}") != 0, timeout=5)
         assert get_error_number(os.chmod, f"/proc/self/fd/{descriptor}", 0o600) == 0
-
-
-@pytest.mark.xfail(reason="a large range gets the reservation of its erased data in a later step",
-                   raises=AssertionError, strict=False)
-def test_hole_punch_after_the_erasure_of_a_large_zero_range_leaves_no_reservation(make_cluster):
-    cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration="20s")
-    size = 2 * MIB
-    paths = cluster.get_paths("file")
-    with (open_descriptor(paths[0]) as allocator, open_descriptor(paths[1]) as puncher,
-          ThreadPoolExecutor(2) as executor):
-        def write_and_punch_range():
-            os.pwrite(puncher, b"w", 0)
-            allocate_range(puncher, PUNCH_MODE, MIB, MIB)
-
-        os.ftruncate(allocator, MIB)
-        with open_on_failing_node(paths[2], os.O_RDONLY):
-            # The announcement to this watcher lies between the erasure and the last reservation.
-            cluster.pause("node-2")
-            try:
-                zeroing = executor.submit(allocate_range, allocator, FALLOC_FL_ZERO_RANGE, 0, size)
-                time.sleep(1)
-                punch = executor.submit(write_and_punch_range)
-                time.sleep(1)
-            finally:
-                cluster.resume("node-2")
-        zeroing.result()
-        punch.result()
-        assert os.pread(puncher, 1, 0) != b"w" or os.fstat(puncher).st_blocks * 512 < size

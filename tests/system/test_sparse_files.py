@@ -8,11 +8,12 @@ import shutil
 import subprocess
 import tarfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, allocate_range,
-                          expect_error)
+                          expect_error, open_on_failing_node)
 
 BLOCK_SIZE = 4 * KIB
 PUNCH_MODE = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
@@ -99,6 +100,32 @@ def test_truncation_during_a_large_zero_range_leaves_no_reservation(make_cluster
             status = os.fstat(allocator)
             assert status.st_size in (truncated_size, size)
             assert status.st_blocks * 512 == status.st_size
+
+
+def test_hole_punch_after_the_erasure_of_a_large_zero_range_leaves_no_reservation(make_cluster):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration="20s")
+    size = 2 * MIB
+    paths = cluster.get_paths("file")
+    with (open_descriptor(paths[0]) as allocator, open_descriptor(paths[1]) as puncher,
+          ThreadPoolExecutor(2) as executor):
+        def write_and_punch_range():
+            os.pwrite(puncher, b"w", 0)
+            allocate_range(puncher, PUNCH_MODE, MIB, MIB)
+
+        os.ftruncate(allocator, MIB)
+        with open_on_failing_node(paths[2], os.O_RDONLY):
+            # The announcement to this watcher delays the end of the call after its erasure.
+            cluster.pause("node-2")
+            try:
+                zeroing = executor.submit(allocate_range, allocator, FALLOC_FL_ZERO_RANGE, 0, size)
+                time.sleep(1)
+                punch = executor.submit(write_and_punch_range)
+                time.sleep(1)
+            finally:
+                cluster.resume("node-2")
+        zeroing.result()
+        punch.result()
+        assert os.pread(puncher, 1, 0) != b"w" or os.fstat(puncher).st_blocks * 512 < size
 
 
 def test_zero_range_without_space_keeps_the_contents(cluster):

@@ -1,10 +1,12 @@
 """FALLOC_FL_ZERO_RANGE of an allocated range succeeds on a full file system."""
 
+import contextlib
 import errno
 import os
+import shutil
 
 import pytest
-from harness import KIB, MIB, open_descriptor
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range, expect_error
 
 FILE_SIZE = 8 * MIB
@@ -33,3 +35,51 @@ def test_zero_range_keeps_its_reservation_on_a_full_file_system(make_cluster, wr
         for offset in range(0, FILE_SIZE, MIB):
             assert os.pwrite(file, b"y" * MIB, offset) == MIB
         os.fsync(file)
+
+
+def write_file(descriptor, size):
+    for offset in range(0, size, MIB):
+        assert os.pwrite(descriptor, b"x" * MIB, offset) == MIB
+    os.fsync(descriptor)
+
+
+def test_other_node_cannot_take_the_space_of_the_erased_data(make_cluster):
+    cluster = make_cluster(nodes=2, disk_size="64MiB")
+    size = 4 * FILE_SIZE
+    with (open_descriptor(cluster.mounts[0] / "file") as file,
+          open_descriptor(cluster.mounts[1] / "other") as other):
+        def allocate_free_space():
+            try:
+                free_size = shutil.disk_usage(cluster.mounts[1]).free
+                if free_size > 2 * MIB:
+                    allocate_range(other, 0, os.fstat(other).st_size, free_size - MIB)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+
+        write_file(file, size)
+        allocate_free_space()
+        run_concurrently([lambda: allocate_range(file, FALLOC_FL_ZERO_RANGE, 0, size)], [allocate_free_space])
+        assert os.fstat(file).st_blocks * 512 == size
+        write_file(file, size)
+
+
+def test_zero_range_of_most_of_the_capacity_causes_no_enospc_on_another_node(make_cluster):
+    cluster = make_cluster(nodes=3, disk_size="64MiB")
+    size = shutil.disk_usage(cluster.mounts[0]).free * 35 // 100 // MIB * MIB
+
+    def allocate_and_remove_file():
+        with open_descriptor(cluster.mounts[2] / "other") as other:
+            allocate_range(other, 0, 0, size // 2)
+            os.ftruncate(other, 0)
+            write_file(other, 2 * MIB)
+        os.unlink(cluster.mounts[2] / "other")
+
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open_descriptor(cluster.mounts[index] / str(index))) for index in (0, 1)]
+        for file in files:
+            write_file(file, size)
+        run_concurrently([lambda file=file: allocate_range(file, FALLOC_FL_ZERO_RANGE, 0, size)
+                          for file in files], [allocate_and_remove_file])
+        for file in files:
+            assert os.fstat(file).st_blocks * 512 == size
+            write_file(file, size)

@@ -1,5 +1,7 @@
 #include "fs/client/preallocator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fs/client/file_reader.h"
 #include "fs/client/metanode_client.h"
 
@@ -8,13 +10,8 @@ namespace {
 
 // Upper bound of the bytes of the entries for one reply of the metanode.
 constexpr uint64_t kMaxStepSize = kMaxUnallocatedRangeCount * 64;
-// Upper bound of the bytes of the holes for one GetMapReply.
-constexpr uint64_t kHoleListSize = 6 * kKiB;
-// zero_range reserves a range up to this size before it frees the old space. A larger one would take twice
-// its space meanwhile, and other calls could get ENOSPC.
+// zero_range reserves a range up to this size without counting its allocated bytes first.
 constexpr uint64_t kMaxDoublyReservedSize = kMiB;
-// Otherwise it reserves up to this size before it erases the data. That fails if the margin is used up.
-constexpr uint64_t kMaxAdvanceReservationSize = 256 * kKiB;
 
 // Removes space from `unused` for as much of `holes` as it covers, and returns the preallocations.
 std::vector<Mapping> assign_space(const MappingMessages& holes, std::vector<space::Extent>& unused) {
@@ -44,59 +41,58 @@ uint64_t count_unused_bytes(const std::vector<space::Extent>& unused) {
 Task<Status> Preallocator::preallocate(InodeReference inode, Range range, uint64_t minimum_size,
                                        CheckedMode checked_mode) {
   UnusedExtents unused;
-  const Status status =
-      co_await assign_all_holes(inode, range, minimum_size, checked_mode, unused, /*allows_overdraft=*/false);
+  const Status status = co_await assign_all_holes(inode, range, minimum_size, checked_mode, unused);
   context_.extents.discard(unused);
   if (!status.ok()) co_return status;
   co_return minimum_size == 0 ? Status() : co_await publisher_.publish_size(inode, minimum_size);
 }
 
+// No token is held while the space is reserved (I6), so an attempt can find that it needs more.
 Task<Status> Preallocator::zero_range(InodeReference inode, Range range, uint64_t minimum_size,
                                       CheckedMode checked_mode) {
-  Result<space::Extent> extent = make_error(ENOSPC);
-  if (range.get_length() <= kMaxDoublyReservedSize)
-    extent = co_await context_.extents.preallocate(range.get_length());
-  if (has_error(extent, ENOSPC)) {
-    // The first two calls fail without an effect on the data. The last one reserves the space of the data,
-    // with an overdraft, because the balance of a full file system can be negative. It omits what a
-    // truncation has removed since the erasure.
-    CO_RETURN_IF_ERROR(co_await preallocate(inode, range, 0, checked_mode));
-    const uint64_t advance_size = std::min(range.get_length(), kMaxAdvanceReservationSize);
-    extent = co_await context_.extents.preallocate(advance_size, /*allows_overdraft=*/true);
-    if (!extent.ok()) co_return extent.status();
-    UnusedExtents unused{*extent};
-    Status status = co_await erase_data(inode, range, minimum_size, checked_mode);
-    if (status.ok() && minimum_size > 0) status = co_await publisher_.publish_size(inode, minimum_size);
-    if (status.ok())
-      status = co_await assign_all_holes(inode, range, 0, {}, unused, /*allows_overdraft=*/true,
-                                         /*ends_at_size=*/minimum_size > 0);
-    context_.extents.discard(unused);
-    co_return status;
+  ReplacementSize size{.hole_bytes = range.get_length() <= kMaxDoublyReservedSize ? range.get_length() : 0};
+  Status refusal;
+  uint64_t refused_bytes = kInfinity;
+  while (true) {
+    std::optional<ReplacementSize> required;
+    const Status status =
+        co_await reserve_and_replace(inode, range, minimum_size, checked_mode, size, required);
+    if (has_error(status, ENOSPC) && size.hole_bytes > 0) {
+      // The range may have fewer holes, for example because another node has allocated it.
+      refusal = status;
+      refused_bytes = std::exchange(size, {}).hole_bytes;
+      continue;
+    }
+    if (!status.ok()) co_return status;
+    if (!required) break;
+    if (required->hole_bytes >= refused_bytes) co_return refusal;
+    // The doubling bounds the number of attempts while another call fills the preallocations of the range.
+    size = {required->hole_bytes, std::min(std::max(required->allocated_bytes, 2 * size.allocated_bytes),
+                                           range.get_length() - required->hole_bytes)};
   }
-  if (!extent.ok()) co_return extent.status();
-  UnusedExtents unused{*extent};
-  const Status status = co_await replace_contents(inode, range, minimum_size, checked_mode, unused);
-  context_.extents.discard(unused);
-  if (!status.ok()) co_return status;
-  co_return minimum_size == 0 ? Status() : co_await publisher_.publish_size(inode, minimum_size);
+  if (minimum_size > 0) CO_RETURN_IF_ERROR(co_await publisher_.publish_size(inode, minimum_size));
+  if (size.allocated_bytes > kMaxDoublyReservedSize) co_await reclaim_overdraft();
+  co_return Status();
+}
+
+Task<> Preallocator::wait_for_replacements() {
+  const auto replacements = replacements_;
+  for (const std::shared_ptr<Event>& finished : replacements) co_await finished->wait();
 }
 
 // No token is held while the space is reserved (I6), so the holes may change between the count and the
 // record.
 Task<Status> Preallocator::assign_all_holes(InodeReference inode, Range range, uint64_t minimum_size,
-                                            CheckedMode checked_mode, UnusedExtents& unused,
-                                            bool allows_overdraft, bool ends_at_size) {
+                                            CheckedMode checked_mode, UnusedExtents& unused) {
   Status refusal;
   uint64_t refused_bytes = kInfinity;
   while (true) {
-    CO_ASSIGN_OR_RETURN(
-        const MissingSpace missing,
-        co_await try_to_complete(inode, range, minimum_size, checked_mode, unused, ends_at_size));
+    CO_ASSIGN_OR_RETURN(const MissingSpace missing,
+                        co_await try_to_complete(inode, range, minimum_size, checked_mode, unused));
     if (missing.hole_count == 0) co_return Status();
     if (const uint64_t unused_bytes = count_unused_bytes(unused); missing.byte_count > unused_bytes) {
       if (missing.byte_count >= refused_bytes) co_return refusal;
-      const auto extent =
-          co_await context_.extents.preallocate(missing.byte_count - unused_bytes, allows_overdraft);
+      const auto extent = co_await context_.extents.preallocate(missing.byte_count - unused_bytes);
       if (!extent.ok()) {
         // Another node may have taken the space for the same range.
         refusal = extent.status();
@@ -114,17 +110,11 @@ Task<Status> Preallocator::assign_all_holes(InodeReference inode, Range range, u
 Task<Result<Preallocator::MissingSpace>> Preallocator::try_to_complete(InodeReference inode, Range range,
                                                                        uint64_t minimum_size,
                                                                        CheckedMode checked_mode,
-                                                                       UnusedExtents& unused,
-                                                                       bool ends_at_size) {
+                                                                       UnusedExtents& unused) {
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(*inode));
   CO_ASSIGN_OR_RETURN(const token::TokenPin pin,
                       co_await writer_.pin_for_logging(inode, range, checked_mode));
   co_await flusher_.flush(inode);
-  if (ends_at_size) {
-    CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, range));
-    if (map.size() <= range.begin) co_return MissingSpace();
-    range.end = std::min(range.end, map.size());
-  }
   MissingSpace missing{.range = range};
   MappingMessages holes;
   for (Range remainder = range; !remainder.is_empty();) {
@@ -163,38 +153,91 @@ Task<Status> Preallocator::run_steps(InodeReference inode, Range range, UnusedEx
   co_return Status();
 }
 
-Task<Status> Preallocator::erase_data(InodeReference inode, Range range, uint64_t minimum_size,
-                                      CheckedMode checked_mode) {
-  CO_ASSIGN_OR_RETURN(const auto reservation,
+Task<Status> Preallocator::reserve_and_replace(InodeReference inode, Range range, uint64_t minimum_size,
+                                               CheckedMode checked_mode, ReplacementSize size,
+                                               std::optional<ReplacementSize>& required) {
+  UnusedExtents unused;
+  const auto finished = std::make_shared<Event>();
+  const absl::Cleanup finish_replacement = [&] {
+    replacements_.remove(finished);
+    finished->set();
+  };
+  CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(*inode));
+  CO_ASSIGN_OR_RETURN(const auto hole_reservation,
                       co_await context_.metadata_admission.reserve_for_write(
-                          block::MetadataUse::kDeallocation, inode->id, kHoleListSize));
-  CO_ASSIGN_OR_RETURN(const token::TokenPin pin,
-                      co_await writer_.pin_for_logging(inode, range, checked_mode));
-  co_await flusher_.flush(inode);
-  CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, range));
-  if (map.end() < range.end) co_return co_await writer_.log_hole(inode, range, minimum_size);
-  CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
-  std::vector<Mapping> holes;
-  for (const proto::FileMapping& mapping : map.mappings())
-    holes.push_back({.range = Mapping::parse(mapping).range});
-  const Status status = co_await writer_.log_modification(inode, range, std::move(holes), minimum_size);
-  co_await flusher_.flush(inode);
-  co_return status;
+                          block::MetadataUse::kDeallocation, inode->id, kMaxStepSize));
+  const auto reserve_space = [&](uint64_t byte_count, bool allows_overdraft) -> Task<Status> {
+    if (byte_count == 0) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto extent,
+                        co_await context_.extents.preallocate(byte_count, allows_overdraft));
+    unused.push_back(extent);
+    co_return Status();
+  };
+  Status status = co_await reserve_space(size.hole_bytes, /*allows_overdraft=*/false);
+  if (status.ok()) status = co_await reserve_space(size.allocated_bytes, /*allows_overdraft=*/true);
+  if (status.ok()) {
+    if (!unused.empty()) replacements_.push_back(finished);
+    status = co_await writer_.run_zeroing(
+        inode, range, checked_mode,
+        replace_contents(inode, range, minimum_size, size.hole_bytes, unused, required));
+  }
+  context_.extents.discard(unused);
+  co_return required ? Status() : status;
 }
 
 // A hole ends the preallocations of its own record, so they follow in a second one, under the same pin.
 Task<Status> Preallocator::replace_contents(InodeReference inode, Range range, uint64_t minimum_size,
-                                            CheckedMode checked_mode, UnusedExtents& unused) {
-  CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(*inode));
-  const auto log_records = [&]() -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await writer_.log_hole(inode, range, minimum_size));
+                                            uint64_t max_hole_bytes, UnusedExtents& unused,
+                                            std::optional<ReplacementSize>& required) {
+  co_await flusher_.flush(inode);
+  CO_ASSIGN_OR_RETURN(const Replacement replacement, co_await plan_replacement(inode, range));
+  const uint64_t byte_count = replacement.ranges.get_total_length();
+  if (replacement.hole_bytes > max_hole_bytes || byte_count > count_unused_bytes(unused)) {
+    required = ReplacementSize{replacement.hole_bytes, byte_count - replacement.hole_bytes};
+    co_return make_error(EAGAIN);
+  }
+  const std::vector<Range> parts = replacement.ranges.get_ranges();
+  CO_RETURN_IF_ERROR(co_await writer_.log_hole(inode, range, minimum_size, parts));
+  CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+  MappingMessages holes;
+  for (const Range part : parts) Mapping{.range = part}.serialize(*holes.Add());
+  co_await log_preallocations(inode, range, assign_space(holes, unused));
+  co_return Status();
+}
+
+// Only the largest preallocated holes are kept, which bounds the size of the records.
+Task<Result<Preallocator::Replacement>> Preallocator::plan_replacement(InodeReference inode, Range range) {
+  Replacement replacement;
+  RangeSet preallocated_holes;
+  for (Range remainder = range; !remainder.is_empty();) {
+    CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, remainder));
     CO_RETURN_IF_ERROR(co_await context_.check_deadline());
-    MappingMessages holes;
-    Mapping{.range = range}.serialize(*holes.Add());
-    co_await log_preallocations(inode, range, assign_space(holes, unused));
-    co_return Status();
-  };
-  co_return co_await writer_.run_zeroing(inode, range, checked_mode, log_records());
+    remainder.begin = allocation.end();
+    for (const proto::FileMapping& hole : allocation.unallocated_ranges())
+      replacement.hole_bytes += hole.length();
+    for (const proto::FileMapping& part : allocation.preallocated_ranges())
+      preallocated_holes.insert(Mapping::parse(part).range);
+  }
+  // Inline data does not end a preallocation.
+  for (Range remainder = range; !remainder.is_empty() && preallocated_holes.overlaps(remainder);) {
+    CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, remainder));
+    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+    remainder.begin = map.end();
+    for (const proto::FileMapping& mapping : map.mappings())
+      preallocated_holes.erase(Mapping::parse(mapping).range);
+  }
+  std::vector<Range> kept_ranges = preallocated_holes.get_ranges();
+  std::ranges::sort(kept_ranges, std::greater(), &Range::get_length);
+  kept_ranges.resize(std::min<size_t>(kept_ranges.size(), kMaxUnallocatedRangeCount - 1));
+  replacement.ranges.insert(range);
+  for (const Range kept_range : kept_ranges) replacement.ranges.erase(kept_range);
+  co_return replacement;
+}
+
+// At a negative balance, any reservation makes the leader free and compact the replaced extents.
+Task<> Preallocator::reclaim_overdraft() {
+  const Result<space::Extent> extent = co_await context_.extents.preallocate(1);
+  if (extent.ok()) context_.extents.discard(std::array{*extent});
 }
 
 Task<Result<block::MetadataReservation>> Preallocator::reserve_metadata(const CachedInode& inode) {

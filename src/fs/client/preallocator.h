@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+
+#include "base/range_set.h"
 #include "fs/client/file_writer.h"
 
 namespace gyrefs::fs {
@@ -16,6 +19,8 @@ class Preallocator {
                            CheckedMode checked_mode);
   // Like FileWriter::punch_hole, but leaves `range` preallocated.
   Task<Status> zero_range(InodeReference inode, Range range, uint64_t minimum_size, CheckedMode checked_mode);
+  // Waits for the current zero_range calls that have reserved space, and have yet to free the old space.
+  Task<> wait_for_replacements();
 
  private:
   // The holes of `range` that are not preallocated.
@@ -25,25 +30,40 @@ class Preallocator {
     uint64_t byte_count = 0;
   };
 
+  // The parts of its range that zero_range erases and preallocates. The others are preallocated holes.
+  struct Replacement {
+    RangeSet ranges;
+    // The bytes of `ranges` that have neither data nor a preallocation.
+    uint64_t hole_bytes = 0;
+  };
+
+  struct ReplacementSize {
+    uint64_t hole_bytes = 0;
+    // The replacement frees as many bytes, so their reservation may overdraw the balance.
+    uint64_t allocated_bytes = 0;
+  };
+
   // The space that one call has reserved, and not yet assigned to a hole.
   using UnusedExtents = std::vector<space::Extent>;
 
-  // With `ends_at_size`, the part of `range` beyond the size of the file gets no space.
   Task<Status> assign_all_holes(InodeReference inode, Range range, uint64_t minimum_size,
-                                CheckedMode checked_mode, UnusedExtents& unused, bool allows_overdraft,
-                                bool ends_at_size = false);
+                                CheckedMode checked_mode, UnusedExtents& unused);
   // Completes the call in one record if `unused` suffices, and at most kMaxUnallocatedRangeCount holes
   // remain. Otherwise changes nothing, and returns what is missing.
   Task<Result<MissingSpace>> try_to_complete(InodeReference inode, Range range, uint64_t minimum_size,
-                                             CheckedMode checked_mode, UnusedExtents& unused,
-                                             bool ends_at_size);
+                                             CheckedMode checked_mode, UnusedExtents& unused);
   // Assigns `unused` to the holes of successive parts of `range`, each under its write token.
   Task<Status> run_steps(InodeReference inode, Range range, UnusedExtents& unused);
-  // Like FileWriter::punch_hole, but keeps the preallocations of the holes unless the data takes several
-  // replies of the metanode. Does not publish `minimum_size`.
-  Task<Status> erase_data(InodeReference inode, Range range, uint64_t minimum_size, CheckedMode checked_mode);
+  // One attempt of zero_range. If `size` is insufficient, it changes nothing, and sets `required`.
+  Task<Status> reserve_and_replace(InodeReference inode, Range range, uint64_t minimum_size,
+                                   CheckedMode checked_mode, ReplacementSize size,
+                                   std::optional<ReplacementSize>& required);
+  // Runs under a write pin on `range`. Fails if it sets `required`, so that the pin is not retained.
   Task<Status> replace_contents(InodeReference inode, Range range, uint64_t minimum_size,
-                                CheckedMode checked_mode, UnusedExtents& unused);
+                                uint64_t max_hole_bytes, UnusedExtents& unused,
+                                std::optional<ReplacementSize>& required);
+  Task<Result<Replacement>> plan_replacement(InodeReference inode, Range range);
+  Task<> reclaim_overdraft();
   Task<Result<block::MetadataReservation>> reserve_metadata(const CachedInode& inode);
   // The caller has a write pin on `range`, which has no dirty writes.
   Task<> log_preallocations(InodeReference inode, Range range, std::vector<Mapping> preallocations);
@@ -52,6 +72,8 @@ class Preallocator {
   FileWriter& writer_;
   Flusher& flusher_;
   SizePublisher& publisher_;
+  // Each is set at the end of its reserve_and_replace.
+  std::list<std::shared_ptr<Event>> replacements_;
 };
 
 }  // namespace gyrefs::fs
