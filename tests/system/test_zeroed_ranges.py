@@ -1,14 +1,18 @@
 """After the reply to a fallocate that zeroes a range, the kernel zeroes that range in its cached pages."""
 
+import contextlib
 import ctypes
+import mmap
+import multiprocessing
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from delayed_processes import occupy_processor, run_delayed_process
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import KIB, mount_in_pid_namespace, open_descriptor, run_concurrently
 from system_calls import LIBC, allocate_range
+from test_mapped_file_changes import count_zeroing_timeouts
 
 ROUND_COUNT = 20
 FILE_SIZE = 300
@@ -111,3 +115,42 @@ def test_write_after_fallocate_from_another_pid_namespace_fails_no_page_read(mak
             time.sleep(0.0001)
 
         run_concurrently([zero_and_write_range], background=[check_page])
+
+
+def test_stalled_write_delays_no_read_of_another_file(make_cluster):
+    """An agent waits for the inode lock after each punch, and a queued write gets that lock before it.
+
+    The write stalls in a page fault on its buffer, which is a file of a paused second cluster.
+    """
+    cluster, buffer_cluster = (make_cluster(nodes=1, managers=1, block_servers=3, lease_duration="60s")
+                               for _ in range(2))
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    punch_count = 4
+    with (mount_in_pid_namespace(cluster, cluster.directory / "container") as mount,
+          open_descriptor(mount / "stalled") as writer, open_descriptor(mount / "other") as reader,
+          open_descriptor(buffer_cluster.mounts[0] / "buffer") as source, contextlib.ExitStack() as stack):
+        for descriptor in (writer, reader, source):
+            os.write(descriptor, b"x" * 20 * KIB)
+        buffer = stack.enter_context(mmap.mmap(source, 1, mmap.MAP_PRIVATE, mmap.PROT_READ))
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        stalled_write = multiprocessing.get_context("fork").Process(target=os.pwrite,
+                                                                    args=(writer, buffer, 0))
+        stack.callback(stalled_write.join)
+        buffer_cluster.pause("node-0")
+        stack.callback(buffer_cluster.resume, "node-0")
+        cluster.pause(*block_servers)
+        try:
+            punch = executor.submit(allocate_range, writer, PUNCH_HOLE_MODE, 512, 512)
+            time.sleep(0.3)
+            stalled_write.start()
+            time.sleep(0.5)
+        finally:
+            cluster.resume(*block_servers)
+        wait([punch], 10)
+        for _ in range(punch_count):
+            allocate_range(reader, PUNCH_HOLE_MODE, 512, 512)
+            os.pread(reader, 16 * KIB, 0)
+        stack.close()
+        punch.result()
+        # A thread without a processor can cause a timeout too.
+        assert count_zeroing_timeouts(mount) < punch_count

@@ -48,13 +48,14 @@ Task<> LinuxKernel::send_notification(Notification notification) {
 
 Task<Result<AgentResult>> LinuxKernel::run_agent_command(AgentOperation operation, NodeId id) {
   if (operation == AgentOperation::kStat) return stat_node(id);
-  KernelAgent& agent = operation == AgentOperation::kWaitForInodeLock ? lock_agent_ : query_agent_;
-  return agent.run_command(operation, {id});
+  if (operation == AgentOperation::kWaitForInodeLock) return run_lock_command(id);
+  return query_agent_.run_command(operation, {id});
 }
 
 bool LinuxKernel::is_agent_request(const Request& request) const {
   const auto is_sender = [&](const KernelAgent& agent) { return agent.is_sender_of(request); };
-  return is_sender(query_agent_) || is_sender(lock_agent_) || std::ranges::any_of(busy_agents_, is_sender);
+  return is_sender(query_agent_) || std::ranges::any_of(lock_agents_, is_sender) ||
+         std::ranges::any_of(busy_agents_, is_sender);
 }
 
 Task<Result<AgentResult>> LinuxKernel::stat_node(NodeId id) {
@@ -71,6 +72,27 @@ Task<Result<AgentResult>> LinuxKernel::stat_node(NodeId id) {
     agent_released_.notify_all();
   };
   co_return co_await agent->run_command(AgentOperation::kStat, {id});
+}
+
+// A blocked agent waits for an application thread, so the number of those threads bounds that of the agents.
+Task<Result<AgentResult>> LinuxKernel::run_lock_command(NodeId id) {
+  const TimePoint deadline = environment_.runtime.get_time() + kBlockedAgentDelay;
+  const auto find_agent = [&] {
+    const auto agent = std::ranges::find(lock_agents_, id, &LockAgent::node_id);
+    return agent != lock_agents_.end() ? agent : std::ranges::find_if(lock_agents_, &LockAgent::is_idle);
+  };
+  auto agent = find_agent();
+  for (; agent == lock_agents_.end(); agent = find_agent()) {
+    if (lock_agents_.empty() || !co_await lock_command_finished_.wait_until(deadline))
+      lock_agents_.emplace_back(environment_, launcher_);
+  }
+  agent->node_id = id;
+  size_t idle_count = 0;
+  lock_agents_.remove_if([&](LockAgent& other) {
+    return other.node_id != id && other.is_idle() && ++idle_count >= kMaxAgentCount;
+  });
+  const absl::Cleanup notify_waiters = [this] { lock_command_finished_.notify_all(); };
+  co_return co_await agent->run_command(AgentOperation::kWaitForInodeLock, {id});
 }
 
 Task<> LinuxKernel::wait_until_reply_is_applied(fuse_in_header header) {

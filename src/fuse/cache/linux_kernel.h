@@ -24,7 +24,14 @@ class LinuxKernel : public KernelInterface {
   Task<bool> is_in_page_fault(fuse_in_header header) override;
 
  private:
+  struct LockAgent : KernelAgent {
+    using KernelAgent::KernelAgent;
+    // The node of all its unfinished commands.
+    NodeId node_id = 0;
+  };
+
   Task<Result<AgentResult>> stat_node(NodeId id);
+  Task<Result<AgentResult>> run_lock_command(NodeId id);
 
   Environment environment_;
   const Device& device_;
@@ -32,7 +39,9 @@ class LinuxKernel : public KernelInterface {
   CallTracker& calls_;
   AgentLauncher& launcher_;
   KernelAgent query_agent_{environment_, launcher_};
-  KernelAgent lock_agent_{environment_, launcher_};
+  // For kWaitForInodeLock. A stalled call holds its inode lock, and must not delay other files.
+  std::list<LockAgent> lock_agents_;
+  Condition lock_command_finished_;
   // For kStat. One that changes the size blocks on the file's locked pages, and must not delay other files.
   std::list<KernelAgent> idle_agents_;
   std::list<KernelAgent> busy_agents_;

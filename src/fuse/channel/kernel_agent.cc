@@ -114,6 +114,18 @@ void run_agent_launcher(const std::function<void()>& run_agent) {
   }
 }
 
+bool KernelAgent::is_idle() {
+  if (!mutex_.is_idle()) return false;
+  while (process_ && finished_sequence_ != last_sequence_) {
+    AgentResult result;
+    const ssize_t size = recv(process_->socket.native_handle(), &result, sizeof(result), MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) return false;
+    if (size <= 0) process_.reset();
+    finished_sequence_ = result.sequence;
+  }
+  return true;
+}
+
 Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, AgentEntry entry,
                                                    AgentEntry target) {
   const Mutex::Permit lock = co_await mutex_.acquire();
@@ -132,6 +144,7 @@ Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, Age
     process_.reset();
     co_return make_error(ClusterError::kConflict, "the agent process has ended");
   }
+  finished_sequence_ = result.sequence;
   if (result.error_number != 0) co_return make_error(result.error_number);
   co_return result;
 }

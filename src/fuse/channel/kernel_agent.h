@@ -62,6 +62,8 @@ class KernelAgent {
   bool is_sender_of(const Request& request) const {
     return process_ && request.header.pid == process_->process_id;
   }
+  // False while a command is queued or runs, even if its caller was cancelled.
+  bool is_idle();
   // After kStat and kReadCachedAttributes, the result has the kernel's attributes of entry.directory_id.
   Task<Result<AgentResult>> run_command(AgentOperation operation, AgentEntry entry, AgentEntry target = {});
 
@@ -71,6 +73,7 @@ class KernelAgent {
   Mutex mutex_;
   std::optional<AgentLauncher::Agent> process_;
   uint64_t last_sequence_ = 0;
+  uint64_t finished_sequence_ = 0;
 };
 
 }  // namespace gyrefs::fuse
