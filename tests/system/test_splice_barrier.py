@@ -8,11 +8,12 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from delayed_processes import occupy_processor
-from harness import open_descriptor, run_concurrently, wait_until
+from harness import MIB, open_descriptor, run_concurrently, wait_until
 from page_readers import PageReader
 from system_calls import get_cached_size
 
@@ -48,6 +49,23 @@ socket.send_fds(channel, [b"x"], [descriptor])
 while channel.recv(1):
     os.splice(descriptor, os.pipe()[1], 4096, 0)
     os.write(1, b"x")
+"""
+# Prints the id of a thread that repeats sendfile, and closes its descriptor after a line of input.
+CLOSING_SENDER = """
+import contextlib, os, signal, sys, threading
+source, target = os.open(sys.argv[1], os.O_RDONLY), os.open(os.devnull, os.O_WRONLY)
+def send_file_repeatedly():
+    with contextlib.suppress(OSError):
+        while True:
+            os.sendfile(target, source, 0, 1 << 30)
+    signal.pause()
+os.sendfile(target, source, 0, 1 << 30)
+thread = threading.Thread(target=send_file_repeatedly)
+thread.start()
+print(thread.native_id, flush=True)
+input()
+os.close(source)
+print(flush=True)
 """
 
 
@@ -150,6 +168,39 @@ def test_repeated_appends_wait_for_a_holder_that_is_no_descendant_of_the_opener(
         finally:
             opener.kill()
             spinner.kill()
+
+
+def preempt_in_splice(thread_id):
+    """Returns True if the thread, which shares its processor with a busy loop, stops in splice."""
+    os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
+    time.sleep(0.02)
+    os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+    time.sleep(0.02)
+    return "filemap_splice_read" in Path(f"/proc/{thread_id}/stack").read_text()
+
+
+def test_append_waits_for_a_splice_whose_descriptor_is_closed(cluster):
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"x" * (4 * MIB + 1))
+    with (open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer, occupy_processor() as processor,
+          ThreadPoolExecutor(1) as executor,
+          subprocess.Popen([sys.executable, "-c", CLOSING_SENDER, local_path], stdin=subprocess.PIPE,
+                           stdout=subprocess.PIPE, bufsize=0) as sender):
+        thread_id = int(sender.stdout.readline())
+        try:
+            os.sched_setaffinity(thread_id, {processor})
+            if not any(preempt_in_splice(thread_id) for _ in range(500)):
+                pytest.skip("the kernel has not preempted sendfile in filemap_splice_read")
+            cpu_time = get_cpu_time(thread_id)
+            is_in_splice = "filemap_splice_read" in Path(f"/proc/{thread_id}/stack").read_text()
+            sender.stdin.write(b"\n")
+            sender.stdout.readline()
+            append = executor.submit(os.write, writer, b"x")
+            assert wait([append], 0.5).not_done or get_cpu_time(thread_id) > cpu_time or not is_in_splice
+        finally:
+            os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
+            sender.kill()
+        assert append.result() == 1
 
 
 def test_size_marker_waits_for_each_runnable_holder_of_the_file(make_cluster):

@@ -1,5 +1,6 @@
 #include "fuse/cache/splice_barrier.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <unistd.h>
 
@@ -34,6 +35,16 @@ std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<In
   return open_inodes;
 }
 
+// A call keeps its file open after another thread has closed the descriptor. Only the kernel stack shows such
+// a call, without its file. The stack of a thread that starts to run is incomplete, so it is read twice.
+bool may_splice_without_descriptor(const CallerThread& thread) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<std::string> stack = thread.read_file("stack");
+    if (!stack.ok() || absl::StrContains(*stack, "filemap_splice_read")) return true;
+  }
+  return false;
+}
+
 std::vector<int> list_process_threads(int process_id) {
   return list_numbered_entries(absl::StrCat("/proc/", process_id, "/task")).value_or(std::vector{process_id});
 }
@@ -62,17 +73,35 @@ Result<std::vector<int>> list_application_threads(const CallerThread& observer) 
   return thread_ids;
 }
 
-}  // namespace
-
-Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer) {
+Result<std::vector<CallerThread>> list_runnable_threads(const CallerThread& observer) {
   ASSIGN_OR_RETURN(const std::vector<int> thread_ids, list_application_threads(observer));
-  SpliceReaders readers;
+  std::vector<CallerThread> threads;
   for (const int thread_id : thread_ids) {
     const CallerThread thread = observer.get_other_thread(thread_id);
     ASSIGN_OR_RETURN(const bool may_be_preempted, is_runnable(thread));
-    if (!may_be_preempted) continue;
+    if (may_be_preempted) threads.push_back(thread);
+  }
+  return threads;
+}
+
+Result<std::vector<RunnableThread>> find_barrier_threads(InodeId inode, const CallerThread& observer) {
+  ASSIGN_OR_RETURN(const std::vector<CallerThread> threads, list_runnable_threads(observer));
+  std::vector<RunnableThread> readers;
+  for (const CallerThread& thread : threads) {
+    if (!list_open_inodes(thread, {inode}).empty() || may_splice_without_descriptor(thread))
+      readers.emplace_back(thread.get_id(), kSizeReadingFunctions);
+  }
+  return readers;
+}
+
+}  // namespace
+
+Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer) {
+  ASSIGN_OR_RETURN(const std::vector<CallerThread> threads, list_runnable_threads(observer));
+  SpliceReaders readers;
+  for (const CallerThread& thread : threads) {
     for (const InodeId inode : list_open_inodes(thread, inodes))
-      readers.emplace(inode, RunnableThread(thread_id, kSizeReadingFunctions));
+      readers.emplace(inode, RunnableThread(thread.get_id(), kSizeReadingFunctions));
   }
   return readers;
 }
@@ -82,14 +111,12 @@ Task<> run_splice_barrier(Environment environment, CallTracker& calls, InodeId i
   Backoff backoff(environment.runtime, kPeerRetry);
   while (true) {
     // A descriptor can be passed to any process without a request, so each search covers the whole machine.
-    const Result<SpliceReaders> readers =
+    Result<std::vector<RunnableThread>> threads =
         co_await calls.inspect_thread(BlockingThreadPool::kSpliceBarrierQueue, getpid(), TimePoint::max(),
-                                      std::bind_front(find_splice_readers, std::set{inode}));
-    if (readers.ok()) {
-      std::vector<RunnableThread> threads;
-      for (const auto& [open_inode, thread] : *readers) threads.push_back(thread);
+                                      std::bind_front(find_barrier_threads, inode));
+    if (threads.ok()) {
       co_return co_await calls.wait_for_runnable_threads(BlockingThreadPool::kSpliceBarrierQueue,
-                                                         std::move(threads));
+                                                         *std::move(threads));
     }
     co_await backoff.wait_for_retry();
   }
