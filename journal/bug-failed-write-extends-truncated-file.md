@@ -40,3 +40,6 @@ An appender with a low priority on a busy processor gave the first race in 87 of
 | `splice` | No byte in 22 rounds |
 
 So the reply of `fstat` has to be applied between that read and the start of the SETATTR, where we found no way to block the thread. The entry stays suspected.
+
+A later attempt let the remote truncation itself cause that correction. Two threads repeated failing writes during a truncation and an append with a low priority, and in every second round
+the other node also wrote the file again. None of 470 rounds had wrong contents.

@@ -38,6 +38,7 @@ This bug comes from reading, and has no test that fails without the change. Thre
 The search cannot see a thread outside the daemon's PID namespace, or one whose descriptor another thread has closed during the call. The first gave zeros once in 583 appends on
 [Linux 6.12 with full preemption](not-merged/additions-to-other-entries.md#after-the-rewrite-of-the-adapter). A daemon in the initial PID namespace sees all threads. For the second, the kernel stack of each runnable thread could be read, but that
 file blocks during an `execve`, which the supervisor must not wait for. `test_append_waits_for_a_holder_outside_the_pid_namespace` of `test_known_issues_cache.py` shows the first.
+The daemon's barrier [now covers the second](bug-splice-with-closed-descriptor.md).
 
 ## Options for threads outside the PID namespace
 
@@ -50,3 +51,18 @@ The thread sends no request between its two steps, and no notification changes a
 | `membarrier` with `MEMBARRIER_CMD_GLOBAL` | Waits for each processor, not for a preempted thread. |
 | A grace period of Tasks RCU | Is the right barrier, but we know no way to wait for one except a change of the tracing of the whole machine. |
 | Fail each short page READ of the thread id 0 | Breaks `exec` and mappings of every file whose size is no multiple of a page. |
+
+## An attempt with the page's reference count
+
+The thread holds a reference to the page, and `POSIX_FADV_DONTNEED` evicts only a page without one. So "evict the last page until `cachestat` shows none" would be a barrier for every namespace.
+We tried that probe on a mount, with a pipe as the holder:
+
+| State | Pages cached | Consequence |
+|---|---|---|
+| No reference, after the eviction | 0 | Right |
+| Unread in a pipe, after the eviction | 1 | An append would wait for every unread pipe or socket. |
+| Referenced, after another `open` | 0 | The holder is missed. |
+| Referenced, while a local write waits for its reply | 0 | The holder is missed, and the daemon cannot prevent that drop. |
+
+So it is wrong in both directions. To fill the page before the size rises fails too, by our knowledge of `fuse_notify_store`, which raises the size first.
+On Linux 7.3, six hidden `splice` readers on one processor returned no zeros in 1,254 appends.

@@ -41,3 +41,15 @@ So the marker, with its own wrong results, appears in plain use, and the gap of 
 
 No design without the marker is exact. The kernel can abort the writer's call at any moment, also just before the raise on a watcher, and that watcher sends no request at its cached size.
 To drop the unannounced record in the replay would not help either: the metanode may already have told some watchers, and a write with a size delegation returns without any announcement.
+
+## A search for a partial fix
+
+In the test, with a lease of 12 s, the watcher kept the old size for 11.9 s.
+
+| Trigger for a marker | Verdict |
+|---|---|
+| The expulsion of any member | Measured: the recovery ended 10 ms after the expulsion, so it covers 0.1% of the gap, and less than the 50 ms before a suspension. |
+| The metanode gets a report of the time, and none of the size | Not built. A writer with a time delegation, which is the usual case, sends nothing before its record. Any slow write would set markers. |
+| A broken connection to the writer | Not built. A dead machine breaks none, and a restart of one daemon could give SIGXFSZ to appenders on other nodes. |
+
+The missed extension belongs to a call that never succeeded, and a `stat` waits for the recovery. So each of these would add wrong results for running programs to hide one of a failed call.

@@ -1,10 +1,14 @@
-# Open: a stalled write delays calls on unrelated files
+# A stalled write delayed calls on unrelated files
 
-**Found by** an independent test of the fixes, model-labelled. It is a regression of 1fadc7d and 3239f73, for callers outside the daemon's PID namespace.
+**Found by** an independent test of the fixes, model-labelled. It was a regression of 1fadc7d and 3239f73, for callers outside the daemon's PID namespace.
 While a write waited for a paused node, a read after a hole punch in another file took 2 s, and a remote append after `futimens` on a third took 5 s.
 
-**Cause, by reading:** one agent waits for all inode locks. It blocks on the lock of the stalled write, so the retained pin and the announcement reach their timeouts.
+**Cause:** one agent waited for all inode locks. It blocked on the lock of the stalled write, so the retained pin and the announcement reached their timeouts.
 
-**Why it stays:** undoing those commits would bring back SIGBUS and a false end of file, which are worse than a bounded delay. One agent per blocked inode was not built, for lack of time.
+**Fix:** an agent serves one node id until its commands have ended, including the cancelled ones, which still block its process. Another id takes an idle agent, or a new one after 20 ms.
+We rejected a limit on their number, because that many stalled writes would bring the bug back. Undoing the two commits would bring back SIGBUS and a false end of file.
 
-**Test:** `test_stalled_write_delays_no_read_of_another_file`, an expected failure. It failed in only 1 of 5 runs, presumably because the write must get the inode lock before the agent.
+**Cost:** one process for each blocked inode lock. Idle ones beyond eight end at the next command.
+
+**Test:** `test_stalled_write_delays_no_read_of_another_file`. Its first version failed in only 1 of 5 runs, because the write must get the lock before the agent. It now queues behind a
+stalled punch. With a paused node of the same cluster, the punch itself waited for that node, so the write now stalls in a page fault on its buffer. That gave 5 timeouts without the fix.

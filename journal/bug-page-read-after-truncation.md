@@ -39,7 +39,7 @@ publication of its size in that generation.
 We later built a page fault that publishes no size while the raise is held. With readers on two nodes, 2 of 55 truncations had reached the timeout before. With the change, none of 242 did, in four
 arrangements of readers and writers. But a reader still died in one of six runs of 200 truncations, so that cycle is not the only cause. By reading, the hold also ends early if `confirm_cached_size` fails
 or the generation changes. We did not trace that. The change was not merged, because it lets a page be cached before the other watchers have its size, and does not end the bug.
-The test now has two reading nodes and counts 200 truncations, because its run of 4 s passed under load.
+The test now has two reading nodes and counts 200 truncations, because its run of 4 s passed under load. [A narrower change](bug-sigbus-behind-announcement.md) ended that cycle later.
 
 An access to a mapping within a system call still gets EFAULT. SIGBUS also remains if the daemon cannot trace the reader or the truncating thread, and while a local truncation, `fallocate` or copy defers the correction.
 

@@ -33,7 +33,8 @@ Deaths by SIGBUS, at a load average of 120 to 180 on 32 cores:
 
 An unaligned call on a file that its node has open for reading takes one agent command in the background. Other nodes wait for its pages that much longer.
 
-A `FALLOC_FL_ZERO_RANGE` above 1 MiB, or without free space, needs a second pin for [its last step](bug-zero-range-reserves-beyond-truncation.md), and so cannot retain the first.
-`test_mapping_outlasts_large_zero_range_that_races_with_a_remote_write` shows that. The race also remains without a working agent, and for a thread that gets no processor for 2 s.
+A `FALLOC_FL_ZERO_RANGE` above 1 MiB, or without free space, needed a second pin, and so could not retain the first, until [a later fix](bug-large-zero-range-not-atomic.md).
+The race remains without a working agent, and for a thread that gets no processor for 2 s.
 
 **Test:** `test_mapping_outlasts_hole_punch_that_races_with_a_remote_write`. Its run of 4 s passed without the fix under load, so it now counts 100 calls.
+It waits for a read before and after them. If the reader has died and `page_zeroing_timeout_count` has risen, it makes up to two more attempts, because a starved thread is the known limit.

@@ -23,6 +23,6 @@ It costs one request to the metanode for each attempt of that step.
 
 A hole punch between the two steps, or a truncation and an extension, leaves reserved space in a hole below the size. Only `st_blocks` and `df` show it. A plain race did not reach that
 window in 40 rounds, so `test_hole_punch_after_the_erasure_of_a_large_zero_range_leaves_no_reservation` pauses a watcher. An exact fix would turn the erased extents into a
-reservation within the transaction of the metanode. That would also end the ENOSPC after the erasure. It needs a new operation of the space ledger, and was not built.
+reservation within the transaction of the metanode. That would also end the ENOSPC after the erasure. It needs a new operation of the space ledger, and was not built. [An overdraft](bug-large-zero-range-not-atomic.md) fixed both later.
 
 **Test:** `test_truncation_during_a_large_zero_range_leaves_no_reservation`.

@@ -111,8 +111,11 @@ def test_cached_size_is_one_of_the_file_while_the_lease_is_late(short_lease_clus
 
 
 @mark_known_issue("a raise can overtake the truncating thread, and the READ then fails")
-def test_mapping_outlasts_truncation_and_growth(make_cluster):
+@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
+def test_mapping_outlasts_truncation_and_growth(make_cluster, is_traceable):
     cluster = make_cluster(nodes=4, **SMALL_CLUSTER)
+    if not is_traceable:
+        cluster.restart_without_tracing("node-0")
     paths = cluster.get_paths("file")
     paths[0].write_bytes(b"x" * 200)
     with (poll_mapping(paths[0]), poll_mapping(paths[1]), open_descriptor(paths[2], os.O_WRONLY) as truncator,

@@ -102,6 +102,35 @@ TEST_F(SizePublicationTest, NewWatcherIsToldOfExtensionsByADelegatedWriterAndANe
   EXPECT_EQ(get_kernel_size(), 300);
 }
 
+// A kernel whose raise of the size waits for the page of a READ.
+struct BlockedKernelSizes : KernelSizes {
+  using KernelSizes::KernelSizes;
+  Task<> update_size(InodeId inode, uint64_t generation, uint64_t size) override {
+    co_await page_unlocked.wait();
+    record_size(inode, generation, size);
+  }
+  Event page_unlocked;
+};
+
+TEST_F(SizePublicationTest, ReadBelowATruncatedSizeEndsWhileTheAnnouncementWaitsForIt) {
+  const FileHandle file = watcher_.get_handle(inode_);
+  get_attributes(watcher_);
+  BlockedKernelSizes blocked_kernel(simulator_, watcher_.get_process());
+  watcher_.get_instance().get_inodes().set_kernel_cache_listener(&blocked_kernel);
+  const auto truncation =
+      metanode_.start([inode = inode_](FileSystem& fs) { return fs.set_attributes(inode, {.size = 50}); });
+  simulator_.run_for(100ms);
+  const auto read =
+      watcher_.start([=](FileSystem& fs) { return fs.read_below_size(file, {0, kSectorSize}, 50); });
+  simulator_.run_for(1s);
+  EXPECT_TRUE(read->has_value());
+  EXPECT_FALSE(truncation->has_value());
+  blocked_kernel.page_unlocked.set();
+  EXPECT_OK(wait_for_result(truncation));
+  EXPECT_EQ(get_total_size(wait_for_result(read).value()), 50);
+  watcher_.get_instance().get_inodes().set_kernel_cache_listener(&kernel_);
+}
+
 TEST_F(SizePublicationTest, ClosedFileStopsTheReports) {
   const FileHandle file = watcher_.get_handle(inode_);
   start_writers();

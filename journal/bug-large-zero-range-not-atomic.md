@@ -1,0 +1,32 @@
+# A large ZERO_RANGE was two changes
+
+The known remainder of [two](bug-zero-range-reserves-beyond-truncation.md) [fixes](bug-sigbus-during-hole-punch.md), found by model-labelled reviews. A hole punch during
+`FALLOC_FL_ZERO_RANGE` of 2 MiB left its hole reserved, and a mapping of the first page got SIGBUS. By reading, the call could also fail with ENOSPC after it had erased the data.
+
+## Cause
+
+The call erased the data under one pin, and reserved its space under a second one, because the space may exist only after the erasure.
+
+## Fix
+
+The ledger now grants the space of the data in advance, as an overdraft. The call counts under a pin, reserves without one, and then counts again, erases and assigns under one pin.
+If the range needs more by then, it starts again. Holes still need the balance.
+
+[Reserving first](bug-fallocate-steps.md#a-regression) had once given other nodes a false ENOSPC. Now a node answers a reclamation only after such calls, and the leader already
+retries for a late member. Preallocated holes keep their reservation, so they are not counted twice.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Turn the extents into a reservation in the metanode's transaction | The ledger is on the leader, so that needs a commit on two nodes. |
+| Leave the new reservation out of the balance until the erasure | Another writer could take the freed extents before it counts. |
+| Limit the overdraft to one call | Two calls share a reclamation, so the second would get ENOSPC. |
+
+## Cost
+
+`df` is lower by the erased data during the call, where it was higher. While the balance is negative, other writers wait, and no disk gets a larger page quota.
+Each attempt reads the allocation of its range. We did not measure the time.
+
+## Tests
+
+`test_hole_punch_after_the_erasure_of_a_large_zero_range_leaves_no_reservation` and the `large_zero_range` case of `test_mapped_file_changes.py` fail without the fix.
+The two races in `test_zero_range_without_space.py` guard the overdraft. They passed before too, so the ENOSPC was never reproduced.
