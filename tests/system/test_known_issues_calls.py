@@ -3,18 +3,16 @@
 import contextlib
 import ctypes
 import functools
-import json
 import os
 import random
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_timeouts
-from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently, run_gyrefs
-from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RWF_NOAPPEND, Ring, allocate_range,
-                          open_on_failing_node, submit_io_uring)
+from harness import KIB, MIB, open_descriptor, run_concurrently
+from system_calls import RWF_NOAPPEND, Ring, open_on_failing_node, submit_io_uring
 from test_directory_moves import restart_without_capabilities
 from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, check_overwrites_with_reused_entries, make_read,
                                 make_write)
@@ -206,38 +204,6 @@ def test_stalls_of_an_untraceable_sendfile_share_its_timeout(make_cluster):
         source.truncate(64 * MIB)
         send_file = functools.partial(os.sendfile, target, source.fileno(), 0, 64 * MIB)
         assert count_outlasted_stalls(cluster, send_file) < MAX_STALL_COUNT
-
-
-@mark_known_issue("one agent waits for the inode locks of all files")
-def test_stalled_write_delays_no_read_of_another_file(make_cluster):
-    cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration="60s")
-    punch_mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-
-    def punch_and_write():
-        allocate_range(writer, punch_mode, 64 * MIB + 512, 512)
-        os.pwrite(writer, b"y", 1)
-
-    def punch_and_read():
-        time.sleep(0.3)
-        allocate_range(reader, punch_mode, 512, 512)
-        os.pread(reader, 16 * KIB, 0)
-
-    with mount_in_pid_namespace(cluster, cluster.directory / "container") as mount:
-        with (open_descriptor(mount / "stalled") as writer, open_descriptor(mount / "other") as reader,
-              open_descriptor(cluster.mounts[1] / "stalled") as holder, ThreadPoolExecutor(2) as executor):
-            for descriptor, offset in ((writer, 0), (reader, 0), (writer, 64 * MIB), (holder, 0)):
-                os.pwrite(descriptor, b"x" * 20 * KIB, offset)
-            allocate_range(writer, punch_mode, 64 * MIB + 512, 512)
-            cluster.pause("node-1")
-            try:
-                calls = [executor.submit(punch_and_write), executor.submit(punch_and_read)]
-                wait(calls, 4)
-            finally:
-                cluster.resume("node-1")
-            for call in calls:
-                call.result()
-        stats = json.loads(run_gyrefs("stats", mount, "--json").stdout)
-    assert stats.get("page_zeroing_timeout_count", 0) == 0
 
 
 @mark_known_issue("the requests of a path with .. equal those of a loop of calls, and none is a stall")

@@ -129,17 +129,20 @@ bool KernelAgent::is_idle() {
 Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, AgentEntry entry,
                                                    AgentEntry target) {
   const Mutex::Permit lock = co_await mutex_.acquire();
+  // A cancelled command still runs. Further ones would fill the socket while it blocks.
+  AgentResult result;
+  if (process_ && finished_sequence_ != last_sequence_ &&
+      !co_await receive_packet(process_->socket, &result, sizeof(result)))
+    process_.reset();
+  finished_sequence_ = last_sequence_;
   if (!process_) {
     CO_ASSIGN_OR_RETURN(process_, co_await launcher_.launch_agent());
   }
   environment_.count_event("agent_command_count");
   const AgentCommand command{operation, entry, target, ++last_sequence_};
-  bool is_running =
-      send(process_->socket.native_handle(), &command, sizeof(command), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
-  // The results of cancelled commands come first.
-  AgentResult result;
-  while (is_running && result.sequence != command.sequence)
-    is_running = co_await receive_packet(process_->socket, &result, sizeof(result));
+  const bool is_running =
+      send(process_->socket.native_handle(), &command, sizeof(command), MSG_DONTWAIT | MSG_NOSIGNAL) > 0 &&
+      co_await receive_packet(process_->socket, &result, sizeof(result));
   if (!is_running) {
     process_.reset();
     co_return make_error(ClusterError::kConflict, "the agent process has ended");
