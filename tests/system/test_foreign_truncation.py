@@ -87,13 +87,12 @@ def test_asynchronous_read_sees_a_remote_append_during_attribute_changes(paths):
                 assert submit_libaio(False, reader, buffer, len(record), index * len(record)) == len(record)
 
 
-@pytest.mark.parametrize("whence", [os.SEEK_END, os.SEEK_DATA], ids=["SEEK_END", "SEEK_DATA"])
-def test_seek_after_an_attribute_change_does_not_deadlock_with_a_remote_append(make_cluster, whence):
+def race_call_after_attribute_change_with_appends(make_cluster, function):
     cluster = make_cluster(nodes=1, block_servers=3, managers=1, lease_duration="10s")
 
-    def set_times_and_seek():
+    def set_times_and_call():
         os.utime(reader)
-        os.lseek(reader, 0, whence)
+        function(reader)
 
     def append_records():
         for _ in range(40):
@@ -104,10 +103,31 @@ def test_seek_after_an_attribute_change_does_not_deadlock_with_a_remote_append(m
             with (open_descriptor(mount / name) as reader,
                   open_descriptor(cluster.mounts[0] / name, os.O_RDWR | os.O_APPEND) as appender):
                 os.write(reader, b"x" * 20000)
-                run_concurrently([append_records], [set_times_and_seek])
+                run_concurrently([append_records], [set_times_and_call])
             # Only this timeout ends a deadlock. A thread without a processor can cause it too.
             stats = json.loads(run_gyrefs("stats", mount, "--json").stdout)
             assert stats.get("foreign_reply_timeout_count", 0) <= 2
+
+
+@pytest.mark.parametrize("whence", [os.SEEK_END, os.SEEK_DATA], ids=["SEEK_END", "SEEK_DATA"])
+def test_seek_after_an_attribute_change_does_not_deadlock_with_a_remote_append(make_cluster, whence):
+    race_call_after_attribute_change_with_appends(make_cluster, lambda reader: os.lseek(reader, 0, whence))
+
+
+def set_extended_attribute(descriptor):
+    os.setxattr(descriptor, "user.name", b"value")
+
+
+def add_and_remove_link(descriptor):
+    path = os.readlink(f"/proc/self/fd/{descriptor}")
+    os.link(path, path + ".link")
+    os.utime(descriptor)
+    os.unlink(path + ".link")
+
+
+@pytest.mark.parametrize("function", [set_extended_attribute, add_and_remove_link])
+def test_inode_lock_after_an_attribute_change_does_not_deadlock_with_a_remote_append(make_cluster, function):
+    race_call_after_attribute_change_with_appends(make_cluster, function)
 
 
 def test_seek_after_a_hole_punch_releases_the_retained_pin(paths):

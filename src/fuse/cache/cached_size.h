@@ -119,12 +119,15 @@ class CachedSize {
   struct ForeignReply {
     uint64_t unique = 0;
     uint64_t size = 0;
-    // No announcement waits for its thread beyond this time.
+    // Without `tag`, no announcement waits for its thread beyond this time.
     TimePoint deadline;
-    // A later call has got the inode lock.
+    // A later call has got the inode lock, or the kernel has shown `tag`.
     bool is_applied = false;
+    // The access time of this reply, which no other reply has. Reset if one may have replaced it unobserved.
+    std::optional<WallTime> tag;
   };
   std::optional<ForeignReply> foreign_reply;
+  uint8_t foreign_reply_count = 0;
   // The lowest size after a truncation since the first open of the current untraceable writers.
   uint64_t lowest_truncated_size = UINT64_MAX;
   // The highest upper bound that a refresh has lowered, until the holder of the inode lock at that time has

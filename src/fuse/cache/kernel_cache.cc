@@ -14,6 +14,7 @@ constexpr Duration kMarkerRemovalTimeout = 2s;
 // Without an agent, the READs that block the raise of a size are failed after this time.
 constexpr Duration kBlockedRaiseTimeout = 20ms;
 constexpr Duration kInodeLockTimeout = 1s;
+constexpr Duration kMaxTagCheckInterval = 16ms;
 // This many consecutive GETATTR replies without effect show that the kernel treats the size as unstable.
 constexpr int kMaxDroppedReplyCount = 8;
 
@@ -68,16 +69,41 @@ Task<> KernelCache::update_size(InodeId inode, uint64_t generation, uint64_t siz
   }
 }
 
-// Returns once CachedSize::foreign_reply cannot undo the raise to `size`, or after a timeout.
+// Precedes each other reply with attributes. The kernel applies that reply after CachedSize::foreign_reply
+// only if its request has begun afterwards too, so the tag is observed before it is replaced.
+Task<> KernelCache::check_foreign_reply_tag(NodeReference node) {
+  std::optional<CachedSize::ForeignReply>& reply = node->size.foreign_reply;
+  if (!reply || reply->is_applied || !reply->tag) co_return;
+  const uint64_t unique = reply->unique;
+  const std::optional<Result<AgentResult>> cached =
+      co_await run_with_timeout(environment_.runtime, kInodeLockTimeout,
+                                kernel_.run_agent_command(AgentOperation::kReadCachedAttributes, node->id));
+  if (!reply || reply->unique != unique) co_return;
+  if (cached && cached->ok()) {
+    reply->is_applied |= (*cached)->access_time == reply->tag;
+  } else {
+    reply->tag.reset();
+  }
+}
+
+// Returns once CachedSize::foreign_reply cannot undo the raise to `size`. While its tag is missing in the
+// kernel, its thread only waits for a processor. Without a tag, the wait may be part of a cycle, and has a
+// timeout.
 Task<> KernelCache::wait_for_foreign_reply(NodeReference node, uint64_t size) {
   const std::optional<CachedSize::ForeignReply>& reply = node->size.foreign_reply;
   if (!reply || reply->size >= size) co_return;
   Runtime& runtime = environment_.runtime;
   const TimePoint page_wait_deadline = runtime.get_time() + kInodeLockTimeout;
+  Duration delay = kBlockedCorrectionDelay;
   for (const uint64_t unique = reply->unique; reply && reply->unique == unique;) {
     if (reply->is_applied) {
       co_await ignore_status(record_applied_foreign_reply(node, TimePoint::max()));
       break;
+    }
+    if (reply->tag) {
+      co_await runtime.sleep_for(std::exchange(delay, std::min(2 * delay, kMaxTagCheckInterval)));
+      co_await check_foreign_reply_tag(node);
+      continue;
     }
     // The thread may wait for the page of a READ, which waits for the caller.
     const bool may_wait_for_page =

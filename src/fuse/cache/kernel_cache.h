@@ -201,6 +201,7 @@ class KernelCache {
   Task<> request_locked_correction(NodeReference node, std::shared_ptr<Event> corrected);
   Task<bool> lower_size_under_inode_lock(NodeReference node);
   Task<Status> record_applied_foreign_reply(NodeReference node, TimePoint deadline);
+  Task<> check_foreign_reply_tag(NodeReference node);
   Task<> wait_for_foreign_reply(NodeReference node, uint64_t size);
   Task<> repair_after_foreign_reply(NodeReference node, uint64_t unique);
   Task<> set_event_after_unlock(NodeId node_id, std::shared_ptr<Event> unlocked);

@@ -114,6 +114,7 @@ Task<> KernelCache::check_delayed_writes(NodeReference node, uint64_t end) {
 
 uint64_t KernelCache::begin_getattr_reply(const Request& request, uint64_t size) {
   KernelNode& node = *request.node;
+  if (request.is_from_agent && node.size.foreign_reply) node.size.foreign_reply->tag.reset();
   if (const std::optional<uint64_t> marker = find_retained_marker(node); marker && request.is_from_agent) {
     size = *marker;
   } else if (request.is_from_agent) {
@@ -150,9 +151,13 @@ Task<Result<fs::Attributes>> KernelCache::prepare_setattr_reply(const Request& r
   node.size.record_locked_size(attributes.generation, attributes.size);
   node.size.foreign_reply.reset();
   if (request.header.pid == 0 && S_ISREG(attributes.mode)) {
+    // No call returns the attributes of this reply, except for statx with AT_STATX_DONT_SYNC.
+    attributes.access_time ^= WallTime{++node.size.foreign_reply_count} + UINT8_MAX + 1;
     node.size.foreign_reply = {
-        request.header.unique, attributes.size,
-        environment_.runtime.get_time() + LeaseTiming(environment_.config).kernel_wait_timeout};
+        .unique = request.header.unique,
+        .size = attributes.size,
+        .deadline = environment_.runtime.get_time() + LeaseTiming(environment_.config).kernel_wait_timeout,
+        .tag = attributes.access_time};
     tasks_.spawn(repair_after_foreign_reply(request.node, request.header.unique));
   }
   co_return attributes;
@@ -179,6 +184,7 @@ Task<> KernelCache::repair_after_foreign_reply(NodeReference node, uint64_t uniq
   if (!node->size.foreign_reply || node->size.foreign_reply->unique != unique) co_return;
   if (!is_unlocked) {
     node->size.foreign_reply->deadline = TimePoint::min();
+    node->size.foreign_reply->tag.reset();
     co_return;
   }
   co_await ignore_status(record_applied_foreign_reply(node, TimePoint::max()));
@@ -231,6 +237,7 @@ bool KernelCache::may_be_append_offset(const KernelNode& node, uint64_t opening_
 }
 
 Task<Result<fs::Attributes>> KernelCache::prepare_size_reply(NodeReference node, TimePoint deadline) {
+  if (node->size.foreign_reply) co_await check_foreign_reply_tag(node);
   while (node->reader_count > 0) {
     const uint64_t generation = node->size.get_generation();
     CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, deadline));

@@ -207,7 +207,9 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
   result = {.mode = status.stx_mode,
             .user_id = status.stx_uid,
             .group_id = status.stx_gid,
-            .size = status.stx_size};
+            .size = status.stx_size,
+            .access_time = static_cast<WallTime>(
+                static_cast<uint64_t>(status.stx_atime.tv_sec) * std::nano::den + status.stx_atime.tv_nsec)};
   return {};
 }
 

@@ -50,6 +50,7 @@ struct AgentResult {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   uint64_t size = 0;
+  WallTime access_time = 0;
 };
 
 // Executes the commands that arrive on the standard input, a socket, until it is closed. `device` is the

@@ -84,8 +84,15 @@ void RequestServer::dispatch_request(Request request) {
   request.is_from_agent = context_.cache.is_agent_request(request) ||
                           context_.entries.get_directories().is_agent_request(request);
   // These requests hold the kernel's inode lock, so an answered FALLOCATE or SETATTR has finished.
-  if (request.has_opcode(FUSE_WRITE, FUSE_SETATTR, FUSE_FALLOCATE, FUSE_LSEEK) || is_seek_getattr(request))
+  if (request.has_opcode(FUSE_WRITE, FUSE_SETATTR, FUSE_FALLOCATE, FUSE_LSEEK, FUSE_FSYNC, FUSE_SETXATTR,
+                         FUSE_REMOVEXATTR) ||
+      is_seek_getattr(request))
     context_.cache.end_page_zeroing(*request.node);
+  if (request.has_opcode(FUSE_LINK)) {
+    if (const NodeReference source =
+            context_.entries.find_node(request.get_argument<fuse_link_in>().oldnodeid))
+      context_.cache.end_page_zeroing(*source);
+  }
   context_.calls.begin_request(request);
   request_tasks_.spawn(serve_request(std::move(request)));
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "fuse/caller/thread_state.h"
+#include "runtime/combinators.h"
 #include "simulator/assertions.h"
 #include "simulator/simulator.h"
 
@@ -26,6 +27,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   }
   Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
     if (!has_agent_) co_return make_error(EPERM);
+    if (operation == AgentOperation::kWaitForInodeLock && inode_unlocked_) co_await inode_unlocked_->wait();
     if (operation != AgentOperation::kStat) co_return cached_;
     events_.emplace_back("stat");
     Request request = make_request(FUSE_GETATTR);
@@ -69,6 +71,8 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   int dropped_reply_count_ = 0;
   uint64_t request_count_ = 0;
   Event reply_applied_;
+  // Without a value, the inode lock is free.
+  std::optional<Event> inode_unlocked_;
   std::function<bool()> inspect_thread_ = [] { return false; };
   NodeTable nodes_{simulator_.get_environment().metrics};
   NodeReference node_ = nodes_.add_lookup(kFile, {FUSE_ROOT_ID, "file"});
@@ -114,6 +118,24 @@ TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsAppli
   EXPECT_EQ(cached_.size, 100);
   reply_applied_.set();
   simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 200);
+}
+
+TEST_F(KernelCacheTest, AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply) {
+  inode_unlocked_.emplace();
+  reply_applied_.set();
+  Request request = make_request(FUSE_SETATTR);
+  request.header.pid = 0;
+  const fs::Attributes reply = simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).value();
+  Event announced;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(set_event_after(cache_.update_size(kFile.inode, 0, 200), &announced));
+  simulator_.run_for(30s);
+  EXPECT_FALSE(announced.is_set());
+  cached_.size = reply.size;
+  cached_.access_time = reply.access_time;
+  simulator_.run_for(100ms);
+  EXPECT_TRUE(announced.is_set());
   EXPECT_EQ(cached_.size, 200);
 }
 
