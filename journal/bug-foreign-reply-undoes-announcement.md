@@ -17,6 +17,6 @@ The tester's script then had no miss in 1,626 such reads.
 ## Cost and remainder
 
 An extension that races with such a reply waits for one agent command. The wait ends 4 s after the reply, or after 1 s if a page READ is pending, because the holder of the lock may depend on the announcement.
-A thread that is delayed for longer, or a daemon without an agent, still has the gap. We did not reproduce that.
+A thread that is delayed for longer, or a daemon without an agent, still has the gap. We [reproduced and fixed the first](bug-foreign-reply-timeout.md) later.
 
 **Test:** `test_asynchronous_read_sees_a_remote_append_during_attribute_changes`.

@@ -92,7 +92,7 @@ def race_call_after_attribute_change_with_appends(make_cluster, function):
 
     def set_times_and_call():
         os.utime(reader)
-        function(reader)
+        function(reader, mount / name)
 
     def append_records():
         for _ in range(40):
@@ -111,18 +111,17 @@ def race_call_after_attribute_change_with_appends(make_cluster, function):
 
 @pytest.mark.parametrize("whence", [os.SEEK_END, os.SEEK_DATA], ids=["SEEK_END", "SEEK_DATA"])
 def test_seek_after_an_attribute_change_does_not_deadlock_with_a_remote_append(make_cluster, whence):
-    race_call_after_attribute_change_with_appends(make_cluster, lambda reader: os.lseek(reader, 0, whence))
+    race_call_after_attribute_change_with_appends(make_cluster, lambda reader, _: os.lseek(reader, 0, whence))
 
 
-def set_extended_attribute(descriptor):
+def set_extended_attribute(descriptor, _):
     os.setxattr(descriptor, "user.name", b"value")
 
 
-def add_and_remove_link(descriptor):
-    path = os.readlink(f"/proc/self/fd/{descriptor}")
-    os.link(path, path + ".link")
+def add_and_remove_link(descriptor, path):
+    os.link(path, path.with_suffix(".link"))
     os.utime(descriptor)
-    os.unlink(path + ".link")
+    os.unlink(path.with_suffix(".link"))
 
 
 @pytest.mark.parametrize("function", [set_extended_attribute, add_and_remove_link])

@@ -61,6 +61,12 @@ bool is_seek_getattr(const Request& request) {
          (request.get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
 }
 
+// A LINK names its directory as the node, but also holds the inode lock of its source.
+NodeReference find_link_source(const HandlerContext& context, const Request& request) {
+  if (!request.has_opcode(FUSE_LINK)) return nullptr;
+  return context.entries.find_node(request.get_argument<fuse_link_in>().oldnodeid);
+}
+
 }  // namespace
 
 void RequestServer::dispatch_request(Request request) {
@@ -88,11 +94,8 @@ void RequestServer::dispatch_request(Request request) {
                          FUSE_REMOVEXATTR) ||
       is_seek_getattr(request))
     context_.cache.end_page_zeroing(*request.node);
-  if (request.has_opcode(FUSE_LINK)) {
-    if (const NodeReference source =
-            context_.entries.find_node(request.get_argument<fuse_link_in>().oldnodeid))
-      context_.cache.end_page_zeroing(*source);
-  }
+  if (const NodeReference source = find_link_source(context_, request))
+    context_.cache.end_page_zeroing(*source);
   context_.calls.begin_request(request);
   request_tasks_.spawn(serve_request(std::move(request)));
 }
@@ -134,6 +137,8 @@ Task<> RequestServer::serve_request(Request request) {
   const bool is_counted =
       release_count == 0 && !request.has_opcode(FUSE_READ, FUSE_SETLKW) && !request.is_from_agent;
   if (is_counted) ++request.node->request_count;
+  const NodeReference link_source = find_link_source(context_, request);
+  if (link_source != nullptr) ++link_source->request_count;
   SharedState::RequestEntry entry(state_, header.unique);
   Reply reply = co_await handle_timed_request(request, entry);
   if (header.opcode == FUSE_LOOKUP && !reply.ok())
@@ -141,6 +146,7 @@ Task<> RequestServer::serve_request(Request request) {
   std::move(fail_request).Cancel();
   pending_release_count_ -= release_count;
   if (is_counted) --request.node->request_count;
+  if (link_source != nullptr) --link_source->request_count;
   // A shutdown closes the files of the requests that outlast its first timeout.
   if (is_shutting_down_ && has_error(reply, EBADF)) reply = make_error(ENOTCONN);
   context_.calls.end_request(request, reply, start_time);
