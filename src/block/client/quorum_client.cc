@@ -27,6 +27,7 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_majority(std::shared_p
     auto redirected = std::make_shared<Request>(*request);
     redirected->set_replica_set(select_set(*request));
     redirected->set_purge_round(std::min(request->purge_round(), purge_rounds_[redirected->replica_set()]));
+    redirected->clear_acknowledged_records();
     request = std::move(redirected);
   }
 }
@@ -64,6 +65,7 @@ Task<QuorumClient::Reply> QuorumClient::write_to_majority(std::shared_ptr<Reques
   while (true) {
     request->set_replica_set(select_set(*request));
     request->set_purge_round(purge_rounds_[request->replica_set()]);
+    *request->mutable_acknowledged_records() = acknowledged_records_[request->replica_set()];
     Reply reply = std::move((co_await call_majority(request)).front());
     if (reply.outcome() != Reply::STALE_PURGE_ROUND) co_return reply;
     // Calls in flight still refer to the previous request.
@@ -124,6 +126,7 @@ Task<> QuorumClient::send_request(std::shared_ptr<Operation> operation, size_t s
   slot.is_unreachable = has_error(reply, ClusterError::kUnreachable);
   if (reply.ok() && reply->slot() == slot_index &&
       std::cmp_equal(reply->boot_numbers_size(), operation->slots.size())) {
+    record_change_count(operation->request->replica_set(), *reply);
     slot.reply = *std::move(reply);
     if (GYREFS_GUARD(boot_number)) discard_superseded_replies(*operation);
   }
@@ -149,6 +152,17 @@ Task<Result<QuorumClient::Reply>> QuorumClient::call_server(DiskId disk, const R
   last_sets_[disk] = request.replica_set();
   usage_monitor_.record_usage(disk, reply->usage());
   co_return reply;
+}
+
+void QuorumClient::record_change_count(ReplicaSetId replica_set, const Reply& reply) {
+  if (reply.change_count() == 0) return;
+  auto& records = acknowledged_records_[replica_set];
+  while (records.size() < reply.boot_numbers_size()) records.Add();
+  proto::BootRecord& record = records[reply.slot()];
+  const uint64_t boot_number = reply.boot_numbers(reply.slot());
+  if (boot_number == record.boot_number() && reply.change_count() <= record.change_count()) return;
+  record.set_boot_number(boot_number);
+  record.set_change_count(reply.change_count());
 }
 
 // A replica that has restarted since its reply may have lost the write, and may have caught up from its peers

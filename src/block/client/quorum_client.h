@@ -66,6 +66,7 @@ class QuorumClient {
   Task<> retry_replica(std::shared_ptr<Operation> operation, size_t slot_index);
   Task<> send_request(std::shared_ptr<Operation> operation, size_t slot_index, Semaphore::Permit permit);
   Task<Result<Reply>> call_server(DiskId disk, const Request& request, rpc::CallOptions options = {});
+  void record_change_count(ReplicaSetId replica_set, const Reply& reply);
   void discard_superseded_replies(Operation& operation);
   Task<> poll_server(DiskId disk);
 
@@ -74,6 +75,8 @@ class QuorumClient {
   Placement placement_;
   // The highest purge round that a replica of each set has reported.
   std::map<ReplicaSetId, uint64_t> purge_rounds_;
+  // By set: Request::acknowledged_records, from which the replicas can prove a rollback of each other.
+  std::map<ReplicaSetId, google::protobuf::RepeatedPtrField<proto::BootRecord>> acknowledged_records_;
   std::map<DiskId, Semaphore> budgets_;
   // The set in which each server has last answered.
   std::map<DiskId, ReplicaSetId> last_sets_;

@@ -47,4 +47,13 @@ bool store_peer_record(proto::ReplicaState& state, const proto::ReplicaState& pe
   return true;
 }
 
+bool raise_peer_change_count(proto::ReplicaState& state, int slot, const proto::BootRecord& record) {
+  if (slot >= state.peer_records_size()) return false;
+  proto::BootRecord& stored = *state.mutable_peer_records(slot);
+  if (stored.boot_number() != record.boot_number() || stored.change_count() >= record.change_count())
+    return false;
+  stored.set_change_count(record.change_count());
+  return true;
+}
+
 }  // namespace gyrefs::block

@@ -9,6 +9,8 @@ namespace {
 // A boot number consists of the term of the slot, a count, and a random part.
 constexpr int kTermShift = 48;
 constexpr int kBootCountShift = 24;
+// Each rise of a change count rewrites the state on every replica of the set.
+constexpr Duration kMinChangeCountInterval = 100ms;
 
 }  // namespace
 
@@ -164,7 +166,17 @@ void Replica::record_changes() {
   if (std::exchange(recorded_digest_, get_digest()) == get_digest()) return;
   proto::BootRecord& record = *state_.mutable_boot_history()->rbegin();
   record.set_change_count(record.change_count() + 1);
+  next_change_count_time_ = environment_.runtime.get_time() + kMinChangeCountInterval;
   store_state();
+}
+
+uint64_t Replica::record_client_change(const proto::VersionedRequest& request) {
+  bool is_changed = false;
+  for (int slot = 0; slot < request.acknowledged_records_size() && GYREFS_GUARD(change_count_relay); ++slot)
+    is_changed |= raise_peer_change_count(state_, slot, request.acknowledged_records(slot));
+  if (is_changed) store_state();
+  if (environment_.runtime.get_time() >= next_change_count_time_) record_changes();
+  return state_.boot_history().rbegin()->change_count();
 }
 
 void Replica::finish_catch_up(bool is_unconfirmed) {

@@ -43,6 +43,9 @@ class Replica {
   void finish_catch_up(bool is_unconfirmed);
   // Raises the change count of this boot if the entries have changed since the last call.
   void record_changes();
+  // Follows the change that `request` has made: calls record_changes at a limited rate, and stores the change
+  // counts of the peers that `request` relays. Returns the change count, which is durable after a flush.
+  uint64_t record_client_change(const proto::VersionedRequest& request);
   // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
   void record_loss(bool is_total);
   void acknowledge_loss();
@@ -121,6 +124,8 @@ class Replica {
   PlacementGroup group_;
   uint64_t run_number_ = 0;
   uint64_t recorded_digest_ = 0;
+  // Before this time, the change of a client does not raise the change count.
+  TimePoint next_change_count_time_ = TimePoint::min();
   bool is_copied_ = false;
   proto::ReplicaState state_;
   bool is_caught_up_ = false;

@@ -85,6 +85,11 @@ Task<Status> VersionedService::admit_change(Call& call, StoreKey key, Version ve
   co_return Status();
 }
 
+Task<> VersionedService::commit_change(Call& call) {
+  call.reply.set_change_count(call.replica.record_client_change(call.request));
+  co_await store_.flush();
+}
+
 Task<Status> VersionedService::run_operation(Call& call) {
   switch (call.request.operation()) {
     case Request::READ:
@@ -158,7 +163,7 @@ Task<Status> VersionedService::write_block(Call& call) {
   }
   const proto::StoreEntry& entry = call.request.entry();
   CO_RETURN_IF_ERROR(store_.merge(call.key, decode_version(entry), entry.value()));
-  co_await store_.flush();
+  co_await commit_change(call);
   co_return Status();
 }
 
@@ -166,7 +171,7 @@ Task<Status> VersionedService::reserve_block(Call& call) {
   CO_RETURN_IF_ERROR(co_await admit_change(call, call.key));
   if (refuse_if_superseded(call)) co_return Status();
   CO_RETURN_IF_ERROR(store_.merge(get_promise_key(call.key), decode_version(call.request.entry()), {}));
-  co_await store_.flush();
+  co_await commit_change(call);
   co_await read_block(call);
   co_return Status();
 }
@@ -179,7 +184,7 @@ Task<Status> VersionedService::erase_blocks(Call& call) {
     CO_RETURN_IF_ERROR(co_await admit_change(call, key, {0, bounds[index]}));
     CO_RETURN_IF_ERROR(store_.merge(key, {call.replica.get_state().purge_round(), bounds[index]}, {}));
   }
-  co_await store_.flush();
+  co_await commit_change(call);
   co_return Status();
 }
 

@@ -30,6 +30,8 @@ class VersionedService {
   Status check_call(const Call& call) const;
   // After success, the caller may merge `key` before its next suspension.
   Task<Status> admit_change(Call& call, StoreKey key, Version version = {});
+  // Makes the change of `call` durable, together with the change count of its reply.
+  Task<> commit_change(Call& call);
   Task<Status> run_operation(Call& call);
   Task<> read_block(Call& call);
   // True if the metadata area has space for the reservation that `call` writes.

@@ -104,7 +104,6 @@ TEST_F(RollbackTest, ForkIsReportedWhenTheOnlyWitnessReturns) {
   EXPECT_TRUE(has_metadata_loss());
 }
 
-// An open bug: the peers exchange their change counts only in a round of anti-entropy.
 TEST_F(RollbackTest, RollbackBetweenTwoRoundsOfAntiEntropyIsReported) {
   get_process(1).crash();
   take_snapshot();
@@ -112,7 +111,14 @@ TEST_F(RollbackTest, RollbackBetweenTwoRoundsOfAntiEntropyIsReported) {
   start_without_current_server(0s);
   EXPECT_TRUE(read_value().has_value());
   get_process(2).restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_metadata_loss()), "has_metadata_loss");
+  EXPECT_TRUE(has_metadata_loss());
+}
+
+TEST_F(RollbackTest, RollbackBetweenTwoRoundsOfAntiEntropyPreventsAMajority) {
+  take_snapshot();
+  for (int count = 0; count < 2; ++count) write_value("intermediate value", 50ms);
+  start_without_current_server(0s);
+  expect_stall_until_current_server_starts();
 }
 
 TEST_F(RollbackTest, RollbackToAStateAfterATimeoutIsNoFork) {
