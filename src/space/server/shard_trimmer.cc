@@ -39,6 +39,7 @@ Task<Status> ShardTrimmer::flush_trims(DiskId disk) {
     if (trims.size() < block::kMaxShardsPerCall) break;
     cursor = trims.back();
   }
+  if (is_any_refused) environment_.count_event("probe_space_trim_refused");
   if (!is_any_refused) progress.flushed_addition_count = addition_count;
   co_return Status();
 }

@@ -51,21 +51,31 @@ TEST_F(MetadataSpaceTest, RefusedTrimIsRepeatedAndDelaysNoOtherTrim) {
   // The trims of the odd rows need several calls on each disk.
   constexpr uint64_t kRowCount = 4 * block::kMaxShardsPerCall;
   std::array<std::vector<StoredData>, 2> rows_by_parity;
-  for (uint64_t row = 0; row < kRowCount; ++row)
-    rows_by_parity.at(row % 2).push_back(cluster_.write(0, kSectorPayloadSize));
+  for (uint64_t count = 0; count < kRowCount; ++count) {
+    // Successive writes alternate between two regions, so the parity is that of the row in its region.
+    const StoredData row = cluster_.write(0, kSectorPayloadSize);
+    rows_by_parity.at(row.extents.front().offset / kSectorPayloadSize % 2).push_back(row);
+  }
   cluster_.release_all_regions();
   const std::vector<StoredData> later_writes = cluster_.fill(0);
   cluster_.release_all_regions();
   simulator_.run_for(10s);
-  // The pages take the margin of the reserve first.
+  // The pages take the margin of the reserve first, and its work area while no leader reaches the disk.
   while (can_shard_table_grow(0)) {
     while (can_shard_table_grow(0)) write_filler_block();
-    simulator_.run_for(10s);
+    for (const DiskId disk : {0, 1, 2}) {
+      simulator_.get_network().isolate(fixture_.get_block_server(disk).get_host());
+      simulator_.run_for(10s);
+      simulator_.get_network().heal_all();
+      simulator_.run_for(10s);
+    }
   }
 
   cluster_.free(0, rows_by_parity[1]);
   simulator_.run_for(10s);
   ASSERT_GT(cluster_.get_count("probe_shard_table_full"), 0);
+  ASSERT_GT(cluster_.get_count("probe_space_trim_refused"), 0);
+  ASSERT_FALSE(can_shard_table_grow(0));
   // The sectors of these trims become pages, which empties the disk logs.
   cluster_.free(0, later_writes);
   cluster_.expect_consistent(rows_by_parity[0]);
