@@ -238,13 +238,16 @@ TEST(FaultSimulationTest, RegistersAreLinearizable) {
 
 TEST(FaultSimulationTest, RegistersInPagesAreLinearizable) {
   std::map<std::string, uint64_t> probe_totals;
-  for (const uint64_t seed : list_seeds(1, 12)) {
+  const auto run_seed = [&](uint64_t seed) {
     FaultSimulation simulation(seed, /*uses_pages=*/true);
     EXPECT_EQ(simulation.run(), "") << "seed " << seed;
     EXPECT_GT(simulation.get_cluster().get_counter("metadata_page_promotion_count"), 0) << "seed " << seed;
     for (const char* name : {"probe_rollback_detected", "probe_disk_log_corrupt"})
       probe_totals[name] += simulation.get_cluster().get_counter(name);
-  }
+  };
+  for (const uint64_t seed : list_seeds(1, 12)) run_seed(seed);
+  // Only about one seed in five corrupts a live batch, and any change of the timing selects other ones.
+  for (uint64_t seed = 13; seed <= 60 && probe_totals["probe_disk_log_corrupt"] == 0; ++seed) run_seed(seed);
   expect_probe_coverage(probe_totals);
 }
 
