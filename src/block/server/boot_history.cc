@@ -12,6 +12,8 @@ void append_boot_record(proto::ReplicaState& state) {
   if (!history.empty()) {
     record.set_last_timeout_time(history.rbegin()->last_timeout_time());
     history.rbegin()->clear_last_timeout_time();
+    record.set_rebuild_boot_number(history.rbegin()->rebuild_boot_number());
+    history.rbegin()->clear_rebuild_boot_number();
   }
   if (history.size() >= kMaxBootRecordCount) history.erase(history.begin());
   history.Add(std::move(record));
@@ -24,6 +26,10 @@ bool claims_completeness(const proto::ReplicaState& state) {
 bool lacks_boot_record(const proto::ReplicaState& state, const proto::BootRecord& record) {
   const auto& history = state.boot_history();
   if (history.empty() || record.boot_number() < history[0].boot_number()) return false;
+  // A replaced disk that starts again can take higher boot numbers than its replacement.
+  const uint64_t rebuild_boot_number = history.rbegin()->rebuild_boot_number();
+  if (record.rebuild_boot_number() < rebuild_boot_number && record.boot_number() != rebuild_boot_number)
+    return false;
   return std::ranges::none_of(history, [&](const proto::BootRecord& listed) {
     return listed.boot_number() == record.boot_number() && listed.change_count() >= record.change_count();
   });

@@ -184,6 +184,7 @@ void Replica::finish_catch_up(bool is_unconfirmed) {
   // The catch-up has replaced what an incomplete replica had lost, so its earlier boots prove nothing.
   if (state_.integrity() != proto::ReplicaState::COMPLETE) {
     history.DeleteSubrange(0, history.size() - 1);
+    history.rbegin()->set_rebuild_boot_number(get_boot_number());
   } else if (is_unconfirmed) {
     const uint64_t time = Duration(environment_.runtime.get_wall_time()).count();
     history.rbegin()->set_last_timeout_time(std::max(history.rbegin()->last_timeout_time() + 1, time));

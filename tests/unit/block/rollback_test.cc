@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "block/server/boot_history.h"
 #include "block/server/synchronizer.h"
 #include "block_cluster.h"
 #include "proto/block.pb.h"
@@ -147,6 +148,36 @@ TEST_F(RollbackTest, RollbackToAStateBeforeAZeroedDiskIsNoFork) {
   cluster_.restart_with_snapshot(0, snapshot_);
   EXPECT_FALSE(has_metadata_loss());
   EXPECT_EQ(read_value(), "new value");
+}
+
+TEST_F(RollbackTest, RollbackWithinTheFirstBootOfAReplacementPreventsAMajority) {
+  cluster_.restart_with_snapshot(0, {});
+  simulator_.run_for(1s);
+  take_snapshot();
+  for (int count = 0; count < 2; ++count) write_value("intermediate value", 50ms);
+  start_without_current_server(0s);
+  expect_stall_until_current_server_starts();
+}
+
+TEST_F(RollbackTest, ForgottenBootOfAReplacementPreventsAMajority) {
+  cluster_.restart_with_snapshot(0, {});
+  simulator_.run_for(1s);
+  take_snapshot();
+  restart_server(0);
+  start_without_current_server();
+  expect_stall_until_current_server_starts();
+}
+
+TEST(BootHistoryTest, LaterBootOfAReplacedDiskProvesNoRollback) {
+  proto::ReplicaState replacement;
+  proto::BootRecord& first_boot = *replacement.add_boot_history();
+  first_boot.set_boot_number(5);
+  first_boot.set_rebuild_boot_number(5);
+  proto::BootRecord later_boot;
+  later_boot.set_boot_number(6);
+  EXPECT_FALSE(lacks_boot_record(replacement, later_boot));
+  later_boot.set_rebuild_boot_number(5);
+  EXPECT_TRUE(lacks_boot_record(replacement, later_boot));
 }
 
 TEST_F(RollbackTest, RestartsDuringAnOutageAreNoRollback) {
