@@ -115,6 +115,16 @@ TEST_F(RollbackTest, RollbackBetweenTwoRoundsOfAntiEntropyIsReported) {
   EXPECT_TRUE(has_metadata_loss());
 }
 
+// An open bug: the disks equal those after a crash that left this write in doubt on server 2.
+TEST_F(RollbackTest, RollbackOfTheLastWriteIsReported) {
+  get_process(1).crash();
+  take_snapshot();
+  start_without_current_server(0s);
+  EXPECT_TRUE(read_value().has_value());
+  get_process(2).restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_metadata_loss()), "has_metadata_loss");
+}
+
 TEST_F(RollbackTest, RollbackBetweenTwoRoundsOfAntiEntropyPreventsAMajority) {
   take_snapshot();
   for (int count = 0; count < 2; ++count) write_value("intermediate value", 50ms);
