@@ -5,8 +5,8 @@ import subprocess
 import time
 
 from harness import MIB, make_command, wait_until
-from test_disk_management import (edit_config, get_address, has_contents, run_and_start_server,
-                                  select_address, write_file)
+from test_disk_management import (edit_config, get_address, get_disk_states, has_contents,
+                                  run_and_start_server, select_address, write_file)
 
 REPLACED = "block-server-1"
 
@@ -103,3 +103,41 @@ def test_manager_advises_a_new_address_generation_after_a_replacement(make_clust
     cluster.config_path.write_text("address_generation = 1\n" + cluster.config_path.read_text())
     cluster.up()
     assert has_contents(cluster.mounts[0], "data", data)
+
+
+@contextlib.contextmanager
+def run_in_background(*arguments):
+    with subprocess.Popen(make_command(*arguments)) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_peer_that_missed_a_replacement_causes_no_rollback_report(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=5, managers=1, fault_tolerance=2, disk_size="64MiB")
+    write_file(cluster, "data", MIB)
+    cluster.kill("block-server-0", REPLACED)
+    disk_path = cluster.get_disk_path(REPLACED)
+    disk_path.rename(disk_path.with_name("old.img"))
+    old_config_path = cluster.config_path.with_name("old.toml")
+    old_config_path.write_text(cluster.config_path.read_text().replace(disk_path.name, "old.img"))
+    edit_config(cluster, get_address(cluster, REPLACED), select_address(cluster))
+    subprocess.run(make_command("disk", "replace", cluster.config_path, REPLACED, "--no-wait"), check=True,
+                   timeout=60)
+    cluster.start(REPLACED)
+    wait_until(lambda: get_disk_states(cluster.config_path)[REPLACED] != "down")
+    time.sleep(12)
+    cluster.kill_all()
+    with (run_in_background("block-server", old_config_path, "block-server-0"),
+          run_in_background("block-server", old_config_path, REPLACED)):
+        time.sleep(2)
+        for index in range(1, 5):
+            cluster.start(f"block-server-{index}")
+        # This exceeds the catch-up timeout of 3 s.
+        time.sleep(5)
+        cluster.start("manager-0")
+        cluster.start("node-0")
+        time.sleep(15)
+    cluster.start("block-server-0")
+    assert "rolled back" not in cluster.read_logs()[REPLACED]
