@@ -140,6 +140,11 @@ Task<Status> DiskLog::recover(RecordVisitor visit) {
     end_ = position += size;
   }
   if (end_ < anchor_.durable_end) damage_end_ = end_ = anchor_.durable_end;
+  if (end_ > anchor_.tail + capacity_) {
+    co_return make_error(EIO, fmt::format("the anchors are outdated: the disk log ends at position {}, and "
+                                          "has overwritten their tail {}; replace the disk",
+                                          end_, anchor_.tail.value()));
+  }
   // The damage may include logged sectors.
   if (damage_end_ != 0 && GYREFS_GUARD(write_counter_reset)) anchor_.write_counter = 0;
   durable_end_ = end_;

@@ -120,6 +120,18 @@ TEST(SingleReplicaTest, CorruptLastBatchIsNoTornWriteOnceItIsAcknowledged) {
   EXPECT_EQ(cluster.get_counter("probe_disk_log_corrupt"), 1);
 }
 
+TEST_F(MediaErrorTest, ServerRefusesAnchorsWhoseTailTheLogHasOverwritten) {
+  const SimulatedDisk::Snapshot old_sectors = get_disk(0).take_snapshot();
+  const uint64_t log_sector_count = DiskLayout(get_disk(0).get_size()).log_size / kSectorSize;
+  for (uint64_t count = 0; count < log_sector_count; ++count) write_value(1, "value");
+  SimulatedDisk::Snapshot sectors = get_disk(0).take_snapshot();
+  for (const uint64_t anchor_sector : {1, 2}) sectors.at(anchor_sector) = old_sectors.at(anchor_sector);
+  cluster_.restart_with_snapshot(0, sectors);
+  simulator_.run_for(1s);
+  EXPECT_ERROR(EIO, cluster_.servers[0].exit_status);
+  EXPECT_EQ(read_value(1), "value");
+}
+
 TEST_F(MediaErrorTest, ReplacementWithAnUnreadableSectorIsFormatted) {
   write_value(1, "value");
   cluster_.restart_with_snapshot(0, {});
