@@ -14,7 +14,7 @@ no directory has been renamed. It would detach the mounts that the search cannot
 
 A later trial with a minimal FUSE server showed that no fix is left. With one unanswered UNLINK in the parent, the notification was still blocked after 3 s, and `getcwd` gave the old path. A node that is out of the cluster
 has exactly such requests. After the reply, `getcwd` gave ENOENT. The system call has no other result that a file system can cause, and ENOENT says that the directory was removed. So the invalidation would replace
-a wrong result for the renamed directories with a wrong result for all of them.
+a wrong result for the renamed directories with a wrong result for all of them. A second reading, of Linux 6.12.124, confirmed both points.
 
 ## Pages after the stop or death of both processes
 

@@ -20,4 +20,12 @@ with ESTALE, which `test_known_issues_fs.py` shows. A remote `chmod` between the
 We later built it: each lookup and creation opened the inode, and FORGET closed it. `test_removed_inode_can_be_changed_through_its_descriptor` and `test_new_owner_changes_the_mode_through_a_path_descriptor` then passed.
 But after one `stat` on another node, the removal of a file of 64 MiB had freed nothing after 20 s, where the unchanged daemon had freed all of it. That is worse than both errors, so it was dropped.
 
-It would need a notice of each removal to each node that has looked the inode up, and an invalidation there, which waits for the parent's lock. Pinning only FIFOs would keep just inodes, and fix only their case. Neither was built.
+It would need a notice of each removal to each node that has looked the inode up, and an invalidation there, which waits for the parent's lock. That was not built.
+
+## A pin from the removal until FORGET
+
+After a local removal, the kernel forgets an unused inode at once. So the removing node now opens a FIFO before it removes the last link, and closes it at FORGET. That costs at most one token request.
+`test_locally_removed_fifo_can_be_changed` shows it.
+
+The same pin made `opendir` and `getxattr` work in a locally removed working directory. But two tests, one of them a fault test, detect the deletion of a directory by that ESTALE, and timed out. Their replacement
+needs an independent check, so directories were left out. For regular files, the pin would add a token request to `unlink`, and an outdated entry of another name would keep their space. It was not tried.

@@ -15,7 +15,10 @@ The daemon trusted the kernel's check again 5 s after it had noticed a change.
 
 That request can cost one read of `/proc`.
 
-A caller outside the daemon's PID namespace still passes, because the assumed credentials get the approval back. Without it, a user who needs a supplementary group would get ESTALE at the first
-change after each remote `chmod`, without any race, and a caller that has no retry left would see it. We did not build that.
+A caller outside the daemon's PID namespace at first still passed, because the assumed credentials got the approval back. We feared that a user who needs a supplementary group would otherwise see ESTALE after each remote `chmod`.
+But only `link`, `unlink`, `rmdir` and `rename` take a second lock after their check, and the kernel repeats all four after ESTALE. So these now get no approval. Such a user pays one retry, and sees ESTALE only if another race has used it.
 
-Tests: `test_stalled_unlink_obeys_a_revoked_directory_permission`, and the expected failure `test_stalled_unlink_outside_the_pid_namespace_obeys_a_revoked_permission`.
+A caller with a thread id and assumed credentials keeps the approval. It may be overlayfs or the NFS server, for which we have not verified a retry.
+
+Tests: `test_stalled_unlink_obeys_a_revoked_directory_permission` and `test_stalled_unlink_outside_the_pid_namespace_obeys_a_revoked_permission` show the fixes, and
+`test_supplementary_group_outside_the_pid_namespace_works_after_a_remote_chmod` the retry.

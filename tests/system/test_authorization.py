@@ -287,6 +287,20 @@ def test_stalled_unlink_obeys_a_revoked_directory_permission(cluster):
     verify_stalled_unlink_is_refused(cluster, cluster.mounts[0])
 
 
+def test_stalled_unlink_outside_the_pid_namespace_obeys_a_revoked_permission(cluster, isolated_mount):
+    verify_stalled_unlink_is_refused(cluster, isolated_mount)
+
+
+def test_supplementary_group_outside_the_pid_namespace_works_after_a_remote_chmod(cluster, isolated_mount):
+    directory = cluster.mounts[0] / "directory"
+    create_inode(directory, stat.S_IFDIR | 0o770, OTHER_USER_ID, GROUP_ID)
+    commands = ["touch file", "ln file link", "mv link new", "rm new", "mkdir empty", "rmdir empty"]
+    for index, command in enumerate(commands):
+        directory.chmod(0o771 + index)
+        subprocess.run([*AS_MEMBER, *command.split()], cwd=isolated_mount / "directory", check=True)
+    assert os.listdir(directory) == ["file"]
+
+
 def test_rename_is_not_refused_for_a_target_that_was_its_source(cluster, roots):
     """The file has one name at a time, so the user never replaces it in the sticky directory."""
     create_inode(cluster.mounts[0] / "sticky", stat.S_IFDIR | 0o1777)

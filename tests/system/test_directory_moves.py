@@ -234,6 +234,38 @@ def test_moves_by_threads_without_an_id_are_exact_or_have_no_effect(cluster, tmp
             for index, root in enumerate(mounts)])
 
 
+def test_entry_follows_a_rename_while_a_thread_without_an_id_polls_the_new_name(cluster, tmp_path):
+    remote = cluster.mounts[0]
+    (remote / "0/job/output").mkdir(parents=True)
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          open_descriptor(local / "0/job/output", os.O_PATH) as descriptor):
+        for index in range(1, 30):
+            source, target = f"{index - 1}/job", f"{index}/job"
+            (local / target).parent.mkdir()
+            run_concurrently([functools.partial(os.rename, remote / source, remote / target)],
+                             background=[functools.partial(os.path.exists, local / target / "output")] * 2)
+            assert get_cached_path(descriptor) == str(local / target / "output")
+
+
+def test_entry_follows_a_local_rename_that_times_out_after_its_commit(make_cluster):
+    cluster = make_cluster(nodes=2, operation_timeout="5s", lease_duration="20s")
+    local, remote = cluster.mounts
+    (local / "old").mkdir()
+    with (open_descriptor(local / "old", os.O_PATH) as descriptor,
+          open_descriptor(remote / "old", os.O_PATH)):
+        # Starts the agent of node-1, for which the next rename then waits.
+        (local / "old").rename(local / "middle")
+        [agent] = list_agents_of(cluster.pids["node-1"])
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            with expect_error(errno.EIO):
+                (local / "middle").rename(local / "new")
+        finally:
+            os.kill(agent, signal.SIGCONT)
+        assert os.listdir(remote) == ["new"]
+        wait_until(lambda: get_cached_path(descriptor) == str(local / "new"))
+
+
 def test_renames_list_the_watchers_only_if_there_are_any(cluster):
     local, remote, _ = cluster.mounts
     for index in range(20):
@@ -325,6 +357,37 @@ def test_node_catches_up_with_directories_that_have_changed_their_nesting(make_c
         wait_until(lambda: all(get_cached_path(descriptor) == str(local / tree / "middle/inner/outer")
                                for tree, descriptor in descriptors.items()))
     assert "directory_update_failure_count" not in cluster.get_stats(0)
+
+
+def test_node_with_many_directories_misses_no_move_after_its_expulsion(make_cluster):
+    cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE, disk_size="512MiB")
+    local, remote = cluster.mounts
+    names = [str(index) for index in range(32)]
+
+    def create_directories(parent):
+        parent.mkdir()
+        with open_descriptor(parent, os.O_PATH) as descriptor:
+            for index in range(1000):
+                os.mkdir(str(index), dir_fd=descriptor)
+
+    run_concurrently([functools.partial(create_directories, local / name) for name in names[:16]])
+    (remote / "new").mkdir()
+    (remote / "new/sibling").touch()
+    with contextlib.ExitStack() as stack:
+        descriptors = {}
+        for name in names:
+            (remote / "old" / name).mkdir(parents=True)
+            descriptors[name] = stack.enter_context(open_descriptor(local / "old" / name, os.O_PATH))
+        cluster.pause("node-0")
+        for name in names[:16]:
+            (remote / "old" / name).rename(remote / "new" / name)
+        cluster.resume("node-0")
+        wait_until(lambda: read_or_fail_with_eio(local / "new/sibling") == "")
+        for name in names[16:]:
+            (remote / "old" / name).rename(remote / "new" / name)
+            assert get_cached_path(descriptors[name]) == str(local / "new" / name)
+        for name in names:
+            assert os.access("../sibling", os.F_OK, dir_fd=descriptors[name])
 
 
 def test_killed_agent_is_replaced(cluster):

@@ -5,19 +5,12 @@ import errno
 import functools
 import os
 
-from harness import mount_in_pid_namespace, run_concurrently
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
 from system_calls import RENAME_EXCHANGE, rename_with_flags
-from test_authorization import verify_stalled_unlink_is_refused
+from test_directory_moves import get_cached_path
 from test_known_issues_locks import is_successful, mark_known_issue
 from test_nested_mounts import (MOUNTED_DATA, bind_file, bind_file_in_unused_namespace,  # noqa: F401
                                 collect_lookup_errors, mount_tmpfs, read_in_namespace, rename_repeatedly)
-
-
-@mark_known_issue("neither the groups of the caller nor the attributes of its check are known")
-def test_stalled_unlink_outside_the_pid_namespace_obeys_a_revoked_permission(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1)
-    with mount_in_pid_namespace(cluster, tmp_path) as mount:
-        verify_stalled_unlink_is_refused(cluster, mount)
 
 
 @mark_known_issue("the kernel drops the entry after a failed lookup, until the agent adds it again")
@@ -70,3 +63,21 @@ def test_exchanged_mount_point_has_no_temporary_name(make_cluster):
             with contextlib.chdir(local / name):
                 run_concurrently([exchange_directories], [lambda: names.add(os.path.basename(os.getcwd()))])
     assert names <= {"first", "second"}
+
+
+@mark_known_issue("a node watches only directories")
+def test_mount_follows_a_remote_rename_of_its_file(make_cluster, tmp_path):
+    local, remote = make_cluster(nodes=2).mounts
+    with bind_file_in_unused_namespace(tmp_path / "source", local / "old") as namespace:
+        (remote / "old").rename(remote / "new")
+        assert read_in_namespace(namespace, local / "new") == MOUNTED_DATA
+
+
+@mark_known_issue("a thread without an id gets a new node id for a new name")
+def test_descriptor_outside_the_pid_namespace_keeps_its_path_beside_a_hard_link(make_cluster, tmp_path):
+    with mount_in_pid_namespace(make_cluster(nodes=1), tmp_path / "mount") as local:
+        with open_descriptor(local / "file") as descriptor:
+            os.link(local / "file", local / "link")
+            for name in ("link", "file"):
+                (local / name).stat()
+            assert get_cached_path(descriptor) == str(local / "file")

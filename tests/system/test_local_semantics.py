@@ -7,7 +7,7 @@ import stat
 import time
 
 import pytest
-from harness import open_descriptor
+from harness import mount_in_pid_namespace, open_descriptor
 from system_calls import expect_error
 
 # Three times the delay between the removal of an inode that no node has open and its deletion.
@@ -66,6 +66,26 @@ def test_removed_directory_has_no_link(cluster, remover_index):
         time.sleep(DELETION_SECONDS)
         assert os.stat(".", dir_fd=descriptor).st_nlink == 0
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), cluster.mounts[0].stat())
+
+
+def test_locally_removed_fifo_can_be_changed(cluster):
+    path = cluster.mounts[0] / "fifo"
+    os.mkfifo(path, 0o644)
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        path.unlink()
+        time.sleep(DELETION_SECONDS)
+        os.fchmod(descriptor, 0o600)
+        assert os.fstat(descriptor).st_mode == stat.S_IFIFO | 0o600
+
+
+def test_hard_links_of_a_fifo_share_a_pipe_outside_the_pid_namespace(cluster, tmp_path):
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
+        os.mkfifo(mount / "fifo")
+        os.link(mount / "fifo", mount / "link")
+        with (open_descriptor(mount / "fifo", os.O_RDWR | os.O_NONBLOCK) as reader,
+              open_descriptor(mount / "link", os.O_RDWR) as writer):
+            os.write(writer, b"record")
+            assert os.read(reader, 10) == b"record"
 
 
 def test_list_of_extended_attributes_is_limited_only_by_its_size(cluster):

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kScanBatchSize = 4096;
 constexpr Duration kEntryLookupTimeout = 200ms;
 constexpr Duration kRenewalTimeout = 2s;
+constexpr size_t kRenewalBatchSize = 256;
 
 Reply make_lookup_reply(KernelNode& node) {
   if (node.lookup_count == 0) return make_error(ENOENT);
@@ -78,26 +79,57 @@ void DirectoryTracker::release_watch(InodeId inode) {
 
 void DirectoryTracker::renew_watches() {
   watches_.clear();
-  renewal_ = std::make_shared<Event>();
-  renewal_deadline_.reset();
-  tasks_.spawn(set_event_after(renew_each_watch(nodes_.list_directories()), renewal_));
+  renewal_ = std::make_shared<Renewal>();
+  std::vector<InodeId> inodes = nodes_.list_directories();
+  for (const InodeId inode : inodes) renewal_->unchecked_entries.try_emplace(inode);
+  tasks_.spawn(renew_each_watch(std::move(inodes), renewal_));
 }
 
-// The timeout covers a caller that holds a kernel lock which the renewal needs.
-Task<> DirectoryTracker::wait_for_renewal() {
-  const std::shared_ptr<Event> renewal = renewal_;
-  if (renewal == nullptr) co_return;
-  if (!renewal_deadline_) renewal_deadline_ = environment_.runtime.get_time() + kRenewalTimeout;
-  if (environment_.runtime.get_time() < *renewal_deadline_) co_await renewal->wait_until(*renewal_deadline_);
-}
-
-Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes) {
-  for (const InodeId inode : inodes) {
-    // A failure means another expulsion, after which all watches are renewed again.
-    if (!(co_await add_watch(inode, TimePoint::max())).ok()) co_return;
-    co_await update_entry(inode, {});
-    release_watch(inode);
+// kRenewalTimeout covers a caller that holds a kernel lock which an update needs. A watch needs no such lock.
+Task<Status> DirectoryTracker::wait_for_renewal(const Request& request) {
+  const std::shared_ptr<Renewal> renewal = renewal_;
+  if (renewal == nullptr || renewal->finished.is_set() || tasks_.is_cancelled()) co_return Status();
+  if (!co_await renewal->watches_added.wait_until(request.deadline))
+    co_return make_error(EIO, "the directory watches were not renewed before the timeout of the call");
+  Runtime& runtime = environment_.runtime;
+  if (!renewal->deadline) renewal->deadline = runtime.get_time() + kRenewalTimeout;
+  if (const auto entry = renewal->unchecked_entries.find(request.inode);
+      entry != renewal->unchecked_entries.end()) {
+    const bool is_started = entry->second.has_value();
+    const Renewal::EntryCheck check = entry->second.value_or(
+        Renewal::EntryCheck{std::make_shared<Event>(), runtime.get_time() + kRenewalTimeout});
+    entry->second = check;
+    if (!is_started) tasks_.spawn(set_event_after(renew_entry(request.inode, renewal), check.finished));
+    co_await check.finished->wait_until(std::min(check.deadline, request.deadline));
   }
+  if (runtime.get_time() < *renewal->deadline) co_await renewal->finished.wait_until(*renewal->deadline);
+  if (renewal != renewal_) co_return co_await wait_for_renewal(request);
+  co_return Status();
+}
+
+Task<> DirectoryTracker::renew_each_watch(std::vector<InodeId> inodes, std::shared_ptr<Renewal> renewal) {
+  const absl::Cleanup end_waits = [&] {
+    renewal->watches_added.set();
+    renewal->finished.set();
+  };
+  for (size_t index = 0; index < inodes.size();) {
+    std::vector<Task<Status>> additions;
+    for (; index < inodes.size() && additions.size() < kRenewalBatchSize; ++index)
+      additions.push_back(add_watch(inodes[index], TimePoint::max()));
+    const std::vector<Status> results = co_await collect_all(environment_.runtime, std::move(additions));
+    // A failure means another expulsion, after which all watches are renewed again.
+    if (!std::ranges::all_of(results, &Status::ok)) co_return;
+  }
+  renewal->watches_added.set();
+  for (const InodeId inode : inodes) {
+    if (renewal->unchecked_entries.contains(inode)) co_await renew_entry(inode, renewal);
+  }
+}
+
+Task<> DirectoryTracker::renew_entry(InodeId inode, std::shared_ptr<Renewal> renewal) {
+  co_await update_entry(inode, {});
+  renewal->unchecked_entries.erase(inode);
+  release_watch(inode);
 }
 
 std::shared_ptr<Event> DirectoryTracker::start_update(InodeId inode, std::vector<std::string> names) {

@@ -30,8 +30,9 @@ class DirectoryTracker {
   void release_watch(InodeId inode);
   // For the end of an incarnation, during which notices may have been missed.
   void renew_watches();
-  // Returns once the entries are up to date again, or a short time after the node has rejoined.
-  Task<> wait_for_renewal();
+  // For the GETATTR `request` of a directory. Waits until all watches are renewed, and then for a short time
+  // until the entries are up to date, above all that of this directory.
+  Task<Status> wait_for_renewal(const Request& request);
 
   // As in fs::KernelCacheListener.
   std::shared_ptr<Event> start_update(InodeId inode, std::vector<std::string> names);
@@ -48,6 +49,19 @@ class DirectoryTracker {
     // The value of sequence_ after the start of the watch, or its last notice.
     uint64_t sequence = 0;
   };
+  struct Renewal {
+    struct EntryCheck {
+      std::shared_ptr<Event> finished;
+      TimePoint deadline;
+    };
+
+    Event watches_added;
+    Event finished;
+    // The end of the wait for `finished`.
+    std::optional<TimePoint> deadline;
+    // The directories whose entry may be outdated. Each check is started by the first request that needs it.
+    absl::flat_hash_map<InodeId, std::optional<EntryCheck>> unchecked_entries;
+  };
   struct Move {
     NodeReference node;
     Location target;
@@ -63,7 +77,8 @@ class DirectoryTracker {
   }
   Task<Status> add_watch(InodeId inode, TimePoint deadline);
   bool is_watched_since(InodeId inode, uint64_t sequence) const;
-  Task<> renew_each_watch(std::vector<InodeId> inodes);
+  Task<> renew_each_watch(std::vector<InodeId> inodes, std::shared_ptr<Renewal> renewal);
+  Task<> renew_entry(InodeId inode, std::shared_ptr<Renewal> renewal);
   Task<> check_entries();
   Task<> drop_entry(InodeId inode);
   Task<> run_removal_agent(InodeId inode);
@@ -97,8 +112,7 @@ class DirectoryTracker {
   std::set<InodeId> failed_updates_;
   uint64_t sequence_ = 0;
   // Of the last renew_watches call, or null.
-  std::shared_ptr<Event> renewal_;
-  std::optional<TimePoint> renewal_deadline_;
+  std::shared_ptr<Renewal> renewal_;
   // The number of start_check calls that no finished check covers.
   size_t pending_check_count_ = 0;
   // Held during an update.

@@ -37,8 +37,14 @@ EntryTracker::EntryTracker(const Environment& environment, fs::Node& node, NodeT
           launcher) {}
 
 void EntryTracker::forget_node(NodeId id, uint64_t lookup_count) {
-  if (const NodeReference node = nodes_.forget_lookups(id, lookup_count))
-    directories_.release_watch(node->attributes.inode);
+  const NodeReference node = nodes_.forget_lookups(id, lookup_count);
+  if (node == nullptr) return;
+  directories_.release_watch(node->attributes.inode);
+  if (const auto entry = removed_inodes_.extract(id)) tasks_.spawn(close_handle(entry.mapped()));
+}
+
+Task<> EntryTracker::close_handle(fs::FileHandle handle) {
+  (co_await node_.call(TimePoint::max(), &fs::FileSystem::close, handle)).IgnoreError();
 }
 
 Task<Reply> EntryTracker::look_up_entry(const Request& request) {
@@ -253,6 +259,29 @@ Task<Result<bool>> EntryTracker::check_rename_target(const Request& request, con
   co_return make_error(ClusterError::kConflict, "the target has been renamed to the source since its lookup");
 }
 
+// The threads of another PID namespace all have the id 0, so each of their lookups may be a rename's second.
+bool EntryTracker::separate_foreign_lookup(const Request& request, const fs::Attributes& attributes) {
+  const Location location{request.header.nodeid, request.get_string()};
+  const NodeReference current = nodes_.find_current_node(attributes.inode);
+  if (request.header.pid != 0 || current == nullptr || current->location == location) return false;
+  // A second id would have its own pipe, or no listener.
+  if ((S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) &&
+      (attributes.link_count > 1 || std::ranges::count(current->previous_locations, location) > 0)) {
+    return false;
+  }
+  const NodeId parent = current->location.parent;
+  // The agent moves only the current id, and the working directories with it.
+  if (S_ISDIR(attributes.mode) && (parent == FUSE_ROOT_ID || is_live_directory(nodes_.find_node(parent)))) {
+    if (request.node->is_superseded) return true;
+    // The agent has looked up the new name, so a private id could drop the moved entry.
+    if (current->may_have_moved) return false;
+    directories_.start_update(attributes.inode, {location.name});
+    return true;
+  }
+  current->is_superseded = true;
+  return false;
+}
+
 NodeReference EntryTracker::add_lookup(const Request& request, const fs::Attributes& attributes,
                                        const IdSelection& selection) {
   const Location location{request.header.nodeid, request.get_string()};
@@ -261,13 +290,9 @@ NodeReference EntryTracker::add_lookup(const Request& request, const fs::Attribu
     nodes_.add_lookup_of_node(*node, attributes, location);
     return node;
   }
-  // The threads of another PID namespace all have the id 0, so each of their lookups may be a rename's
-  // second.
-  const NodeReference current = nodes_.find_current_node(attributes.inode);
-  if (request.header.pid == 0 && current != nullptr && current->location != location)
-    current->is_superseded = true;
-  NodeReference node = selection.needs_private_id ? nodes_.add_private_lookup(attributes, location)
-                                                  : nodes_.add_lookup(attributes, location);
+  const bool needs_private_id = separate_foreign_lookup(request, attributes) || selection.needs_private_id;
+  NodeReference node = needs_private_id ? nodes_.add_private_lookup(attributes, location)
+                                        : nodes_.add_lookup(attributes, location);
   if (node->may_have_moved && !request.is_from_agent) {
     environment_.count_event("probe_lookup_of_moving_directory");
     request.thread->retry.record_moved_directory(
@@ -318,8 +343,25 @@ Task<Status> EntryTracker::run_removal(const Request& request, Location location
   const CompletedLookup& lookup = request.thread->last_lookup;
   const NodeReference node = lookup.location == location ? nodes_.find_node(lookup.result) : nullptr;
   if (node == nullptr) co_return co_await change;
+  // The kernel does not report the open of a FIFO.
+  Result<fs::FileHandle> handle = make_error(EBADF);
+  if (S_ISFIFO(node->attributes.mode) && node->attributes.link_count == 1) {
+    handle = co_await node_.call(request.deadline, &fs::FileSystem::open, node->attributes.inode,
+                                 fs::OpenMode::kUnreadable);
+  }
+  const Status status = co_await remove_node(request, node, std::move(location), std::move(change));
+  if (handle.ok() &&
+      !(status.ok() && node->lookup_count > 0 && removed_inodes_.emplace(node->id, *handle).second))
+    tasks_.spawn(close_handle(*handle));
+  co_return status;
+}
+
+Task<Status> EntryTracker::remove_node(const Request& request, NodeReference node, Location location,
+                                       Task<Status> change) {
   if (S_ISDIR(node->attributes.mode)) {
-    CO_RETURN_IF_ERROR(co_await change);
+    const Status status = co_await change;
+    if (has_error(status, EIO)) directories_.start_update(node->attributes.inode, {location.name});
+    if (!status.ok()) co_return status;
     // The kernel marks this directory as dead. If another node has moved it away meanwhile, it lives on, and
     // needs a new id.
     node->is_superseded = true;
@@ -375,7 +417,13 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
   }
   Task<Status> change = renames_.run_change(request, {source, target}, attempt_rename);
   if (mode != fs::RenameMode::kExchange) change = run_removal(request, target, std::move(change));
-  CO_RETURN_IF_ERROR(co_await change);
+  const Status status = co_await change;
+  // A change that times out may have taken effect, but the kernel then moves no entry.
+  if (has_error(status, EIO)) {
+    for (const auto& entry : moved_directories)
+      directories_.start_update(entry.first->attributes.inode, {target_name, source_name});
+  }
+  if (!status.ok()) co_return status;
   // The kernel adds the entries of its lookups again, even if the names have referred to other directories.
   ThreadState& thread = *request.thread;
   for (const auto& [id, location] :

@@ -69,10 +69,16 @@ class EntryTracker {
   // rename's source or the target's directory is gone, and with kConflict if `target` is outdated.
   Task<Result<bool>> check_rename_target(const Request& request, const fs::Attributes& target);
   Task<bool> is_creation_at_moved_directory(const Request& request, InodeId inode);
+  // Keeps a thread without an id from getting one node id for both names of a renamed inode. Either
+  // supersedes the current node, or returns true if the lookup needs a private id.
+  bool separate_foreign_lookup(const Request& request, const fs::Attributes& attributes);
   NodeReference add_lookup(const Request& request, const fs::Attributes& attributes,
                            const IdSelection& selection);
   // Returns the result of `change`, which removes or replaces the entry at `location`.
   Task<Status> run_removal(const Request& request, Location location, Task<Status> change);
+  Task<Status> remove_node(const Request& request, NodeReference node, Location location,
+                           Task<Status> change);
+  Task<> close_handle(fs::FileHandle handle);
 
   Environment environment_;
   fs::Node& node_;
@@ -84,6 +90,9 @@ class EntryTracker {
   Authorizer authorizer_{environment_, node_, nodes_, calls_};
   DirectoryTracker directories_;
   RenameSerializer renames_{environment_, node_, nodes_, calls_};
+  // Keeps each FIFO that this node has removed alive until its FORGET.
+  absl::flat_hash_map<NodeId, fs::FileHandle> removed_inodes_;
+  TaskGroup tasks_{environment_.tasks};
 };
 
 }  // namespace gyrefs::fuse

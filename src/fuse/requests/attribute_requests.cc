@@ -152,7 +152,8 @@ Task<Reply> handle_getattr(const HandlerContext& context, const Request& request
     CO_RETURN_IF_ERROR(co_await context.entries.wait_for_link_removal(request, request.node));
     node.record_attributes(attributes);
     // This request precedes the resolution of "..".
-    if (S_ISDIR(attributes.mode)) co_await context.entries.get_directories().wait_for_renewal();
+    if (S_ISDIR(attributes.mode))
+      CO_RETURN_IF_ERROR(co_await context.entries.get_directories().wait_for_renewal(request));
     CO_RETURN_IF_ERROR(co_await context.cache.synchronize_permissions(request.node, request.deadline));
     // The reply does not reach the other ids of the inode.
     CO_RETURN_IF_ERROR(co_await context.cache.update_minimum_size(request.inode, attributes.generation,
