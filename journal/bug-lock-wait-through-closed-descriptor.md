@@ -21,6 +21,7 @@ Failing each request whose description was closed during the wait would need no 
 
 The lock still leaks, until the process closes another descriptor of the file or the description is released, if the caller is untraceable. So it does if the close precedes the registration of the request,
 or its FLUSH follows the reply. No inspection can exclude the last case, because the kernel checks the descriptor after the reply. The leak gives no second holder.
+`test_untraceable_wait_through_a_closed_descriptor_leaves_no_lock` is the expected failure.
 
 ## Tests
 

@@ -26,3 +26,21 @@ By reading, the race also remains if a local extension at the true end finishes 
 
 Tests: `test_untraceable_child_does_not_unlock_at_a_stale_end` and `test_lock_range_of_an_untraceable_child_starts_at_the_true_end`, whose two races failed in 2 and 3 of 4 runs without the fix.
 `test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end` is the expected failure.
+
+## An attempt to reproduce the last race
+
+A C program made the first lock of a new descriptor after each remote append, under `SCHED_IDLE`. A timer with a random delay woke a thread on the same processor, which spun until a third had appended.
+Delays up to 20 µs gave no wrong range in 704 rounds, and delays up to 8 µs none in another 25 s. The kernel had `preempt=none`, so it can hardly stop a thread in that window. The race stays suspected for preemptible kernels.
+
+## A review of the costs
+
+Neither cost could be removed without allowing two holders again.
+
+| Idea | Why not |
+|---|---|
+| No ENOLCK if the range does not start at the stale size | `l_start` is arbitrary, so every range can derive from that size. |
+| No ENOLCK after an `fstat` of the same thread | Its GETATTR does not show that the kernel has applied the reply, and callers outside the PID namespace share one id. |
+| A lock on the whole file starts a watch only at a cached size of 0 | The holder can truncate the file afterwards. |
+| No watch for a caller with an `RLIMIT_FSIZE` | That caller would again unlock too much, without an error. |
+
+The expected failures are `test_first_lock_of_an_untraceable_child_succeeds_after_a_remote_extension` and `test_locked_append_of_an_untraceable_child_survives_a_late_lease`.

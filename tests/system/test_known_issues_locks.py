@@ -11,7 +11,10 @@ import time
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_lost_locks import LOCK_STATEMENTS, Interpreter
+from test_lock_owners import close_descriptor_of_waiter, is_byte_locked
+from test_lost_locks import (LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT, Interpreter,
+                             assert_unrelated_orphan_is_not_refused, kill_standby_recorder,
+                             mount_in_container)
 from test_write_only_sizes import UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -21,6 +24,11 @@ os.write(second, bytes(1000))
 assert lock_range(first, 0, 0, os.SEEK_END) == 0 or lock_range(first, 0, 0, os.SEEK_END) == 0
 assert lock_range(second, 1, 999) == 0
 """
+ABSOLUTE_LOCK_PROGRAM = UNTRACEABLE_PROLOGUE + """
+os.write(second, bytes(1000))
+assert lock_range(first, 10, os.fstat(first).st_size) == 0
+"""
+WITHOUT_TRACING = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
 
 
 def mark_known_issue(reason):
@@ -100,11 +108,64 @@ def test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end(clust
 
 
 @mark_known_issue("the fork has no record, and the orphan shares all its groups with its new parent")
-def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
+def test_orphan_without_a_fork_record_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
         holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
                               LOCK_STATEMENTS["posix"])
+        kill_standby_recorder(cluster)
         cluster.kill("node-0")
         holder.run_statements("job = start_orphan()")
         cluster.start("node-0")
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
+
+
+@mark_known_issue("without a fork record, the orphan equals one of the holder")
+def test_unrelated_orphan_without_a_fork_record_is_not_refused(cluster):
+    assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder=False)
+
+
+@mark_known_issue("the requests of the holder equal those of each other program of its user")
+def test_holder_outside_the_pid_namespace_changes_nothing_after_a_restart(cluster):
+    with (mount_in_container(cluster, "--mount") as (container, start_program),
+          start_program(options=()) as holder):
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"])
+        container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
+        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        error_number = holder.get_error("os.mkdir(f'{root}/new')")
+    assert error_number == errno.EIO
+
+
+@mark_known_issue("the kernel sends no unlock, and the close of a duplicate sends the same request")
+def test_untraceable_wait_through_a_closed_descriptor_leaves_no_lock(cluster):
+    cluster.restart_without_tracing("node-0")
+    path, other_path = cluster.get_paths("file")
+    with (open_descriptor(other_path) as contender, open_descriptor(path) as shared,
+          close_descriptor_of_waiter(cluster, contender, pass_fds=[shared]) as process):
+        fcntl.lockf(contender, fcntl.LOCK_UN)
+        process.run_statements("waiter.join()")
+        wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
+
+
+@mark_known_issue("the request equals one from a SEEK_END that precedes the fstat call")
+def test_first_lock_of_an_untraceable_child_succeeds_after_a_remote_extension(cluster):
+    assert run_untraceable_program(cluster, ABSOLUTE_LOCK_PROGRAM) == 0
+
+
+@mark_known_issue("the lock of an untraceable caller starts a watch, so the file gets the size marker")
+def test_locked_append_of_an_untraceable_child_survives_a_late_lease(cluster):
+    cluster.restart_without_tracing("node-0")
+    with (Interpreter(cluster.mounts[0], WITHOUT_TRACING) as appender,
+          open_descriptor(cluster.mounts[0] / "watched") as watched):
+        appender.run_statements(
+            "import ctypes, resource", f"lock = os.open(f'{{root}}/log', {APPEND_FLAGS})",
+            "PR_SET_DUMPABLE = 4", "ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)",
+            LOCK_STATEMENTS["posix"], f"resource.setrlimit(resource.RLIMIT_FSIZE, ({MIB}, {MIB}))")
+        cluster.pause("manager-0")
+        try:
+            wait_until(lambda: get_cached_size(watched) > 1 << 62)
+            time.sleep(0.2)
+            print("os.write(lock, b'record')", file=appender.process.stdin, flush=True)
+            time.sleep(0.3)
+        finally:
+            cluster.resume("manager-0")
+        assert appender.process.stdout.readline() == "0\n"

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import open_descriptor, wait_until
@@ -162,3 +163,41 @@ def test_granted_wait_through_a_closed_descriptor_leaves_no_lock(cluster, statem
         fcntl.lockf(contender, fcntl.LOCK_UN)
         process.run_statements("waiter.join()", "assert waiter.error == errno.EBADF")
         wait_until(lambda: not is_byte_locked(contender, 0))
+
+
+def test_query_with_f_unlck_returns_only_locks_of_the_description(cluster):
+    path, other_path = cluster.get_paths("file")
+    with open_descriptor(path) as own, open_descriptor(other_path) as other:
+        def find_own_lock(start, length=0):
+            return call_fcntl_lock(own, fcntl.F_OFD_GETLK, fcntl.F_UNLCK, start, length)
+
+        call_fcntl_lock(other, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 5)
+        try:
+            assert find_own_lock(0)[0] == fcntl.F_UNLCK
+        except OSError as error:
+            assert error.errno == errno.EINVAL
+            pytest.skip("F_OFD_GETLK with F_UNLCK needs Linux 6.6")
+        call_fcntl_lock(own, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, 10, 0)
+        call_fcntl_lock(own, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 20, 5)
+        assert [find_own_lock(start) for start in (0, 22, 30)] == [
+            (fcntl.F_RDLCK, 10, 10), (fcntl.F_WRLCK, 20, 5), (fcntl.F_RDLCK, 25, 0)]
+        assert find_own_lock(0, 10)[0] == fcntl.F_UNLCK
+
+
+def test_interrupted_flock_wait_leaves_a_later_shared_lock_of_its_description(cluster):
+    path, other_path = cluster.get_paths("file")
+    with open_descriptor(path) as shared, open_descriptor(other_path) as contender:
+        fcntl.flock(contender, fcntl.LOCK_SH)
+        with subprocess.Popen(["flock", "--exclusive", str(shared)], pass_fds=[shared]) as waiter:
+            try:
+                wait_until(lambda: "request_wait_answer" in Path(f"/proc/{waiter.pid}/wchan").read_text())
+                # Nothing shows when the daemon has registered the request.
+                time.sleep(2)
+                fcntl.flock(shared, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            finally:
+                waiter.kill()
+        fcntl.flock(contender, fcntl.LOCK_UN)
+        # The withdrawal of a request is asynchronous.
+        time.sleep(0.5)
+        with expect_error(errno.EWOULDBLOCK):
+            fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -48,6 +48,7 @@ for line in sys.stdin:
 LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_description(lock)",
                    "flock": "fcntl.flock(lock, fcntl.LOCK_EX)"}
 OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
+START_DAEMON_STATEMENT = "daemon = subprocess.Popen(command, stdout=sys.stderr)"
 CHANGE_STATEMENTS = [
     "os.open(f'{root}/data', os.O_WRONLY)",
     "os.open(f'{root}/new', os.O_RDONLY | os.O_CREAT)",
@@ -249,6 +250,17 @@ def assert_only_job_of_holder_is_refused(holder, unrelated):
     holder.run_statements("create_in_orphan(job)")
 
 
+def list_standby_recorders(cluster):
+    return list_children(cluster.pids["node-0"], "gyrefs-forks")
+
+
+def kill_standby_recorder(cluster):
+    if "cannot record forks" in cluster.read_logs()["node-0"]:
+        return
+    wait_until(lambda: list_standby_recorders(cluster))
+    os.kill(*list_standby_recorders(cluster), signal.SIGKILL)
+
+
 def lock_after_starting_job(holder, family):
     # The start times in /proc have a resolution of 10 ms.
     holder.run_statements("earlier_job = start_orphan()", "os.system('sleep 0.02')", OPEN_STATEMENT,
@@ -273,6 +285,7 @@ def test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder(reques
                 request.addfinalizer(lambda path=cgroup.path: wait_until(lambda: remove_empty_cgroup(path)))
                 cgroup.add_process(program.process.pid)
         lock_after_starting_job(holder, family)
+        kill_standby_recorder(cluster)
         getattr(cluster, fault)("node-0")
         for program in (holder, unrelated):
             program.run_statements(f"job = start_orphan({job_options})")
@@ -282,27 +295,115 @@ def test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder(reques
         assert_only_job_of_holder_is_refused(holder, unrelated)
 
 
-def test_orphan_beside_a_daemon_in_a_container_is_refused(cluster):
+def test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused(cluster):
+    root = cluster.mounts[0]
+    with contextlib.ExitStack() as stack:
+        with open_on_failing_node(root / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            holder = stack.enter_context(Interpreter(root, pass_fds=[lock], start_new_session=True))
+        kill_standby_recorder(cluster)
+        cluster.kill("node-0")
+        holder.run_statements("job = start_orphan()")
+        cluster.start("node-0")
+        assert holder.get_error("create_in_orphan(job)") == errno.EIO
+        holder.get_error(f"os.close({lock})")
+        holder.run_statements("create_in_orphan(job)")
+
+
+@pytest.mark.sanitizer
+@pytest.mark.usefixtures("require_process_connector")
+@pytest.mark.parametrize("fault", ["kill", "terminate"])
+def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster, fault):
+    """The holder shares all its groups with the new parent of the job."""
+    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as unrelated:
+        lock_after_starting_job(holder, "posix")
+        wait_until(lambda: list_standby_recorders(cluster))
+        [recorder_pid] = list_standby_recorders(cluster)
+        getattr(cluster, fault)("node-0")
+        for program in (holder, unrelated):
+            program.run_statements("job = start_orphan()")
+        cluster.start("node-0")
+        assert os.waitpid(recorder_pid, 0)[1] == 0
+        assert_only_job_of_holder_is_refused(holder, unrelated)
+
+
+@contextlib.contextmanager
+def start_programs_in_one_group(root):
+    with (Interpreter(root, preexec_fn=os.setpgrp) as first,
+          Interpreter(root, preexec_fn=lambda: os.setpgid(0, first.process.pid)) as second):
+        yield first, second
+
+
+def assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder):
+    with start_programs_in_one_group(cluster.mounts[0]) as (holder, unrelated):
+        lock_after_starting_job(holder, "posix")
+        if not has_standby_recorder:
+            kill_standby_recorder(cluster)
+        cluster.kill("node-0")
+        unrelated.run_statements("job = start_orphan()")
+        cluster.start("node-0")
+        unrelated.run_statements("create_in_orphan(job)")
+
+
+@pytest.mark.usefixtures("require_process_connector")
+def test_unrelated_orphan_in_the_group_of_a_holder_outlasts_a_restart(cluster):
+    assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder=True)
+
+
+@pytest.mark.usefixtures("require_process_connector")
+@pytest.mark.parametrize("has_holder", [False, True])
+def test_standby_recorder_ends_with_the_daemon_and_the_last_holder(cluster, has_holder):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        wait_until(lambda: list_standby_recorders(cluster))
+        [recorder_pid] = list_standby_recorders(cluster)
+        if not has_holder:
+            holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
+        cluster.terminate("node-0")
+        assert os.path.exists(f"/proc/{recorder_pid}") == has_holder
+    assert not has_holder or os.waitpid(recorder_pid, 0)[1] == 0
+
+
+@contextlib.contextmanager
+def mount_in_container(cluster, unshare_option):
+    """Yields the first process of a PID namespace with a node, and a function that starts others in it."""
     root = cluster.directory / "contained"
     root.mkdir()
     command = [str(argument) for argument in make_command("mount", cluster.config_path, root)]
     (cluster.mounts[1] / "lock").touch()
-    with Interpreter(root, ["unshare", "--pid", "--kill-child", "--mount-proc"]) as container:
-        container.run_statements(f"daemon = subprocess.Popen({command!r}, stdout=sys.stderr)")
+    with Interpreter(root, ["unshare", "--pid", "--kill-child", unshare_option]) as container:
+        # The following ids are unlikely to be those of related tasks in the initial namespace.
+        container.run_statements("os.system('for index in $(seq 300); do (:); done')")
+        container.run_statements(f"command = {command!r}", START_DAEMON_STATEMENT)
         wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
         [init_pid] = list_children(container.process.pid, "")
-        prefix = ["nsenter", "--pid", "--mount", "--target", str(init_pid), "setsid"]
-        with Interpreter(root, prefix) as holder, Interpreter(root, prefix) as unrelated:
-            lock_after_starting_job(holder, "posix")
-            for program in (holder, unrelated):
-                program.run_statements("job = start_orphan()")
-            with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
-                container.run_statements(f"daemon.send_signal({signal.SIGSTOP:d})")
-                fcntl.lockf(successor, fcntl.LOCK_EX)
-                container.run_statements(f"daemon.send_signal({signal.SIGCONT:d})")
-            wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
-            assert_only_job_of_holder_is_refused(holder, unrelated)
+        prefix = ["nsenter", "--mount", "--target", str(init_pid)]
+        yield container, lambda options=("--pid", "setsid"): Interpreter(root, [*prefix, *options])
         container.run_statements("daemon.terminate()", "assert daemon.wait() == 0")
+
+
+@pytest.mark.parametrize("unshare_option", ["--mount-proc", "--mount"], ids=["own_proc", "proc_of_the_host"])
+def test_orphan_beside_a_daemon_in_a_container_is_refused(cluster, unshare_option):
+    with (mount_in_container(cluster, unshare_option) as (container, start_program),
+          start_program() as holder, start_program() as unrelated):
+        lock_after_starting_job(holder, "posix")
+        for program in (holder, unrelated):
+            program.run_statements("job = start_orphan()")
+        with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
+            container.run_statements(f"daemon.send_signal({signal.SIGSTOP:d})")
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            container.run_statements(f"daemon.send_signal({signal.SIGCONT:d})")
+        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        assert_only_job_of_holder_is_refused(holder, unrelated)
+
+
+def test_caller_is_inspected_in_a_container_with_the_proc_of_the_host(cluster):
+    """Only the system call shows that a lock is an OFD lock, which names no process."""
+    with mount_in_container(cluster, "--mount") as (_, start_program), start_program() as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["ofd"],
+                              "conflict = fcntl.fcntl(lock, fcntl.F_GETLK, bytes(32))",
+                              "lock_type, *_, process_id = struct.unpack('hhqqi4x', conflict)",
+                              "assert lock_type == fcntl.F_WRLCK and process_id <= 0")
 
 
 def test_unlock_from_the_end_of_a_deleted_file_ends_the_refusal(cluster):

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "runtime/linux/descriptor_table.h"
+#include "runtime/linux/proc_directory.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -39,7 +40,7 @@ std::string get_boot_id() {
 }
 
 std::optional<ProcessStatistics> read_statistics(pid_t pid) {
-  const std::string text = read_proc_file(fmt::format("/proc/{}/stat", pid));
+  const std::string text = read_proc_file(fmt::format("{}/{}/stat", get_proc_directory(), pid));
   // Field 2 is the command name in parentheses, which may contain any character.
   const size_t name_end = text.rfind(") ");
   if (name_end == std::string::npos) return std::nullopt;
@@ -50,7 +51,7 @@ std::optional<ProcessStatistics> read_statistics(pid_t pid) {
 
 bool has_pending_kill_signal(pid_t pid) {
   constexpr std::string_view kLabel = "\nShdPnd:";
-  const std::string text = read_proc_file(fmt::format("/proc/{}/status", pid));
+  const std::string text = read_proc_file(fmt::format("{}/{}/status", get_proc_directory(), pid));
   const size_t position = text.find(kLabel);
   if (position == std::string::npos) return false;
   return (std::stoull(text.substr(position + kLabel.size()), nullptr, 16) & (1U << (SIGKILL - 1))) != 0;

@@ -103,7 +103,8 @@ Task<> LinuxKernel::wait_until_reply_is_applied(fuse_in_header header) {
   };
   TaskGroup checks(environment_.runtime);
   checks.spawn(set_event_after(
-      calls_.wait_for_runnable_threads(header.uid, {RunnableThread(header.pid, kKernelEntryFunctions)}),
+      calls_.wait_for_runnable_threads(
+          header.uid, {RunnableThread(header.pid, kKernelEntryFunctions, IdNamespace::kDaemon)}),
       &applied));
   // These replies are applied under the inode lock. A thread that never blocks releases it long before it has
   // used the processor time that RunnableThread requires.

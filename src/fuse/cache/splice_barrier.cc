@@ -9,6 +9,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/linux/descriptor_table.h"
+#include "runtime/linux/proc_directory.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -64,7 +65,8 @@ Result<std::vector<int>> list_application_threads(const CallerThread& observer) 
       parent.read_name() == "kthreadd\n" ? list_child_processes(parent) : std::set<int>();
   std::vector<int> thread_ids;
   for (const int process_id : process_ids) {
-    if (kernel_thread_ids.contains(process_id) || process_id == getpid() ||
+    if (kernel_thread_ids.contains(process_id) ||
+        (process_id == getpid() && get_proc_directory() == "/proc") ||
         observer.get_other_thread(process_id).read_name() == "gyrefs\n") {
       continue;
     }

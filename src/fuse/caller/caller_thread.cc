@@ -17,6 +17,7 @@
 
 #include "base/types.h"
 #include "runtime/linux/clocks.h"
+#include "runtime/linux/proc_directory.h"
 #include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::fuse {
@@ -29,8 +30,8 @@ constexpr Duration kMaxPollInterval = 2ms;
 // Bounds what one process_vm_readv copies after a cancellation.
 constexpr size_t kMaxMemoryReadSize = 16 * kMiB;
 
-int open_proc_file(uint32_t thread_id, std::string_view name) {
-  return open_raw(absl::StrCat("/proc/", thread_id, "/", std::string(name)).c_str(), O_RDONLY);
+int open_proc_file(const CallerThread& thread, std::string_view name) {
+  return open_raw(thread.get_file_path(name).c_str(), O_RDONLY);
 }
 
 Result<std::string> read_proc_file(int descriptor, size_t offset) {
@@ -86,9 +87,14 @@ std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size) {
   return remainder;
 }
 
+std::string CallerThread::get_file_path(std::string_view name) const {
+  return absl::StrCat(id_namespace_ == IdNamespace::kDaemon ? get_proc_directory().c_str() : "/proc", "/",
+                      thread_id_, "/", std::string(name));
+}
+
 Result<std::string> CallerThread::read_file(std::string_view name) const {
   if (is_cancelled_) return make_error(ECANCELED);
-  const int descriptor = open_proc_file(thread_id_, name);
+  const int descriptor = open_proc_file(*this, name);
   if (descriptor < 0) return make_error(errno);
   const absl::Cleanup close_file = [descriptor] { close_raw(descriptor); };
   for (std::string text; !is_cancelled_;) {
@@ -108,7 +114,7 @@ Result<uint64_t> CallerThread::count_finished_calls(std::string_view label) cons
 // The fdinfo file has this number only from Linux 5.14 on.
 Result<uint64_t> CallerThread::get_inode_number(int descriptor) const {
   if (is_cancelled_) return make_error(ECANCELED);
-  const std::string path = absl::StrCat("/proc/", thread_id_, "/fd/", descriptor);
+  const std::string path = get_file_path(absl::StrCat("fd/", descriptor));
   struct statx status{};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return make_error(errno);
   return status.stx_ino;
@@ -190,7 +196,7 @@ Result<std::string> CallerThread::read_system_call_file() const {
   if (descriptors.size() >= kMaxCachedDescriptorCount) {
     for (const auto& [thread_id, descriptor] : std::exchange(descriptors, {})) close_raw(descriptor);
   }
-  const int descriptor = open_proc_file(thread_id_, "syscall");
+  const int descriptor = open_proc_file(*this, "syscall");
   if (descriptor < 0) return make_error(errno);
   descriptors[thread_id_] = descriptor;
   return read_proc_file(descriptor, 0);
@@ -206,7 +212,7 @@ Result<bool> is_runnable(const CallerThread& thread) {
 }
 
 bool RunnableThread::has_left_section(const CallerThread& observer) {
-  const CallerThread thread = observer.get_other_thread(thread_id_);
+  const CallerThread thread = observer.get_other_thread(thread_id_, id_namespace_);
   if (!is_runnable(thread).value_or(true)) return true;
   const std::optional<uint64_t> nanoseconds =
       find_labelled_number(thread.read_file("schedstat").value_or(""), "");

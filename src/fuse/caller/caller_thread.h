@@ -37,6 +37,10 @@ std::optional<uint64_t> find_labelled_number(std::string_view text, std::string_
 // Returns `buffers` without their first `size` bytes.
 std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size);
 
+// The PID namespace of a thread id. Requests and system calls use that of the daemon. The names in /proc can
+// belong to an ancestor of it, and then include further processes.
+enum class IdNamespace : uint8_t { kDaemon, kProcMount };
+
 // Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
 // process likes, so only a function that CallTracker runs has access to this class.
 //
@@ -44,11 +48,17 @@ std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size);
 // All methods then fail with ECANCELED.
 class CallerThread {
  public:
-  CallerThread(uint32_t thread_id, const std::atomic<bool>& is_cancelled)
-      : thread_id_(thread_id), is_cancelled_(is_cancelled) {}
+  CallerThread(uint32_t thread_id, const std::atomic<bool>& is_cancelled,
+               IdNamespace id_namespace = IdNamespace::kDaemon)
+      : thread_id_(thread_id), id_namespace_(id_namespace), is_cancelled_(is_cancelled) {}
 
   uint32_t get_id() const { return thread_id_; }
-  CallerThread get_other_thread(uint32_t thread_id) const { return {thread_id, is_cancelled_}; }
+  CallerThread get_other_thread(uint32_t thread_id,
+                                IdNamespace id_namespace = IdNamespace::kProcMount) const {
+    return {thread_id, is_cancelled_, id_namespace};
+  }
+  // Returns the equivalent of /proc/TID/`name` for the namespace of the id.
+  std::string get_file_path(std::string_view name) const;
   // Returns the content of /proc/TID/`name`.
   Result<std::string> read_file(std::string_view name) const;
   // Returns the content of /proc/TID/comm, which ends with a newline, or an empty string.
@@ -94,6 +104,7 @@ class CallerThread {
   Result<std::string> read_system_call_file() const;
 
   const uint32_t thread_id_;
+  const IdNamespace id_namespace_;
   const std::atomic<bool>& is_cancelled_;
 };
 
@@ -109,8 +120,9 @@ class RunnableThread {
  public:
   // Within the section, the kernel stack has a function whose name contains one of `function_names`, which
   // must be static.
-  RunnableThread(uint32_t thread_id, std::span<const std::string_view> function_names)
-      : thread_id_(thread_id), function_names_(function_names) {}
+  RunnableThread(uint32_t thread_id, std::span<const std::string_view> function_names,
+                 IdNamespace id_namespace = IdNamespace::kProcMount)
+      : thread_id_(thread_id), id_namespace_(id_namespace), function_names_(function_names) {}
 
   // Returns true if the thread has blocked or ended, has used enough processor time since the first call, or
   // is preempted in other code. The last test needs CAP_SYS_ADMIN.
@@ -120,6 +132,7 @@ class RunnableThread {
   bool is_preempted_elsewhere(const CallerThread& thread);
 
   uint32_t thread_id_;
+  IdNamespace id_namespace_;
   std::span<const std::string_view> function_names_;
   std::optional<Duration> first_cpu_time_;
   TimePoint first_poll_time_;

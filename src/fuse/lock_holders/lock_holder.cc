@@ -6,10 +6,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <map>
 #include <set>
 
 #include "runtime/linux/descriptor_table.h"
+#include "runtime/linux/proc_directory.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -17,21 +19,26 @@ namespace {
 // The unit of the start time in /proc/PID/stat.
 Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
 
+Result<std::string> read_thread_file(const CallerThread& observer, uint32_t thread_id,
+                                     std::string_view name) {
+  return observer.get_other_thread(thread_id, IdNamespace::kDaemon).read_file(name);
+}
+
 // What /proc shows of one process.
 class ProcessView {
  public:
   // Fails if the process has ended, or /proc hides it.
-  static Result<ProcessView> read_process(const CallerThread& thread) {
+  static Result<ProcessView> read_process(const CallerThread& observer, uint32_t thread_id) {
     // The indexes in /proc/PID/stat after the command name.
     constexpr size_t kParentIndex = 1;
     constexpr size_t kGroupIndex = 2;
     constexpr size_t kSessionIndex = 3;
     constexpr size_t kStartTimeIndex = 19;
     ProcessView process;
-    process.thread_id_ = thread.get_id();
-    ASSIGN_OR_RETURN(const std::string status, thread.read_file("status"));
+    process.thread_id_ = thread_id;
+    ASSIGN_OR_RETURN(const std::string status, read_thread_file(observer, thread_id, "status"));
     process.id_ = find_labelled_number(status, "Tgid:").value_or(0);
-    ASSIGN_OR_RETURN(const std::string text, thread.get_other_thread(process.id_).read_file("stat"));
+    ASSIGN_OR_RETURN(const std::string text, read_thread_file(observer, process.id_, "stat"));
     const std::vector<std::string> fields =
         absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
     int64_t start_ticks = 0;
@@ -51,7 +58,7 @@ class ProcessView {
 
   // Returns the process group, the session and the cgroups, which a child keeps after the exit of its parent.
   std::array<std::string, 3> read_memberships(const CallerThread& observer) const {
-    return {group_id_, session_id_, observer.get_other_thread(thread_id_).read_file("cgroup").value_or("")};
+    return {group_id_, session_id_, read_thread_file(observer, thread_id_, "cgroup").value_or("")};
   }
 
   bool has_task(TaskIdentity task) {
@@ -88,8 +95,8 @@ class ProcessView {
 
   const std::set<uint64_t>& get_thread_ids() {
     if (!thread_ids_) {
-      const auto ids =
-          list_numbered_entries(absl::StrCat("/proc/", id_, "/task")).value_or(std::vector<int>());
+      const auto ids = list_numbered_entries(absl::StrCat(get_proc_directory(), "/", id_, "/task"))
+                           .value_or(std::vector<int>());
       thread_ids_.emplace(ids.begin(), ids.end());
     }
     return *thread_ids_;
@@ -110,7 +117,7 @@ class ProcessView {
   }
 
   static Result<DescriptorList> list_thread_descriptors(uint64_t thread_id) {
-    const std::string directory = absl::StrCat("/proc/", thread_id, "/fd");
+    const std::string directory = absl::StrCat(get_proc_directory(), "/", thread_id, "/fd");
     ASSIGN_OR_RETURN(const std::vector<int> numbers, list_numbered_entries(directory));
     DescriptorList descriptors;
     for (const int number : numbers) {
@@ -168,7 +175,7 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
       forks.find_ancestor({process.get_id(), TimePoint::max()}, process.get_start_time());
   TimePoint fork_time = TimePoint::max();
   while (task) {
-    Result<ProcessView> ancestor = ProcessView::read_process(observer.get_other_thread(task->id));
+    Result<ProcessView> ancestor = ProcessView::read_process(observer, task->id);
     if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task))
       return Ancestor{*std::move(ancestor), task->time};
     fork_time = task->time;
@@ -193,13 +200,21 @@ std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView cal
   for (size_t index = 0; index < lineage.size() && lineage.size() < kMaxAncestorCount; ++index) {
     const TimePoint max_grant_time = lineage[index].max_grant_time;
     if (const uint32_t parent_id = lineage[index].process.get_parent_id(); parent_id != 0) {
-      Result<ProcessView> parent = ProcessView::read_process(observer.get_other_thread(parent_id));
+      Result<ProcessView> parent = ProcessView::read_process(observer, parent_id);
       if (parent.ok()) add_ancestor(*std::move(parent), max_grant_time);
     }
     if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index], forks))
       add_ancestor(std::move(original->process), std::min(max_grant_time, original->max_grant_time));
   }
   return lineage;
+}
+
+// Returns the ids of the tasks that may have `lock`. Any process can inherit an open file description.
+std::vector<int> list_holder_candidates(const LostLock& lock) {
+  std::vector<int> ids;
+  if (lock.holder.is_process_lock == 0) ids = list_numbered_entries(get_proc_directory()).value_or(ids);
+  ids.push_back(static_cast<int>(lock.holder.locker.id));
+  return ids;
 }
 
 // Returns true if `process` has started after the grant of one of `locks`, and shares a membership with the
@@ -210,16 +225,15 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const ProcessView& pr
     return lock.holder.locker.time < process.get_start_time() + get_tick_duration();
   };
   if (process.get_parent_id() == 0 || std::ranges::none_of(locks.entries, precedes_process)) return false;
-  const Result<ProcessView> parent =
-      ProcessView::read_process(observer.get_other_thread(process.get_parent_id()));
+  const Result<ProcessView> parent = ProcessView::read_process(observer, process.get_parent_id());
   if (!parent.ok()) return false;
   const auto memberships = process.read_memberships(observer);
   const auto parent_memberships = parent->read_memberships(observer);
   if (memberships == parent_memberships) return false;
   for (const LostLock& lock : locks.entries) {
-    for (const TaskIdentity& task : {lock.holder.locker, lock.holder.opener}) {
-      if (task.id == 0 || !precedes_process(lock)) continue;
-      Result<ProcessView> holder = ProcessView::read_process(observer.get_other_thread(task.id));
+    if (!precedes_process(lock)) continue;
+    for (const int candidate_id : list_holder_candidates(lock)) {
+      Result<ProcessView> holder = ProcessView::read_process(observer, candidate_id);
       // The ids order the processes of one tick.
       if (!holder.ok() || std::pair(holder->get_start_time(), holder->get_id()) >=
                               std::pair(process.get_start_time(), process.get_id())) {
@@ -243,7 +257,7 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const ProcessView& pr
 
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks,
                                   const ForkTable& forks) {
-  ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread));
+  ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread, thread.get_id()));
   DescriptorCopies copies;
   for (auto& [process, max_grant_time, unattributed_fork_time] :
        list_lineage(thread, std::move(caller), forks)) {
@@ -259,9 +273,15 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
 }
 
 bool has_remaining_process(const CallerThread& observer, const LockHolder& holder) {
+  if (access(get_proc_directory().c_str(), F_OK) != 0) {
+    // The signal 0 only tests whether the process exists.
+    return std::ranges::any_of(std::array{holder.locker.id, holder.opener.id}, [](uint64_t id) {
+      return id != 0 && (kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH);
+    });
+  }
   DescriptorCopies copies;
   const auto is_holder = [&](uint32_t process_id) {
-    Result<ProcessView> process = ProcessView::read_process(observer.get_other_thread(process_id));
+    Result<ProcessView> process = ProcessView::read_process(observer, process_id);
     return process.ok() && is_lock_holder(*process, {holder}, 0, copies);
   };
   if (is_holder(holder.locker.id)) return true;
@@ -269,7 +289,7 @@ bool has_remaining_process(const CallerThread& observer, const LockHolder& holde
   if (is_holder(holder.opener.id)) return true;
   // One search can miss a descriptor that a parent passes to a new child before it exits.
   for (int search_index = 0; search_index < 2; ++search_index) {
-    const Result<std::vector<int>> process_ids = list_numbered_entries("/proc");
+    const Result<std::vector<int>> process_ids = list_numbered_entries(get_proc_directory());
     if (!process_ids.ok() || std::ranges::any_of(*process_ids, is_holder)) return true;
   }
   return false;

@@ -27,6 +27,7 @@ struct LockOwner {
   size_t request_count = 0;
   // The FLUSH requests of its process.
   uint64_t close_count = 0;
+  uint64_t grant_count = 0;
   bool may_have_been_granted = false;
   // The locks that the application has been told of, and has not given up.
   token::ModeRanges locks;

@@ -172,6 +172,23 @@ Task<Result<fuse_lk_in>> resolve_lock_range(const HandlerContext& context, const
   co_return input;
 }
 
+// Returns the first lock of `owner` that overlaps that of `query`.
+std::optional<token::FileLock> find_own_lock(const LockOwner& owner, const token::FileLock& query) {
+  const RangeSet& readable = owner.locks.get_ranges(token::TokenMode::kRead);
+  const RangeSet& writable = owner.locks.get_ranges(token::TokenMode::kWrite);
+  std::optional<token::FileLock> first_lock;
+  const auto select_first_lock = [&](const std::vector<Range>& ranges, token::TokenMode mode) {
+    for (const Range range : ranges) {
+      if (range.overlaps(query.range) && (!first_lock || range.begin < first_lock->range.begin))
+        first_lock = {.inode = query.inode, .mode = mode, .range = range};
+    }
+  };
+  select_first_lock(writable.get_ranges(), token::TokenMode::kWrite);
+  for (const Range range : readable.get_ranges())
+    select_first_lock(writable.get_gaps(range), token::TokenMode::kRead);
+  return first_lock;
+}
+
 LockOwnerName make_owner_name(const Request& request, fs::FileHandle file) {
   const auto input = request.get_argument<fuse_lk_in>();
   return {file.incarnation, decode_lock(file.inode, input).family, input.owner, input.fh};
@@ -185,6 +202,9 @@ Task<Reply> LockRequests::test_lock(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   const std::shared_ptr<LockOwner> owner = find_owner(request, file);
   token::FileLock lock = decode_lock(file.inode, input);
+  // F_OFD_GETLK with F_UNLCK, which Linux 6.6 has added.
+  if (lock.mode == token::TokenMode::kNone)
+    co_return make_reply(encode_lock(owner != nullptr ? find_own_lock(*owner, lock) : std::nullopt));
   lock.owner = owner != nullptr ? owner->id : 0;
   CO_ASSIGN_OR_RETURN(const std::optional<token::FileLock> conflict,
                       co_await context_.call(request, &fs::FileSystem::find_conflicting_lock, file, lock));
@@ -220,6 +240,7 @@ Task<Reply> LockRequests::set_lock(Request& request) {
     lock.process_id = 0;
   ++owner->request_count;
   const uint64_t close_count = owner->close_count;
+  const uint64_t grant_count = owner->grant_count;
   Status status = co_await acquire_lock(request, file, lock, *owner);
   if (status.ok() && owner->close_count != close_count) {
     const bool is_closed = co_await is_lock_descriptor_closed(context_, request);
@@ -228,17 +249,20 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   --owner->request_count;
   // The RELEASE of the file of a failed request must leave the locks that another file has got.
   if (status.ok() || context_.files.find_file(owner->file_number) == nullptr) owner->file_number = input.fh;
+  // The upgrade of a flock lock first removes it. A lock that another call has got since then remains.
+  const bool removes_shared_lock =
+      lock.family == token::LockFamily::kFlock && owner->grant_count == grant_count;
   if (status.ok()) {
+    ++owner->grant_count;
     owner->locks.raise_mode(lock.range, lock.mode);
     if (lock.mode == token::TokenMode::kRead) owner->locks.lower_mode(lock.range, lock.mode);
     context_.lock_holders.add_holder(request, owner);
   } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
-    withdraw_grant(file, lock, *owner);
+    withdraw_grant(file, lock, *owner, removes_shared_lock);
   } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
     context_.lock_holders.record_conflict(request, lock);
   }
-  // The upgrade of a flock lock first removes it.
-  if (lock.family == token::LockFamily::kFlock && (has_error(status, EAGAIN) || has_error(status, EINTR)) &&
+  if (removes_shared_lock && (has_error(status, EAGAIN) || has_error(status, EINTR)) &&
       !owner->locks.get_ranges(lock.mode).contains(lock.range)) {
     record_unlock(*owner, kWholeRange);
   }
@@ -252,7 +276,8 @@ std::shared_ptr<LockOwner> LockRequests::find_owner(const Request& request, fs::
 
 // A request that fails may have been granted without a lease to confirm that. The releases precede the
 // owner's next request. They would also remove a grant for another request that is in progress.
-void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner) {
+void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner,
+                                  bool removes_shared_lock) {
   if (owner.request_count > 0) return;
   const auto lower_mode = [&](Range range, token::TokenMode mode) {
     token::FileLock release = lock;
@@ -262,10 +287,9 @@ void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, con
         context_.node.call(TimePoint::max(), &fs::FileSystem::set_lock, file, release, nullptr)));
   };
   const RangeSet& readable = owner.locks.get_ranges(token::TokenMode::kRead);
-  const bool is_flock = lock.family == token::LockFamily::kFlock;
   for (const Range range : owner.locks.get_ranges(lock.mode).get_gaps(lock.range)) {
     for (const Range part : readable.get_ranges(range))
-      lower_mode(part, is_flock ? token::TokenMode::kNone : token::TokenMode::kRead);
+      lower_mode(part, removes_shared_lock ? token::TokenMode::kNone : token::TokenMode::kRead);
     for (const Range part : readable.get_gaps(range)) lower_mode(part, token::TokenMode::kNone);
   }
 }

@@ -29,7 +29,8 @@ class LockRequests {
 
  private:
   std::shared_ptr<LockOwner> find_owner(const Request& request, fs::FileHandle file) const;
-  void withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner);
+  void withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner,
+                      bool removes_shared_lock);
   void record_unlock(LockOwner& owner, Range range);
   Task<Status> acquire_lock(Request& request, fs::FileHandle file, token::FileLock lock, LockOwner& owner);
   // Gives up with EINTR after an interrupt, which also starts the timeout of `request`.

@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "runtime/linux/proc_directory.h"
 #include "runtime/linux/raw_calls.h"
 
 namespace gyrefs::inline runtime {
@@ -65,6 +66,8 @@ void unshare_descriptor_table(const std::vector<int>& retained_descriptors) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // Its descriptor must be in the table of the process.
+  get_proc_directory();
   GYREFS_CHECK(unshare(CLONE_FILES) == 0);
   close_other_descriptors(retained_descriptors);
 }

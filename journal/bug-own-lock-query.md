@@ -1,0 +1,8 @@
+# `F_OFD_GETLK` with `F_UNLCK` returned the lock of another owner
+
+Found by an independent test of the clients, model-labelled. caab361 has it too.
+
+That call asks for a lock of the caller's own description. The daemon sent it to the lock server as an ordinary search for a conflict.
+It now answers from the locks that it has granted to that owner, at no cost.
+
+Test: `test_query_with_f_unlck_returns_only_locks_of_the_description` in `tests/system/test_lock_owners.py`
