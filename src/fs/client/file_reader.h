@@ -39,6 +39,8 @@ class FileReader {
   Task<Result<BufferList>> read(InodeReference inode, Range range,
                                 std::shared_ptr<ReadAheadState> read_ahead);
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
+  // As in FileSystem.
+  Task<> pin_for_reading(InodeReference inode, uint64_t offset, std::shared_ptr<PinnedCall> call);
 
  private:
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);

@@ -326,6 +326,8 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   }
   call.is_identified = !candidates.empty() && candidates[0].match != MatchLevel::kUnconfirmed;
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
+  if (call.is_identified && candidates[0].match == MatchLevel::kExact)
+    call.remaining_entry_size = std::ranges::min_element(candidates, {}, &Candidate::size)->size;
   call.has_overwriting_entry = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
     return candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
            !is_appending(candidate, transfer);
@@ -433,7 +435,11 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
       return exclude_ring_write(thread, system_call, transfer, make_kernel_call(transfer));
     if (!may_be_ring_request(thread, arguments, transfer)) return make_kernel_call(transfer);
   }
-  if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) return TransferCall();
+  if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) {
+    if (!transfer.limit.can_be_filled_by(transfer.size, 1)) return TransferCall();
+    const TransferCall call = identify_ring_entry(thread, system_call, transfer).value_or(TransferCall());
+    return TransferCall{.remaining_entry_size = call.remaining_entry_size};
+  }
   return identify_ring_entry(thread, system_call, transfer);
 }
 

@@ -49,6 +49,9 @@ struct TransferCall {
   bool has_explicit_offset = false;
   // The number of bytes in all requests of the call.
   std::optional<uint64_t> size;
+  // The least number of bytes, from this request on, of the io_uring entries that explain it, or 0. It is a
+  // guess, so it may only delay other calls.
+  uint64_t remaining_entry_size = 0;
   uint64_t max_buffer_count = 1;
   // Present if `size` exceeds that of the Transfer, or if the Transfer lacks data, unless they are unknown.
   std::vector<iovec> buffers;

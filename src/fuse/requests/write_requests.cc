@@ -102,7 +102,8 @@ Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Re
   const fs::WriteMode mode =
       !is_append && transfer.may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
   const Status status =
-      co_await change_contents(context, request, &fs::FileSystem::write, file, transfer.offset, data, mode);
+      co_await change_contents(context, request, &fs::FileSystem::write_part, file, transfer.offset, data,
+                               mode, context.calls.get_pinned_call(request, transfer, call));
   if (has_error(status, EEXIST)) co_return co_await refuse_possible_append(context, request);
   if (!status.ok()) co_return status;
   co_return CommittedWrite{.generation = generation};

@@ -1,0 +1,80 @@
+"""No conflicting call comes between the requests of an io_uring entry."""
+
+import ctypes
+import mmap
+import os
+
+import pytest
+from harness import MIB, open_descriptor, run_concurrently
+from system_calls import Ring
+from test_fuse_io_uring import make_read, make_write
+
+CALL_COUNT = 30
+# A loaded machine can make a few calls outlast their pin.
+MAX_TIMEOUT_COUNT = CALL_COUNT // 3
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+
+
+def get_timeout_count(cluster):
+    return cluster.get_stats(0).get("call_pin_timeout_count", 0)
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["worker", "direct"])
+@pytest.mark.parametrize("other_node_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("is_ring_write", [True, False], ids=["write", "read"])
+def test_entry_above_the_request_size_is_not_torn(cluster, is_ring_write, other_node_index, open_flags):
+    paths = cluster.get_paths("file")
+    paths[0].write_bytes(bytes(MIB))
+    buffer = ctypes.create_string_buffer(MIB)
+    torn_versions = set()
+
+    def write_versions():
+        for version in range(1, CALL_COUNT + 1):
+            if is_ring_write:
+                ctypes.memset(buffer, version, MIB)
+                run_entry(make_write)
+            else:
+                assert os.pwrite(other_descriptor, bytes([version]) * MIB, 0) == MIB
+
+    def read_version():
+        data = os.pread(other_descriptor, MIB, 0) if is_ring_write else run_entry(make_read)
+        if data != data[:1] * MIB:
+            torn_versions.add(data[0])
+
+    def run_entry(make_entry):
+        with Ring() as ring:
+            assert ring.run_entries(make_entry(ring_descriptor, buffer)) == [MIB]
+        return buffer.raw
+
+    with (open_descriptor(paths[0], os.O_RDWR | open_flags) as ring_descriptor,
+          open_descriptor(paths[other_node_index]) as other_descriptor):
+        run_concurrently([write_versions], background=[read_version])
+    assert len(torn_versions) <= get_timeout_count(cluster) <= MAX_TIMEOUT_COUNT
+
+
+def test_write_from_a_mapping_of_its_file_does_not_wait_for_its_pin(cluster):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"a" * MIB)
+    with open_descriptor(path) as descriptor:
+        for _ in range(CALL_COUNT):
+            with mmap.mmap(descriptor, MIB, mmap.MAP_PRIVATE) as mapping, Ring() as ring:
+                entry = make_write(descriptor, (ctypes.c_char * MIB).from_buffer(mapping))
+                assert ring.run_entries(entry) == [MIB]
+    assert path.read_bytes() == b"a" * MIB
+    assert get_timeout_count(cluster) <= MAX_TIMEOUT_COUNT
+
+
+def test_read_that_ends_at_the_end_of_the_file_releases_its_pin(cluster):
+    local, remote = cluster.get_paths("file")
+    local.write_bytes(bytes(MIB // 2))
+    buffer = ctypes.create_string_buffer(MIB)
+    with open_descriptor(local) as descriptor, open_descriptor(remote) as remote_descriptor:
+        for _ in range(CALL_COUNT):
+            with Ring() as ring:
+                assert ring.run_entries(make_read(descriptor, buffer)) == [MIB // 2]
+            os.pwrite(remote_descriptor, b"x", 0)
+    assert get_timeout_count(cluster) <= MAX_TIMEOUT_COUNT
