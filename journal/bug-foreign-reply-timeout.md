@@ -27,6 +27,10 @@ The tester's script then made 8,544 appends in place of about 30, and the starve
 ## Cost and remainder
 
 Until the next `stat`, `statx` with `AT_STATX_DONT_SYNC` shows an access time that is wrong by less than 512 ns. We rejected the true change time as the tag, because other replies carry it too.
-A starved thread now delays remote appends, as one with an id does. The old timeout remains without an agent, and if the agent corrects the same file meanwhile.
+A starved thread now delays remote appends, as one with an id does. The old timeout remains if the agent corrects the same file meanwhile. A check of the tag
+before the reply to its GETATTR would end that, and was not built.
+
+A daemon without an agent did not wait at all, and the existing system test missed its 113th append there. It can observe neither the tag nor the lock. It now repeats the raise after 750 ms, and
+the announcement waits for that, or for a later request. The test then passed 5 of 5 runs. A longer delay remains, so it is an expected failure in `test_known_issues_cache.py`.
 
 **Tests:** `test_inode_lock_after_an_attribute_change_does_not_deadlock_with_a_remote_append` and `KernelCacheTest.AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply`.

@@ -163,10 +163,11 @@ def list_mount_points(directory):
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster, mount_point):
+def mount_in_pid_namespace(cluster, mount_point, command_prefix=()):
     """Yields `mount_point`, whose node runs in a PID namespace that does not contain the callers."""
     mount_point.mkdir(exist_ok=True)
-    command = ["unshare", "--pid", "--kill-child", *make_command("mount", cluster.config_path, mount_point)]
+    command = ["unshare", "--pid", "--kill-child", *command_prefix,
+               *make_command("mount", cluster.config_path, mount_point)]
     with subprocess.Popen(command) as node:
         wait_until(lambda: list_mount_points(mount_point) or node.poll() is not None)
         try:

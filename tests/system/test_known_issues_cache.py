@@ -8,9 +8,11 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import test_foreign_truncation
 from delayed_processes import occupy_processor
 from fault_support import SHORT_LEASE
-from harness import list_children, make_command, open_descriptor, run_concurrently, wait_until
+from harness import (list_children, make_command, mount_in_pid_namespace, open_descriptor, run_concurrently,
+                     wait_until)
 from page_readers import PageReader
 from system_calls import LIBC, UNPRIVILEGED_ID, drop_privileges, get_cached_size
 from test_directory_moves import restart_without_capabilities
@@ -156,6 +158,14 @@ def test_append_waits_for_a_holder_outside_the_pid_namespace(cluster):
             assert_barrier_has_waited = start_barrier_check(pid)
             os.write(writer, b"x")
             assert_barrier_has_waited()
+
+
+@mark_known_issue("without the agent, the daemon cannot observe when a thread without an id applies a reply")
+def test_asynchronous_read_sees_a_remote_append_during_attribute_changes_without_the_agent(cluster):
+    prefix = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
+    with mount_in_pid_namespace(cluster, cluster.directory / "container", prefix) as mount:
+        test_foreign_truncation.test_asynchronous_read_sees_a_remote_append_during_attribute_changes(
+            (mount / "file", cluster.mounts[0] / "file"))
 
 
 @mark_known_issue("the size may not rise under a thread that could be preempted in splice")

@@ -108,7 +108,7 @@ Task<> KernelCache::wait_for_foreign_reply(NodeReference node, uint64_t size) {
     // The thread may wait for the page of a READ, which waits for the caller.
     const bool may_wait_for_page =
         runtime.get_time() >= page_wait_deadline && pages_.has_pending_reads(node->attributes.inode);
-    if (may_wait_for_page || runtime.get_time() >= reply->deadline) co_return;
+    if (may_wait_for_page || runtime.get_time() >= reply->deadline) break;
     co_await runtime.sleep_for(kBlockedCorrectionDelay);
     if (reply && runtime.get_time() >= reply->deadline)
       environment_.count_event("foreign_reply_timeout_count");

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kUnknownThreadTimeout = 100ms;
 // The same for a thread that is known to be blocked. It includes a start of the agent on a loaded machine.
 constexpr Duration kBlockedThreadTimeout = 1s;
+// Without the agent, a thread without an id is taken to have applied its reply after this time.
+constexpr Duration kUnobservedReplyDelay = 750ms;
 constexpr const char* kTruncationRaceMessage = "the file was truncated and extended during the READ";
 
 // Returns the parts of `range` before and after its whole pages. Either may be empty.
@@ -183,8 +185,15 @@ Task<> KernelCache::repair_after_foreign_reply(NodeReference node, uint64_t uniq
       (co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node->id)).ok();
   if (!node->size.foreign_reply || node->size.foreign_reply->unique != unique) co_return;
   if (!is_unlocked) {
-    node->size.foreign_reply->deadline = TimePoint::min();
     node->size.foreign_reply->tag.reset();
+    co_await environment_.runtime.sleep_for(kUnobservedReplyDelay);
+    // The record stays, because only a later request proves that the thread has run.
+    Mutex::Permit lock = co_await node->update_mutex.acquire();
+    if (!node->size.foreign_reply || node->size.foreign_reply->unique != unique) co_return;
+    node->size.foreign_reply->deadline = TimePoint::min();
+    node->size.record_reply(node->size.get_stable_lower_bound());
+    lock.reset();
+    if (node->reader_count > 0) co_await ignore_status(synchronize_or_defer_size(node, TimePoint::max()));
     co_return;
   }
   co_await ignore_status(record_applied_foreign_reply(node, TimePoint::max()));

@@ -139,6 +139,20 @@ TEST_F(KernelCacheTest, AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSe
   EXPECT_EQ(cached_.size, 200);
 }
 
+TEST_F(KernelCacheTest, RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAgent) {
+  has_agent_ = false;
+  reply_applied_.set();
+  Request request = make_request(FUSE_SETATTR);
+  request.header.pid = 0;
+  ASSERT_OK(simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)));
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
+  simulator_.run_for(500ms);
+  cached_.size = kFile.size;
+  simulator_.run(tasks.join());
+  EXPECT_EQ(cached_.size, 200);
+}
+
 TEST_F(KernelCacheTest, FailsShortPageReadIfSizeCannotBeLowered) {
   has_agent_ = false;
   announce_size(1, 10);
