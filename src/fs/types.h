@@ -92,8 +92,8 @@ enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 // kCreateAndReplace has the conditions of both modes, so it always fails.
 enum class ExtendedAttributeMode : uint8_t { kCreateOrReplace, kCreate, kReplace, kCreateAndReplace };
 // With kOnlyUnwritten, a write fails with EEXIST if its range has data, except that of unflushed local
-// writes.
-enum class WriteMode : uint8_t { kOverwrite, kOnlyUnwritten };
+// writes. kRelocate is for data that equals the range's contents, and changes no timestamp.
+enum class WriteMode : uint8_t { kOverwrite, kOnlyUnwritten, kRelocate };
 enum class SeekTarget : uint8_t { kData, kHole };
 
 }  // namespace gyrefs::fs

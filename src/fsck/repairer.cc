@@ -229,20 +229,16 @@ class Repairer {
   Task<Status> copy_range(InodeId id, Range range) {
     log_step("Copying bytes [{}, {}) of {} out of rows that cannot be repaired", range.begin, range.end,
              findings_.get_path(id));
-    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, co_await node_.get_attributes(id));
     CO_ASSIGN_OR_RETURN(const fs::FileHandle file, co_await node_.open(id, fs::OpenMode::kUnreadable));
     for (; !range.is_empty(); range.begin += kMaxCopySize) {
       CO_ASSIGN_OR_RETURN(const BufferList data,
                           co_await node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
       const Buffer contents = concatenate_buffers(data);
-      Status status = co_await node_.write(file, range.begin, contents, fs::WriteMode::kOverwrite, {});
+      Status status = co_await node_.write(file, range.begin, contents, fs::WriteMode::kRelocate, {});
       if (has_error(status, ENOSPC)) status = co_await store_inline_data(id, range.begin, contents);
       if (!status.ok()) co_return status;
     }
-    CO_RETURN_IF_ERROR(co_await node_.close(file));
-    // The contents are unchanged, and the file must not look newer than its backup.
-    const fs::AttributeChanges changes{.modification_time = attributes.modification_time};
-    co_return (co_await node_.set_attributes(id, changes, fs::Credentials())).status();
+    co_return co_await node_.close(file);
   }
 
   // Stores `data` in the block map, which needs no free row.

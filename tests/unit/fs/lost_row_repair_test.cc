@@ -54,6 +54,10 @@ class LostRowRepairTest : public FileSystemFixture {
     }
   }
 
+  WallTime get_modification_time(TestNode& node) {
+    return node.run([&](FileSystem& fs) { return fs.get_attributes(file_); }).value().modification_time;
+  }
+
   void expect_repair_loses(uint64_t expected_byte_count) {
     EXPECT_FALSE(run_checker(simulator_, false).problems.empty());
     const fsck::FsckReport report = run_checker(simulator_, true);
@@ -88,13 +92,27 @@ TEST_F(LostRowRepairTest, KeepsTheValidSectorOfACompactedRow) {
 
 TEST_F(LostRowRepairTest, KeepsTheModificationTime) {
   write_contents(40 * kRowSize);
-  const auto get_modification_time = [&](TestNode& node) {
-    return node.run([&](FileSystem& fs) { return fs.get_attributes(file_); }).value().modification_time;
-  };
   const WallTime expected_time = get_modification_time(writer_);
   corrupt_row(unmount_and_get_layout(), 3, 0);
   expect_repair_loses(kPayloadSize);
   EXPECT_EQ(get_modification_time(nodes_.back()), expected_time);
+}
+
+TEST_F(LostRowRepairTest, KeepsTheModificationTimeIfItIsKilled) {
+  write_contents(40 * kRowSize);
+  const WallTime expected_time = get_modification_time(writer_);
+  corrupt_row(unmount_and_get_layout(), 3, 0);
+  const uint64_t write_count = simulator_.get_counter_total("write_count");
+  SimulatedProcess& repair = simulator_.add_process("repair");
+  repair.start([&](Environment environment) -> Task<> {
+    const auto server = create_server(repair);
+    std::ignore = co_await fsck::repair_file_system(environment, *server, [](const std::string&) {});
+  });
+  wait_until([&] { return simulator_.get_counter_total("write_count") > write_count; });
+  repair.crash();
+  simulator_.run_for(1min);
+  EXPECT_THAT(run_checker(simulator_, true).problems, testing::IsEmpty());
+  EXPECT_EQ(get_modification_time(nodes_.emplace_back(simulator_.add_process("reader"))), expected_time);
 }
 
 TEST_F(LostRowRepairTest, FreesACompactedRowThatHasOnlyPadding) {
