@@ -433,13 +433,18 @@ void KernelCache::start_size_correction(NodeReference node) {
 
 void KernelCache::resume_announcements(NodeReference node) {
   node->size.receives_announcements = true;
-  tasks_.spawn(ignore_status(synchronize_size(node, TimePoint::max())));
+  tasks_.spawn(run_queued_correction(node));
 }
 
 void KernelCache::remove_size_marker(NodeReference node, bool receives_announcements) {
   node->size.receives_announcements = receives_announcements;
   node->size.record_excessive_size(kSizeMarker);
-  tasks_.spawn(ignore_status(synchronize_size(node, TimePoint::max())));
+  tasks_.spawn(run_queued_correction(node));
+}
+
+Task<> KernelCache::run_queued_correction(NodeReference node) {
+  const Semaphore::Permit permit = co_await correction_slots_.acquire();
+  (co_await synchronize_size(node, TimePoint::max())).IgnoreError();
 }
 
 Task<> KernelCache::update_permissions(InodeId inode, uint64_t version, fs::Permissions permissions) {

@@ -220,6 +220,7 @@ class KernelCache {
   Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);
   Task<> watch_delayed_write(NodeReference node, fuse_in_header header);
   void finish_delayed_write(const NodeReference& node, uint64_t unique);
+  Task<> run_queued_correction(NodeReference node);
   Task<> check_delayed_writes(NodeReference node, uint64_t end);
   Task<> watch_page_zeroing(InodeId inode, fuse_in_header header, std::shared_ptr<fs::PageZeroing> zeroing,
                             std::shared_ptr<Event> answered);
@@ -235,6 +236,8 @@ class KernelCache {
   // The inodes whose ids keep their marker, each with the event of try_to_suspend_size.
   std::map<InodeId, std::shared_ptr<Event>> suspensions_;
   Condition size_resumed_;
+  // A late lease leaves a correction for every open file, and each running one polls. Requests take no slot.
+  Semaphore correction_slots_{64};
   // The kernel's inode lock serializes the FALLOCATE requests of an id.
   std::map<NodeId, std::shared_ptr<fs::PageZeroing>> page_zeroings_;
   TaskGroup tasks_;

@@ -30,6 +30,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
     if (operation == AgentOperation::kWaitForInodeLock && inode_unlocked_) co_await inode_unlocked_->wait();
     if (operation != AgentOperation::kStat) co_return cached_;
     events_.emplace_back("stat");
+    if (agent_released_) co_await agent_released_->wait();
     Request request = make_request(FUSE_GETATTR);
     request.is_from_agent = true;
     const uint64_t size = cache_.begin_getattr_reply(request, 0);
@@ -73,6 +74,8 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   Event reply_applied_;
   // Without a value, the inode lock is free.
   std::optional<Event> inode_unlocked_;
+  // Without a value, an agent is idle.
+  std::optional<Event> agent_released_;
   std::function<bool()> inspect_thread_ = [] { return false; };
   NodeTable nodes_{simulator_.get_environment().metrics};
   NodeReference node_ = nodes_.add_lookup(kFile, {FUSE_ROOT_ID, "file"});
@@ -97,6 +100,23 @@ TEST_F(KernelCacheTest, RepeatsStatUntilKernelHasLowerSize) {
   announce_size(1, 10);
   EXPECT_EQ(cached_.size, 10);
   EXPECT_THAT(events_, ElementsAre("stat", "stat", "stat"));
+}
+
+TEST_F(KernelCacheTest, RemovesTheMarkersOfManyFilesWithBoundedConcurrency) {
+  constexpr size_t kFileCount = 1000;
+  agent_released_.emplace();
+  std::vector<NodeReference> nodes;
+  for (fs::Attributes file = kFile; nodes.size() < kFileCount;) {
+    ++file.inode;
+    nodes.push_back(nodes_.add_lookup(file, {FUSE_ROOT_ID, std::to_string(file.inode)}));
+    nodes.back()->reader_count = 1;
+    cache_.remove_size_marker(nodes.back(), true);
+  }
+  simulator_.run_for(10ms);
+  EXPECT_LE(events_.size(), 100);
+  agent_released_->set();
+  simulator_.run_for(1s);
+  for (const NodeReference& node : nodes) ASSERT_FALSE(cache_.may_have_marker(*node));
 }
 
 TEST_F(KernelCacheTest, LowersUnstableSizeInBackground) {
