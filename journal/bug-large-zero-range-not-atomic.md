@@ -21,6 +21,17 @@ retries for a late member. Preallocated holes keep their reservation, so they ar
 | Leave the new reservation out of the balance until the erasure | Another writer could take the freed extents before it counts. |
 | Limit the overdraft to one call | Two calls share a reclamation, so the second would get ENOSPC. |
 
+## Two regressions
+
+An independent test of this fix, model-labelled, got ENOSPC in 12 of 292 calls of `fallocate` beside three nodes that kept zeroing. A node can answer a
+reclamation just before it gets its second reservation. The leader now counts those grants, and does not declare the file system full if one fell within its rounds.
+Counting every recent free was rejected, since a `fallocate` that cannot fit would then wait beside any overwriter.
+
+The zeroing call itself got ENOSPC once in CI. By reading, it asked for its overdraft only in the last attempt, which met another call's committed reservation before
+that call's old data was freed. Now every attempt may overdraw, and a refusal starts a reclamation. That failure was not reproduced.
+
+The cost is that a true ENOSPC can take four base periods beside continuous zeroing. Test: `test_repeated_zero_ranges_cause_no_enospc_on_another_node`.
+
 ## Cost
 
 `df` is lower by the erased data during the call, where it was higher. While the balance is negative, other writers wait, and no disk gets a larger page quota.

@@ -63,6 +63,29 @@ def test_other_node_cannot_take_the_space_of_the_erased_data(make_cluster):
         write_file(file, size)
 
 
+def test_repeated_zero_ranges_cause_no_enospc_on_another_node(make_cluster):
+    cluster = make_cluster(nodes=4, disk_size="64MiB")
+    capacity = shutil.disk_usage(cluster.mounts[0]).free
+    size = capacity // 5 // MIB * MIB
+
+    def write_and_zero_file(file):
+        for index in range(100):
+            os.pwrite(file, b"x" * 10, index * (size // 100))
+        allocate_range(file, FALLOC_FL_ZERO_RANGE, 0, size)
+
+    def allocate_repeatedly():
+        for _ in range(200):
+            allocate_range(other, 0, 0, capacity * 32 // 100)
+            os.ftruncate(other, 0)
+
+    with contextlib.ExitStack() as stack:
+        *files, other = (stack.enter_context(open_descriptor(mount / mount.name)) for mount in cluster.mounts)
+        for file in files:
+            allocate_range(file, 0, 0, size)
+        run_concurrently([allocate_repeatedly],
+                         [lambda file=file: write_and_zero_file(file) for file in files])
+
+
 def test_zero_range_of_most_of_the_capacity_causes_no_enospc_on_another_node(make_cluster):
     cluster = make_cluster(nodes=3, disk_size="64MiB")
     size = shutil.disk_usage(cluster.mounts[0]).free * 35 // 100 // MIB * MIB

@@ -39,7 +39,7 @@ class ExtentStore {
   Task<Status> ensure_space(uint64_t size, PreallocationCheck check = {});
   // Durably keeps `size` bytes free for writes whose PreallocationCheck covers them, until the result is
   // freed. It holds no data, and is committed or discarded like the result of write. Fails with ENOSPC.
-  // With `allows_overdraft`, for a caller that frees as much, the last attempt may overdraw the balance.
+  // With `allows_overdraft`, for a caller that frees as much, it may overdraw the balance.
   Task<Result<Extent>> preallocate(uint64_t size, bool allows_overdraft = false);
   // A record that names `extents` is durable.
   void commit(std::span<const Extent> extents);

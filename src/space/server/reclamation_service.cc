@@ -14,14 +14,15 @@ constexpr Duration kReclaimRetryDelay = 500ms;
 ReclamationService::ReclamationService(const Environment& environment, cluster::Membership& membership,
                                        rpc::RpcServer& server, const DiskTopology& topology,
                                        RegionTable& table, const SpaceLedger& ledger,
-                                       const UsageService& usage, const ReleaseService& releases,
-                                       DataMover& mover)
+                                       const UsageService& usage, const ReservationService& reservations,
+                                       const ReleaseService& releases, DataMover& mover)
     : environment_(environment),
       membership_(membership),
       topology_(topology),
       table_(table),
       ledger_(ledger),
       usage_(usage),
+      reservations_(reservations),
       releases_(releases),
       mover_(mover),
       reclamation_(environment, [this] { return reclaim_from_members(); }),
@@ -45,6 +46,7 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   if (was_admissible)
     co_await environment_.runtime.sleep_for(lacks_disks ? kReclaimRetryDelay : kMoverPollInterval);
   const uint64_t earlier_free_count = releases_.get_free_count();
+  const uint64_t earlier_replacement_count = reservations_.get_replacement_count();
   bool is_incomplete = false;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
@@ -63,7 +65,10 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   // Other writers have taken the freed space, but if they overwrite, a further round frees as much again.
   const bool has_recent_frees =
       !request.creates_preallocation() && releases_.get_free_count() != earlier_free_count;
-  reply.set_is_full(!awaits_disks && !awaits_members && !has_recent_frees && !is_within_free_bytes(request));
+  // A member may have answered before it got a preallocation for which it will free as much.
+  const bool has_recent_replacements = reservations_.get_replacement_count() != earlier_replacement_count;
+  reply.set_is_full(!awaits_disks && !awaits_members && !has_recent_frees && !has_recent_replacements &&
+                    !is_within_free_bytes(request));
   if (!reply.is_full()) {
     environment_.count_event("probe_space_enospc_deferred");
     co_await environment_.runtime.sleep_for(kReclaimRetryDelay);

@@ -3,6 +3,7 @@
 #include "runtime/batcher.h"
 #include "space/mover/data_mover.h"
 #include "space/server/release_service.h"
+#include "space/server/reservation_service.h"
 
 namespace gyrefs::space {
 
@@ -12,7 +13,8 @@ class ReclamationService {
  public:
   ReclamationService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
                      const DiskTopology& topology, RegionTable& table, const SpaceLedger& ledger,
-                     const UsageService& usage, const ReleaseService& releases, DataMover& mover);
+                     const UsageService& usage, const ReservationService& reservations,
+                     const ReleaseService& releases, DataMover& mover);
 
  private:
   Task<Result<proto::SpaceReclaimReply>> handle_reclaim(const proto::SpaceReclaimRequest& request,
@@ -37,6 +39,7 @@ class ReclamationService {
   RegionTable& table_;
   const SpaceLedger& ledger_;
   const UsageService& usage_;
+  const ReservationService& reservations_;
   const ReleaseService& releases_;
   DataMover& mover_;
   // In the last round of reclamation, a member did not finish or awaited recovery.

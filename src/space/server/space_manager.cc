@@ -31,7 +31,8 @@ struct SpaceManager::Components {
         reservations(environment, membership, server, topology, *table, ledger, placement, loads, allocator,
                      mover),
         releases(environment, membership, server, *table, usage),
-        reclamation(environment, membership, server, topology, *table, ledger, usage, releases, mover),
+        reclamation(environment, membership, server, topology, *table, ledger, usage, reservations, releases,
+                    mover),
         lookups(environment, membership, server, *table),
         service(environment, server) {
     service.add_method(this, &Components::handle_status);
