@@ -68,7 +68,7 @@ class LeaderTerm final : private ViewPolicy {
   Duration accept_renewal(const proto::RenewMemberLeaseRequest& request);
   // Both return false if the term ends first.
   Task<bool> wait_for_expulsion(Incarnation incarnation);
-  Task<bool> wait_for_old_disk_leases();
+  Task<bool> wait_for_old_disk_leases(DiskId disk);
   TimePoint get_poll_deadline(int64_t max_wait_time) const;
 
   Environment environment_;

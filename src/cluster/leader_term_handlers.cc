@@ -193,11 +193,13 @@ Task<Result<proto::UpdateDamageReply>> LeaderTerm::handle(const proto::UpdateDam
 }
 
 // The process at a disk's previous address may hold a lease, and may have given its vote to this term.
-Task<bool> LeaderTerm::wait_for_old_disk_leases() {
+// Returns false if the term ends, or another request gives `disk` an address meanwhile.
+Task<bool> LeaderTerm::wait_for_old_disk_leases(DiskId disk) {
   if (!GYREFS_GUARD(disk_replacement_wait)) co_return true;
   const TimePoint deadline = environment_.runtime.get_time() +
                              add_drift_margin(std::max(timing_.disk.duration, timing_.leader.duration));
   while (!committer_.has_ended() && co_await committer_.get_change_condition().wait_until(deadline)) {
+    if (view_.disk_table.entries[disk].has_address()) co_return false;
   }
   co_return !committer_.has_ended();
 }
@@ -205,7 +207,7 @@ Task<bool> LeaderTerm::wait_for_old_disk_leases() {
 Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskRequest& request) {
   proto::ChangeDiskReply reply;
   while (committer_.is_serving()) {
-    const Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
+    Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
     if (!table.ok()) {
       reply.set_error_code(get_error_code(table.status()).get_value());
       reply.set_error_message(std::string(table.status().message()));
@@ -214,7 +216,12 @@ Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskR
     const std::optional<DiskId> disk = view_.disk_table.find_disk(request.disk().name());
     const bool assigns_address =
         disk && !view_.disk_table.entries[*disk].has_address() && table->entries[*disk].has_address();
-    if (assigns_address && !co_await wait_for_old_disk_leases()) break;
+    if (assigns_address) {
+      if (!co_await wait_for_old_disk_leases(*disk)) continue;
+      // Each step of a move changes the table, so the earlier plan may never be current.
+      table = plan_disk_change(environment_.config, view_, request);
+      if (!table.ok()) continue;
+    }
     environment_.logger.info("an administrator changes the disk table entry of {}", request.disk().name());
     co_await commit_disk_table(*table);
   }

@@ -100,6 +100,26 @@ class PlacementGroupTest : public testing::Test {
   std::vector<InodeId> inodes_;
 };
 
+TEST_F(PlacementGroupTest, AddressChangesWhileTheDiskTableKeepsChanging) {
+  start_cluster(1, 3);
+  servers_[0]->crash();
+  DiskEntry entry = get_table().entries[0];
+  ++entry.address.port;
+  const auto add_entries = [&]() -> Task<> {
+    for (int index = 0;; ++index) {
+      const std::string name = fmt::format("added-{}", index);
+      const DiskEntry added =
+          make_disk_entry({name, {name, 7000}, entry.failure_group, name, kDiskSize, true});
+      const Status status = co_await operations_.add_disk(added, false);
+      EXPECT_OK(status);
+      co_await simulator_.get_driver().sleep_for(1s);
+    }
+  };
+  TaskGroup tasks(simulator_.get_driver());
+  tasks.spawn(add_entries());
+  EXPECT_OK(simulator_.run(operations_.replace_disk(entry, false), 5min));
+}
+
 TEST_F(PlacementGroupTest, AddedDisksGetAnEvenShare) {
   start_cluster(1, 3);
   for (int count = 0; count < 3; ++count) add_disk();
