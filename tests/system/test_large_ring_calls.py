@@ -3,9 +3,10 @@
 import ctypes
 import mmap
 import os
+import threading
 
 import pytest
-from harness import MIB, open_descriptor, run_concurrently
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import Ring
 from test_fuse_io_uring import make_read, make_write
 
@@ -78,3 +79,27 @@ def test_read_that_ends_at_the_end_of_the_file_releases_its_pin(cluster):
                 assert ring.run_entries(make_read(descriptor, buffer)) == [MIB // 2]
             os.pwrite(remote_descriptor, b"x", 0)
     assert get_timeout_count(cluster) <= MAX_TIMEOUT_COUNT
+
+
+def test_write_after_a_short_entry_gets_a_token_for_its_whole_range(cluster):
+    request_size = 128 * KIB
+    mapping = mmap.mmap(-1, 2 * request_size)
+    buffer = (ctypes.c_char * len(mapping)).from_buffer(mapping)
+    # The entry ends after its first request, because the rest of its buffer is unreadable.
+    assert ctypes.CDLL(None).mprotect(ctypes.byref(buffer, request_size), request_size, 0) == 0
+    for file_index in range(4):
+        local, remote = cluster.get_paths(f"file-{file_index}")
+        local.write_bytes(bytes(2 * MIB))
+        with (open_descriptor(local, os.O_RDWR | os.O_DIRECT) as descriptor,
+              open_descriptor(remote) as remote_descriptor, Ring() as ring):
+            ring.run_entries(make_write(descriptor, buffer))
+            os.pwrite(remote_descriptor, b"old", MIB)
+            cluster.pause("node-1")
+            resume_timer = threading.Timer(0.5, cluster.resume, ["node-1"])
+            resume_timer.start()
+            try:
+                assert os.pwrite(descriptor, b"n" * MIB, request_size) == MIB
+                os.fsync(descriptor)
+            finally:
+                resume_timer.join()
+            assert os.pread(remote_descriptor, 3, MIB) == b"nnn"

@@ -96,6 +96,8 @@ void CallTracker::finish_pinned_entry(uint32_t thread_id) {
 
 std::shared_ptr<fs::PinnedCall> CallTracker::get_pinned_call(const Request& request, const Transfer& transfer,
                                                              const TransferCall& call) {
+  // A call of known size is executed as a whole, and is no part of an earlier entry.
+  if (call.size) finish_pinned_entry(request.header.pid);
   if (!pinned_entries_.contains(request.header.pid) && call.remaining_entry_size <= transfer.size)
     return nullptr;
   PinnedEntry& entry = pinned_entries_[request.header.pid];
