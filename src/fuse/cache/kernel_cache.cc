@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMarkerRemovalTimeout = 2s;
 // Without an agent, the READs that block the raise of a size are failed after this time.
 constexpr Duration kBlockedRaiseTimeout = 20ms;
+// A blocked raise that the agent has not confirmed after this time is repeated.
+constexpr Duration kUnconfirmedRaiseTimeout = 100ms;
 constexpr Duration kInodeLockTimeout = 1s;
 constexpr Duration kMaxTagCheckInterval = 16ms;
 // This many consecutive GETATTR replies without effect show that the kernel treats the size as unstable.
@@ -386,7 +388,8 @@ Task<Status> KernelCache::retry_while_size_is_unstable(NodeReference node, TimeP
 
 // The kernel raises its size, and then locks a page. A READ that holds this page may wait for the
 // announcement of the same size, so the agent confirms the size of a notification that is blocked.
-// Returns false if that is impossible, because a truncation may have lowered the size again.
+// Returns false if that is impossible, because a truncation or the reply to a thread without an id may have
+// lowered the size again.
 Task<bool> KernelCache::raise_size(NodeReference node) {
   Runtime& runtime = environment_.runtime;
   const InodeId inode = node->attributes.inode;
@@ -399,6 +402,7 @@ Task<bool> KernelCache::raise_size(NodeReference node) {
       pages_.start_notification(inode, {.node_id = node->id, .minimum_size = growth.end});
   tasks_.spawn(repeat_correction(node, generation, growth.end, raised));
   const TimePoint deadline = runtime.get_time() + kBlockedRaiseTimeout;
+  const TimePoint confirmation_deadline = runtime.get_time() + kUnconfirmedRaiseTimeout;
   // Each blocked notification has a thread, so the delay grows with their number.
   while (!co_await raised->wait_until(runtime.get_time() +
                                       kBlockedCorrectionDelay * pages_.count_notifications(inode))) {
@@ -410,6 +414,10 @@ Task<bool> KernelCache::raise_size(NodeReference node) {
       break;
     }
     if (generation != node->size.get_generation()) co_return false;
+    if (cached.ok() && runtime.get_time() >= confirmation_deadline) {
+      environment_.count_event("repeated_size_raise_count");
+      co_return false;
+    }
     if (!cached.ok() && runtime.get_time() >= deadline) pages_.fail_reads(inode, 0);
   }
   if (generation == node->size.get_generation()) node->size.record_lower_bound(growth.end);

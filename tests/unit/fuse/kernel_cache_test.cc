@@ -23,11 +23,13 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   Task<> send_notification(Notification notification) override {
     events_.emplace_back(notification.minimum_size > 0 ? "raise" : "invalidate");
     cached_.size = std::max(cached_.size, notification.minimum_size);
-    co_return;
+    if (page_unlocked_ && notification.minimum_size > 0) co_await page_unlocked_->wait();
   }
   Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
     if (!has_agent_) co_return make_error(EPERM);
     if (operation == AgentOperation::kWaitForInodeLock && inode_unlocked_) co_await inode_unlocked_->wait();
+    if (operation == AgentOperation::kReadCachedAttributes && late_reply_size_)
+      cached_.size = *std::exchange(late_reply_size_, std::nullopt);
     if (operation != AgentOperation::kStat) co_return cached_;
     events_.emplace_back("stat");
     if (agent_released_) co_await agent_released_->wait();
@@ -70,10 +72,14 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   bool waits_for_page_ = false;
   // The kernel ignores this many replies to the agent.
   int dropped_reply_count_ = 0;
+  // The kernel applies this size just before the agent next reads the cached attributes.
+  std::optional<uint64_t> late_reply_size_;
   uint64_t request_count_ = 0;
   Event reply_applied_;
   // Without a value, the inode lock is free.
   std::optional<Event> inode_unlocked_;
+  // Without a value, no raise waits for a page.
+  std::optional<Event> page_unlocked_;
   // Without a value, an agent is idle.
   std::optional<Event> agent_released_;
   std::function<bool()> inspect_thread_ = [] { return false; };
@@ -170,6 +176,23 @@ TEST_F(KernelCacheTest, RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAge
   simulator_.run_for(500ms);
   cached_.size = kFile.size;
   simulator_.run(tasks.join());
+  EXPECT_EQ(cached_.size, 200);
+}
+
+TEST_F(KernelCacheTest, RepeatsBlockedRaiseThatALateReplyHasUndone) {
+  page_unlocked_.emplace();
+  late_reply_size_ = kFile.size;
+  Event announced;
+  const Request request = make_request(FUSE_READ);
+  const auto read = [&]() -> Task<Reply> {
+    co_await announced.wait();
+    co_return BufferList{Buffer::allocate(200)};
+  };
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(set_event_after(cache_.read_pages(request, {0, kSectorSize}, read), &*page_unlocked_));
+  tasks.spawn(set_event_after(cache_.update_size(kFile.inode, 0, 200), &announced));
+  simulator_.run_for(1s);
+  EXPECT_TRUE(page_unlocked_->is_set());
   EXPECT_EQ(cached_.size, 200);
 }
 
