@@ -403,6 +403,36 @@ def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_rewrite(cluster, 
         check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
+def test_overwrite_with_a_reused_entry_succeeds_after_the_exit_of_the_opening_thread(cluster):
+    local, remote = cluster.get_paths("file")
+    with ThreadPoolExecutor(1) as executor:
+        file = executor.submit(open, local, "wb", buffering=0).result()
+    with file, Ring(8) as ring:
+        file.write(b"a" * 96)
+        remote.write_bytes(b"b" * 96)
+        check_overwrites_with_reused_entries(ring, file.fileno(), remote)
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
+def test_overwrites_below_the_size_succeed_during_a_remote_truncation(cluster, access_mode):
+    truncated_size = 1 << 20
+    for file_index in range(8):
+        local, remote = cluster.get_paths(f"file-{file_index}")
+        remote.write_bytes(b"a" * (truncated_size + 1))
+        with open_descriptor(local, access_mode) as descriptor, ThreadPoolExecutor(1) as executor:
+            truncation = executor.submit(os.truncate, remote, truncated_size)
+            for first_offset in range(0, truncated_size, 64 * 6):
+                entries = [make_write(descriptor, LOCAL_DATA, first_offset + 6 * index)
+                           for index in range(64)]
+                is_last_batch = truncation.done()
+                with Ring(32) as ring:
+                    ring.submit_entries(*entries[:32])
+                    assert ring.run_entries(*entries[32:]) == [6] * 64
+                if is_last_batch:
+                    break
+            truncation.result()
+
+
 def test_untraceable_caller_overwrites_existing_data(cluster):
     cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("file")

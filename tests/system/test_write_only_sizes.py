@@ -15,13 +15,20 @@ from system_calls import call_fcntl_lock, expect_error, get_cached_size
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 # Appends to argv[1] under a limit of 1 MiB, which it sets before or after the open, once for each input line.
+# With "after_fork", the opener exits, and its child sets O_APPEND.
 LIMITED_APPENDER_PROGRAM = """
-import os, resource, sys
+import fcntl, os, resource, sys
 def set_limit():
     resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
 if sys.argv[2] == "before_open":
     set_limit()
-descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+if sys.argv[2] == "after_fork":
+    descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+    if os.fork() != 0:
+        os._exit(0)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+else:
+    descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 set_limit()
 for line in sys.stdin:
     print(os.write(descriptor, line.encode()), flush=True)
@@ -162,7 +169,7 @@ def test_lock_relative_to_the_end_is_exact_while_another_process_opens_the_file(
             reader.kill()
 
 
-@pytest.mark.parametrize("limit_time", ["before_open", "after_open"])
+@pytest.mark.parametrize("limit_time", ["before_open", "after_open", "after_fork"])
 def test_append_under_a_file_size_limit_survives_a_late_lease(cluster, limit_time):
     managers = [name for name in cluster.pids if name.startswith("manager")]
     path = cluster.mounts[0] / "log"
@@ -171,6 +178,9 @@ def test_append_under_a_file_size_limit_survives_a_late_lease(cluster, limit_tim
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as appender):
         print("first", file=appender.stdin, flush=True)
         assert appender.stdout.readline() == "6\n"
+        if limit_time == "after_fork":
+            appender.wait()
+            (cluster.mounts[1] / "log").write_text("first\n")
         cluster.pause(*managers)
         try:
             wait_until(lambda: get_cached_size(watched) > 1 << 62)

@@ -28,11 +28,10 @@ Task<> release_after_delay(const HandlerContext& context, uint64_t number) {
   co_await release_file(context, number);
 }
 
-// Returns nullopt if the daemon may not read the RLIMIT_FSIZE of the thread of `request`.
-std::optional<bool> has_file_size_limit(const Request& request) {
+// Returns nullopt if the daemon may not read the RLIMIT_FSIZE of `thread_id`.
+std::optional<bool> has_file_size_limit(uint32_t thread_id) {
   rlimit limit{};
-  if (prlimit(static_cast<pid_t>(request.header.pid), RLIMIT_FSIZE, nullptr, &limit) != 0)
-    return std::nullopt;
+  if (prlimit(static_cast<pid_t>(thread_id), RLIMIT_FSIZE, nullptr, &limit) != 0) return std::nullopt;
   return limit.rlim_cur != RLIM_INFINITY;
 }
 
@@ -62,6 +61,21 @@ Result<bool> has_ring(const CallerThread& thread) {
   return rings.has_entries;
 }
 
+// Returns true if a process of `thread_ids` is known to have an io_uring queue, and none to have an
+// RLIMIT_FSIZE, which the size marker would exceed.
+Task<bool> needs_size_watcher(const HandlerContext& context, uint32_t user_id, std::set<uint32_t> thread_ids,
+                              TimePoint deadline) {
+  thread_ids.erase(0);
+  bool uses_ring = false;
+  for (const uint32_t thread_id : thread_ids) {
+    if (has_file_size_limit(thread_id) == true) co_return false;
+    const Result<bool> result =
+        co_await context.calls.inspect_thread(user_id, thread_id, deadline, &has_ring);
+    uses_ring |= result.value_or(false);
+  }
+  co_return uses_ring;
+}
+
 Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t number) {
   const OpenFileTable::OpenFile* const file = context.files.find_file(number);
   // A watcher gets the size marker, which a file with a pin does not tolerate.
@@ -71,13 +85,15 @@ Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t 
   if (node == nullptr || (node->has_unknown_writer && is_size_watched(context, number))) co_return Status();
   const InodeId inode = node->attributes.inode;
   const TimePoint deadline = context.runtime.get_time() + context.config.operation_timeout;
-  // If the opener has ended, an unknown process has the descriptor.
-  const Result<bool> uses_ring =
-      co_await context.calls.inspect_thread(file->opener_user_id, file->opener.id, deadline, &has_ring);
-  if (!uses_ring.value_or(true) || context.files.find_file(number) == nullptr) co_return Status();
+  const uint64_t minimum_size = context.cache.get_minimum_size(*node);
+  const std::set<uint32_t> thread_ids{static_cast<uint32_t>(file->opener.id), file->last_writer_thread_id};
+  const bool needs_watcher = co_await needs_size_watcher(context, file->opener_user_id, thread_ids, deadline);
+  if (!needs_watcher || context.files.find_file(number) == nullptr) co_return Status();
   // An append in progress may have taken the truncated size.
-  for (const uint64_t other_number : context.files.list_files(inode))
-    context.files.find_file(other_number)->minimum_cached_size = 0;
+  for (const uint64_t other_number : context.files.list_files(inode)) {
+    uint64_t& minimum_cached_size = context.files.find_file(other_number)->minimum_cached_size;
+    minimum_cached_size = std::min(minimum_cached_size, minimum_size);
+  }
   if (!is_size_watched(context, number))
     CO_RETURN_IF_ERROR((co_await add_size_watcher(context, node, number, deadline)).status());
   if (!is_size_watched(context, number)) co_return Status();
@@ -92,7 +108,7 @@ Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t 
 // Before it sends a request, the kernel compares its cached size with 2 GiB for an open without O_LARGEFILE,
 // and with RLIMIT_FSIZE for an append.
 bool tolerates_size_marker(const Request& request, const Result<SystemCall>& call) {
-  return call.ok() && call->stack_pointer > UINT32_MAX && has_file_size_limit(request) == false;
+  return call.ok() && call->stack_pointer > UINT32_MAX && has_file_size_limit(request.header.pid) == false;
 }
 
 Task<Reply> handle_open(const HandlerContext& context, const Request& request) {

@@ -199,8 +199,9 @@ Task<> report_change(const HandlerContext& context, InodeId inode, TimePoint sta
 
 Task<Reply> handle_write(const HandlerContext& context, Request& request) {
   Transfer transfer = context.calls.make_transfer(request);
-  const OpenFileTable::OpenFile* const file = context.files.find_file(transfer.file_number);
+  OpenFileTable::OpenFile* const file = context.files.find_file(transfer.file_number);
   if (file == nullptr) co_return make_error(EBADF);
+  file->last_writer_thread_id = request.header.pid;
   const auto input = request.get_argument<fuse_write_in>();
   transfer.data = std::exchange(request.write_data, {});
   transfer.has_append_descriptor = (input.flags & O_APPEND) != 0;
