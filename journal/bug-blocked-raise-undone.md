@@ -24,5 +24,5 @@ The tester's script stalled in rounds 6 and 50 without it. With it, 164 rounds h
 
 ## Open
 
-The thread of the SETATTR zeroes the rest of the last page once it gets that page. One `sendfile` from outside the PID namespace returned zeros in those 85 of the rounds that used it. That is a
+The thread of the SETATTR zeroes the rest of the last page once it gets that page. One `sendfile` from outside the PID namespace returned zeros in 85 rounds. That is a
 known issue of such readers, and we did not separate the two causes. No mapping showed zeros. Failing the READ would prevent it, at the price of SIGBUS for a mere `futimens`.
