@@ -37,4 +37,4 @@ A `FALLOC_FL_ZERO_RANGE` above 1 MiB, or without free space, needed a second pin
 The race remains without a working agent, and for a thread that gets no processor for 2 s.
 
 **Test:** `test_mapping_outlasts_hole_punch_that_races_with_a_remote_write`. Its run of 4 s passed without the fix under load, so it now counts 100 calls.
-It waits for a read before and after them. If the reader has died and `page_zeroing_timeout_count` has risen, it makes up to two more attempts, because a starved thread is the known limit.
+It waits for a read before and after them. One version repeated an attempt after a timeout of the retained pin. An independent review, model-labelled, judged that weaker, so it was undone.

@@ -15,11 +15,6 @@ from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range
 from test_sparse_files import PUNCH_MODE
 
 SMALL_CLUSTER = {"managers": 1, "block_servers": 3}
-MAX_ATTEMPT_COUNT = 3
-
-
-class ReaderExitError(AssertionError):
-    pass
 
 
 def read_first_byte_repeatedly(path, read_count):
@@ -40,8 +35,7 @@ def poll_mapping(path):
     def wait_for_new_read():
         expected_count = read_count.value + 2
         wait_until(lambda: read_count.value >= expected_count or not reader.is_alive())
-        if not reader.is_alive():
-            raise ReaderExitError(f"the reader of {path} has the exit code {reader.exitcode}")
+        assert reader.is_alive(), f"the reader of {path} has the exit code {reader.exitcode}"
 
     reader.start()
     try:
@@ -57,18 +51,6 @@ def count_zeroing_timeouts(mount):
     return json.loads(run_gyrefs("stats", mount, "--json").stdout).get("page_zeroing_timeout_count", 0)
 
 
-def assert_mapping_outlasts(path, change_file):
-    """Repeats an attempt only if the reader has ended after the 2 s timeout of a fallocate thread."""
-    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
-        timeout_count = count_zeroing_timeouts(path.parent)
-        try:
-            with poll_mapping(path):
-                return change_file()
-        except ReaderExitError:
-            if attempt_count == MAX_ATTEMPT_COUNT or count_zeroing_timeouts(path.parent) == timeout_count:
-                raise
-
-
 @pytest.mark.parametrize("mode, length",
                          [(PUNCH_MODE, 100), (FALLOC_FL_ZERO_RANGE, 100), (PUNCH_MODE, 16 * KIB),
                           (FALLOC_FL_ZERO_RANGE, 2 * MIB)],
@@ -76,13 +58,10 @@ def assert_mapping_outlasts(path, change_file):
 def test_mapping_outlasts_hole_punch_that_races_with_a_remote_write(make_cluster, mode, length):
     local_path, remote_path = make_cluster(nodes=2, **SMALL_CLUSTER).get_paths("file")
     local_path.write_bytes(b"x" * 3 * length)
-
-    def race_zeroing_with_remote_write():
+    with (poll_mapping(local_path), open_descriptor(local_path) as local,
+          open_descriptor(remote_path) as remote):
         run_concurrently([lambda: [allocate_range(local, mode, 100, length) for _ in range(100)]],
                          background=[lambda: os.pwrite(remote, b"x" * 100, 100)])
-
-    with open_descriptor(local_path) as local, open_descriptor(remote_path) as remote:
-        assert_mapping_outlasts(local_path, race_zeroing_with_remote_write)
 
 
 def test_mapping_outlasts_copy_into_a_hole_from_another_pid_namespace(make_cluster):
@@ -91,11 +70,8 @@ def test_mapping_outlasts_copy_into_a_hole_from_another_pid_namespace(make_clust
           open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target):
         for descriptor in (source, target):
             os.write(descriptor, b"x" * 8 * KIB)
-
-        def punch_and_copy():
+        with poll_mapping(mount / "target"):
             for _ in range(40):
                 allocate_range(target, PUNCH_MODE, 100, 100)
                 time.sleep(0.03)
                 assert os.copy_file_range(source, target, 100, 0, 100) == 100
-
-        assert_mapping_outlasts(mount / "target", punch_and_copy)

@@ -152,5 +152,4 @@ def test_stalled_write_delays_no_read_of_another_file(make_cluster):
             os.pread(reader, 16 * KIB, 0)
         stack.close()
         punch.result()
-        # A thread without a processor can cause a timeout too.
-        assert count_zeroing_timeouts(mount) < punch_count
+        assert count_zeroing_timeouts(mount) == 0
