@@ -8,6 +8,9 @@ While a write waited for a paused node, a read after a hole punch in another fil
 **Fix:** an agent serves one node id until its commands have ended, including the cancelled ones, which still block its process. Another id takes an idle agent, or a new one after 20 ms.
 We rejected a limit on their number, because that many stalled writes would bring the bug back. Undoing the two commits would bring back SIGBUS and a false end of file.
 
+**A regression:** each waiter that timed out started an agent, so one delay started dozens. An independent test, model-labelled, found that with 32 threads. A rerun started 702 processes,
+and 10 once a waiter adds an agent only if no other has during its wait. `test_concurrent_waits_for_inode_locks_add_one_agent_at_a_time` failed in 1 of 3 runs without that.
+
 **Cost:** one process for each blocked inode lock. Idle ones beyond eight end at the next command.
 
 **Test:** `test_stalled_write_delays_no_read_of_another_file`. Its first version failed in only 1 of 5 runs, because the write must get the lock before the agent. It now queues behind a

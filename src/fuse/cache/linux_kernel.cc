@@ -74,17 +74,18 @@ Task<Result<AgentResult>> LinuxKernel::stat_node(NodeId id) {
   co_return co_await agent->run_command(AgentOperation::kStat, {id});
 }
 
-// A blocked agent waits for an application thread, so the number of those threads bounds that of the agents.
+// Adds one agent whenever all have been blocked for kBlockedAgentDelay. Each waits for an application thread.
 Task<Result<AgentResult>> LinuxKernel::run_lock_command(NodeId id) {
-  const TimePoint deadline = environment_.runtime.get_time() + kBlockedAgentDelay;
   const auto find_agent = [&] {
     const auto agent = std::ranges::find(lock_agents_, id, &LockAgent::node_id);
     return agent != lock_agents_.end() ? agent : std::ranges::find_if(lock_agents_, &LockAgent::is_idle);
   };
   auto agent = find_agent();
   for (; agent == lock_agents_.end(); agent = find_agent()) {
-    if (lock_agents_.empty() || !co_await lock_command_finished_.wait_until(deadline))
-      lock_agents_.emplace_back(environment_, launcher_);
+    const size_t agent_count = lock_agents_.size();
+    const TimePoint deadline = environment_.runtime.get_time() + kBlockedAgentDelay;
+    const bool is_blocked = agent_count == 0 || !co_await lock_command_finished_.wait_until(deadline);
+    if (is_blocked && lock_agents_.size() == agent_count) lock_agents_.emplace_back(environment_, launcher_);
   }
   agent->node_id = id;
   size_t idle_count = 0;
