@@ -64,7 +64,10 @@ struct BlockServer::Components {
 
 Task<Status> BlockServer::Components::recover(uint64_t cluster_id) {
   CO_RETURN_IF_ERROR(co_await store.recover(std::bind_front(&ShardTable::restore_record, &shards)));
-  const DiskLog& log = store.get_log();
+  DiskLog& log = store.get_log();
+  // Outdated anchors can leave less space than the log compactor needs.
+  if (log.get_end() - log.get_tail() > layout.get_metadata_capacity())
+    log.set_overflow_handler(std::bind_front(&MonitoredDisk::set_failure, &disk));
   is_first_boot = log.get_end() == 0 && log.get_initial_integrity() == proto::ReplicaState::COMPLETE;
   co_await access.load_fence_table();
   co_await host.load_replicas(cluster_id);

@@ -310,7 +310,14 @@ Task<Status> DiskLog::commit_batch(Batch batch) {
       static_cast<uint8_t>(MetadataRecord::Type::kIndexDigest), 0, 0, 0, batch.index_digest, 0, 0, 0};
   batch.contents.replace(sizeof header, sizeof digest, get_structure_bytes(digest));
   const Buffer block = make_checksummed_block(batch.contents);
-  GYREFS_CHECK(batch.position + block.size() <= tail_ + capacity_);
+  if (batch.position + block.size() > tail_ + capacity_) {
+    GYREFS_CHECK(on_overflow_ != nullptr);
+    Status error = make_error(EIO, fmt::format("the disk log has no space to compact its records from the "
+                                               "tail {}, so its anchors may be outdated; replace the disk",
+                                               tail_));
+    on_overflow_(error);
+    co_return error;
+  }
   for (uint64_t written_size = 0; written_size < block.size();) {
     const uint64_t offset = (batch.position + written_size) % capacity_;
     const Buffer part =

@@ -66,6 +66,9 @@ class DiskLog {
   // Visits the records from the tail to the head, in order, except for the kSectors records before the
   // sector replay position. Called once, first.
   Task<Status> recover(RecordVisitor visit);
+  // `handler` gets an error, and commits end, if a batch would overwrite the tail. Without a handler, that
+  // aborts the process.
+  void set_overflow_handler(std::function<void(const Status&)> handler) { on_overflow_ = std::move(handler); }
   // The argument of format, or DAMAGED if both anchors were lost.
   Integrity get_initial_integrity() const;
   // The end of the last acknowledged batch that recover could not read, or 0.
@@ -166,6 +169,7 @@ class DiskLog {
   uint64_t index_digest_ = 0;
   uint64_t durable_index_digest_ = 0;
   uint64_t write_counter_ = 0;
+  std::function<void(const Status&)> on_overflow_;
   // Held during each write to the log.
   Mutex write_mutex_;
   std::deque<Batch> queued_batches_;

@@ -132,6 +132,44 @@ TEST_F(MediaErrorTest, ServerRefusesAnchorsWhoseTailTheLogHasOverwritten) {
   EXPECT_EQ(read_value(1), "value");
 }
 
+class OutdatedAnchorTest : public MediaErrorTest {
+ protected:
+  // Returns disk 0 with its first anchors, and a log that has just reached its last sector.
+  SimulatedDisk::Snapshot make_full_log() {
+    const SimulatedDisk::Snapshot old_sectors = get_disk(0).take_snapshot();
+    SimulatedDisk::Snapshot sectors = old_sectors;
+    while (!sectors.contains(last_log_sector_)) {
+      write_value(1, "value");
+      sectors = get_disk(0).take_snapshot();
+    }
+    // The last write may have started the next lap.
+    for (const auto& [sector, contents] : old_sectors) sectors.at(sector) = contents;
+    return sectors;
+  }
+
+  const uint64_t last_log_sector_ = DiskLayout(get_disk(0).get_size()).data_offset / kSectorSize - 1;
+};
+
+TEST_F(OutdatedAnchorTest, ServerStartsWithAFullIntactLog) {
+  cluster_.restart_with_snapshot(0, make_full_log());
+  simulator_.run(cluster_.wait_until_caught_up(), 10s);
+  cluster_.servers[1].process.crash();
+  write_value(1, "new value");
+  EXPECT_EQ(read_value(1), "new value");
+}
+
+TEST_F(OutdatedAnchorTest, ServerRefusesAFullDamagedLog) {
+  SimulatedDisk::Snapshot sectors = make_full_log();
+  // Recovery continues behind each of these gaps. They include the copies of the first records.
+  for (uint64_t sector = kFirstLogSector + 8; sector < last_log_sector_; ++sector) {
+    if (sector % 64 != 0) sectors.erase(sector);
+  }
+  cluster_.restart_with_snapshot(0, sectors);
+  simulator_.run_for(1s);
+  EXPECT_ERROR(EIO, cluster_.servers[0].exit_status);
+  EXPECT_EQ(read_value(1), "value");
+}
+
 TEST_F(MediaErrorTest, ReplacementWithAnUnreadableSectorIsFormatted) {
   write_value(1, "value");
   cluster_.restart_with_snapshot(0, {});
