@@ -163,6 +163,7 @@ void QuorumClient::record_change_count(ReplicaSetId replica_set, const Reply& re
   if (boot_number == record.boot_number() && reply.change_count() <= record.change_count()) return;
   record.set_boot_number(boot_number);
   record.set_change_count(reply.change_count());
+  record.set_last_timeout_time(reply.last_timeout_time());
 }
 
 // A replica that has restarted since its reply may have lost the write, and may have caught up from its peers

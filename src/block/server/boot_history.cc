@@ -50,6 +50,8 @@ bool store_peer_record(proto::ReplicaState& state, const proto::ReplicaState& pe
   const uint64_t last_timeout_time = std::max(stored.last_timeout_time(), last.last_timeout_time());
   stored = last;
   stored.set_last_timeout_time(last_timeout_time);
+  // The peer can finish its rebuild and serve before it sends another record.
+  if (!claims_completeness(peer)) stored.set_rebuild_boot_number(last.boot_number());
   return true;
 }
 
@@ -59,6 +61,7 @@ bool raise_peer_change_count(proto::ReplicaState& state, int slot, const proto::
   if (stored.boot_number() != record.boot_number() || stored.change_count() >= record.change_count())
     return false;
   stored.set_change_count(record.change_count());
+  stored.set_last_timeout_time(std::max(stored.last_timeout_time(), record.last_timeout_time()));
   return true;
 }
 

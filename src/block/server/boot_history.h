@@ -19,8 +19,8 @@ bool lacks_boot_record(const proto::ReplicaState& state, const proto::BootRecord
 // that proves a rollback until `peer` has stopped claiming completeness.
 bool store_peer_record(proto::ReplicaState& state, const proto::ReplicaState& peer);
 
-// Raises the stored change count of the peer in `slot` to that of `record`, if both are of the same boot.
-// Returns whether that has changed `state`.
+// Raises the stored change count and last_timeout_time of the peer in `slot` to those of `record`, if both
+// are of the same boot. Returns whether that has changed `state`.
 bool raise_peer_change_count(proto::ReplicaState& state, int slot, const proto::BootRecord& record);
 
 }  // namespace gyrefs::block

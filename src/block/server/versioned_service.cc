@@ -87,6 +87,7 @@ Task<Status> VersionedService::admit_change(Call& call, StoreKey key, Version ve
 
 Task<> VersionedService::commit_change(Call& call) {
   call.reply.set_change_count(call.replica.record_client_change(call.request));
+  call.reply.set_last_timeout_time(call.replica.get_state().boot_history().rbegin()->last_timeout_time());
   co_await store_.flush();
 }
 

@@ -143,6 +143,21 @@ TEST_F(RollbackTest, RollbackToAStateAfterATimeoutIsNoFork) {
   EXPECT_EQ(read_value(), "new value");
 }
 
+TEST_F(RollbackTest, RollbackBetweenATimeoutAndTheFirstRoundOfAntiEntropyIsNoFork) {
+  get_process(2).crash();
+  get_process(0).crash();
+  get_process(0).restart();
+  write_value("intermediate value", 200ms);
+  take_snapshot();
+  for (int count = 0; count < 3; ++count) write_value("new value", 200ms);
+  get_process(0).crash();
+  get_process(2).restart();
+  cluster_.restart_with_snapshot(0, snapshot_);
+  EXPECT_FALSE(has_metadata_loss());
+  EXPECT_GT(cluster_.get_counter("probe_rollback_detected"), 0);
+  EXPECT_EQ(read_value(), "new value");
+}
+
 TEST_F(RollbackTest, RollbackToAStateBeforeAZeroedDiskIsNoFork) {
   get_process(2).crash();
   restart_server(0);
@@ -174,6 +189,16 @@ TEST_F(RollbackTest, ForgottenBootOfAReplacementPreventsAMajority) {
   simulator_.run_for(1s);
   take_snapshot();
   restart_server(0);
+  start_without_current_server();
+  expect_stall_until_current_server_starts();
+}
+
+TEST_F(RollbackTest, RebuiltPredecessorOfAReplacementPreventsAMajority) {
+  cluster_.restart_with_snapshot(0, {});
+  simulator_.run_for(2 * kRoundDuration);
+  take_snapshot();
+  cluster_.restart_with_snapshot(0, {});
+  simulator_.run_for(1s);
   start_without_current_server();
   expect_stall_until_current_server_starts();
 }
