@@ -2,13 +2,16 @@
 
 #include <sys/stat.h>
 
+#include "base/timeouts.h"
 #include "cluster/damage_reporting.h"
+#include "cluster/disk_changes.h"
 #include "fs/inode_salvage.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/directory.h"
 #include "fs/metanode/preallocation_map.h"
 #include "fsck/checker.h"
 #include "proto/cluster.pb.h"
+#include "runtime/combinators.h"
 #include "space/space_client.h"
 #include "storage/page_id.h"
 
@@ -225,14 +228,27 @@ class Repairer {
     co_return co_await owner_.apply(std::move(change));
   }
 
+  // Fails if the bytes may be only on a disk that is down. To mark them as lost would be final.
+  Task<Result<BufferList>> read_for_copy(fs::FileHandle file, uint64_t offset, uint64_t size) {
+    const Duration timeout = LeaseTiming(context_.config).base_period * 10;
+    while (true) {
+      auto data = co_await run_with_timeout(context_.runtime, timeout, node_.read(file, offset, size));
+      if (data) co_return *std::move(data);
+      if (!cluster::find_failed_groups(context_.membership.get_view()).empty()) break;
+    }
+    co_return make_error(
+        ETIMEDOUT, "the copy needs a block server that is down; start or replace it, and repeat the repair");
+  }
+
   // Overwrites `range` with its own contents, which frees the rows that held them.
   Task<Status> copy_range(InodeId id, Range range) {
     log_step("Copying bytes [{}, {}) of {} out of rows that cannot be repaired", range.begin, range.end,
              findings_.get_path(id));
     CO_ASSIGN_OR_RETURN(const fs::FileHandle file, co_await node_.open(id, fs::OpenMode::kUnreadable));
     for (; !range.is_empty(); range.begin += kMaxCopySize) {
-      CO_ASSIGN_OR_RETURN(const BufferList data,
-                          co_await node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
+      CO_ASSIGN_OR_RETURN(
+          const BufferList data,
+          co_await read_for_copy(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
       const Buffer contents = concatenate_buffers(data);
       Status status = co_await node_.write(file, range.begin, contents, fs::WriteMode::kRelocate, {});
       if (has_error(status, ENOSPC)) status = co_await store_inline_data(id, range.begin, contents);

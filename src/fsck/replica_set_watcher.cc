@@ -23,12 +23,15 @@ Task<std::vector<Result<Reply>>> call_block_servers(const Environment& environme
 }
 
 Task<bool> is_any_node_mounted(const Environment& environment, rpc::RpcClient& rpc) {
-  const Result<cluster::ClusterView> view =
-      co_await cluster::fetch_cluster_view(environment, rpc, LeaseTiming(environment.config).base_period / 2);
-  co_return view.ok() && std::ranges::any_of(view->members, [](const auto& entry) {
-    const cluster::Member& member = entry.second;
-    return member.role == cluster::MemberRole::kNode && member.state == cluster::MemberState::kActive &&
-           member.name != cluster::kRepairMemberName;
+  const Result<cluster::MembershipStatus> status = co_await cluster::fetch_membership_status(
+      environment, rpc, LeaseTiming(environment.config).base_period / 2);
+  co_return status.ok() && std::ranges::any_of(status->leases, [&](const auto& entry) {
+    const auto& [incarnation, lease] = entry;
+    // The commit of this expulsion may need the damaged set.
+    if (!lease.expulsion_reason.empty() && lease.remaining_time == Duration::zero()) return false;
+    const cluster::Member* member = status->view.find_active_member(incarnation);
+    return member != nullptr && member->role == cluster::MemberRole::kNode &&
+           member->name != cluster::kRepairMemberName;
   });
 }
 

@@ -6,11 +6,13 @@ import os
 import random
 import struct
 import subprocess
+import time
 
 import pytest
 from fault_support import SHORT_LEASE
 from file_layout import write_full_stripes
-from harness import KIB, MIB, get_error_message, open_descriptor, run_gyrefs, wait_until, zero_file
+from harness import (KIB, MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until,
+                     zero_file)
 
 pytestmark = pytest.mark.sanitizer
 
@@ -187,6 +189,29 @@ def test_lost_rows_are_listed_by_byte_range_and_give_eio_until_they_are_overwrit
     assert "lost bytes" not in cluster.fsck().stdout
 
 
+def test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk(cluster):
+    write_full_stripes(cluster, "file", CONTENTS)
+    stop_without_logs(cluster)
+    names = [f"block-server-{index}" for index in range(3)]
+    stopped_name = next(name for name in names
+                        if CONTENTS[:4080] in cluster.get_disk_path(name).read_bytes()[DATA_OFFSET:])
+    for name in set(names) - {stopped_name}:
+        with open_descriptor(cluster.get_disk_path(name)) as descriptor:
+            for offset in range(DATA_OFFSET, 2 * DATA_OFFSET, SECTOR_SIZE):
+                os.pwrite(descriptor, b"corrupt", offset)
+    for name in (*names, "manager-0"):
+        cluster.start(name)
+    run_gyrefs("fsck", cluster.config_path, check=False)
+    cluster.terminate(stopped_name)
+    result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
+                            text=True, timeout=90)
+    assert result.returncode == 1 and "needs a block server that is down" in result.stderr
+    run_repair(cluster)
+    cluster.up()
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        assert os.pread(descriptor, 4080, 0) == CONTENTS[:4080]
+
+
 def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
     (cluster.mounts[0] / "damaged").write_bytes(b"damaged")
     damaged_inode = (cluster.mounts[0] / "damaged").stat().st_ino
@@ -199,6 +224,29 @@ def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
     (cluster.mounts[0] / "new").write_bytes(CONTENTS)
     assert (cluster.mounts[1] / "new").read_bytes() == CONTENTS
     assert "metadata may be lost" in " ".join(get_report(cluster)["problems"])
+
+
+def test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended(cluster):
+    path = cluster.mounts[0] / "damaged"
+    path.write_bytes(b"damaged")
+    damaged_inode = path.stat().st_ino
+    stop_without_logs(cluster)
+    cluster.up()
+    # From then on, the leader renews its lease without a commit.
+    time.sleep(5)
+    for disk_path in cluster.directory.glob("disk/*.img"):
+        with open_descriptor(disk_path) as descriptor:
+            for inode, _, offset, *_ in list_object_blocks(os.pread(descriptor, DATA_OFFSET, 0)):
+                if inode == damaged_inode:
+                    os.pwrite(descriptor, b"\xff", offset)
+            os.fsync(descriptor)
+    with subprocess.Popen(["cat", path]):
+        try:
+            wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]))
+        finally:
+            # The leader cannot commit these expulsions, because its record is in the damaged set.
+            cluster.kill("node-0", "node-1")
+    assert "Merging" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
 
 
 def test_cluster_mounts_after_the_wipe_of_a_whole_replica_set(make_cluster):
