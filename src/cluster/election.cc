@@ -167,6 +167,8 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   co_await wait_for_longer_leases(**record, disks);
   const VoteTally tally = co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE, &disks);
   if (!tally.has_quorum) report_changed_addresses(disks, 1);
+  // Later differences come from replacements, which the configuration of this process predates.
+  has_compared_addresses_ = true;
   if (!is_sufficient(tally)) co_return nullptr;
   if (is_record_owner_) environment_.count_event("probe_leader_role_regained");
   if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");

@@ -141,3 +141,20 @@ def test_peer_that_missed_a_replacement_causes_no_rollback_report(make_cluster):
         time.sleep(15)
     cluster.start("block-server-0")
     assert "rolled back" not in cluster.read_logs()[REPLACED]
+
+
+def test_outage_after_two_replacements_causes_no_address_advice(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
+    names = [f"block-server-{index}" for index in range(3)]
+    for name in names[:2]:
+        cluster.kill(name)
+        cluster.get_disk_path(name).unlink()
+        edit_config(cluster, get_address(cluster, name), select_address(cluster))
+        run_and_start_server(cluster, "replace", name)
+    log_offset = len(cluster.read_logs()["manager-0"])
+    cluster.kill(*names)
+    wait_until(lambda: "lost the cluster manager's lease" in cluster.read_logs()["manager-0"][log_offset:])
+    time.sleep(2)
+    for name in names:
+        cluster.start(name)
+    assert "address_generation" not in cluster.read_logs()["manager-0"]
