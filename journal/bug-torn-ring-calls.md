@@ -42,3 +42,13 @@ With io_uring readers and writers on two nodes, beside appends, truncations, `se
 | A read whose first request is full of small buffers | Only requests near the request size are inspected. Inspecting every io_uring read is left to try. |
 | The call lasts over 2 s, or its node fails | The parts are committed one by one: `test_io_uring_write_above_the_request_size_is_one_write`. |
 | `stat` shows a size inside an extending write | The kernel may send no further part, so each must publish its size. |
+
+### Timeouts beside page readers
+
+An independent test of this fix, model-labelled, reached the timeout without a fault, in 4 of 4 runs. Two nodes extended and truncated one file, and read its end through `sendfile` or a mapping.
+Calls took 2.2 to 2.8 s, and records were torn, as before the pin. Without the page readers, none of 484 writes timed out.
+
+The cause is not established. We guessed that a part's announcement waits for a page READ, which waits for the pin. So we let local reads share the write pin, as after a hole punch.
+Pins still timed out in 4 of 4 runs, and local reads saw all 30 writes torn. We dropped it.
+
+`test_extending_io_uring_writes_keep_their_pins_beside_page_readers` is the expected failure.

@@ -124,6 +124,33 @@ def test_io_uring_write_above_the_request_size_is_one_write(cluster):
     assert cluster.get_stats(0)["write_count"] == 1
 
 
+@mark_known_issue("the pin times out beside truncations and page READs, so other calls can tear the write")
+def test_extending_io_uring_writes_keep_their_pins_beside_page_readers(cluster):
+    buffer = ctypes.create_string_buffer(400_008)
+    paths = cluster.get_paths("file")
+    paths[0].touch()
+    deadline = time.monotonic() + 15
+
+    def get_timeout_count():
+        return sum(cluster.get_stats(index).get("call_pin_timeout_count", 0) for index in range(len(paths)))
+
+    def write_records(path):
+        with open_descriptor(path) as descriptor:
+            while time.monotonic() < deadline and get_timeout_count() == 0:
+                for _ in range(3):
+                    submit_io_uring(True, descriptor, buffer, len(buffer), os.fstat(descriptor).st_size)
+                os.ftruncate(descriptor, 0)
+
+    def read_last_record(path):
+        with open_descriptor(path, os.O_RDONLY) as descriptor, open(os.devnull, "wb") as output:
+            offset = max(0, os.fstat(descriptor).st_size - len(buffer))
+            is_successful(os.sendfile, output.fileno(), descriptor, offset, len(buffer))
+
+    run_concurrently([functools.partial(write_records, path) for path in paths],
+                     [functools.partial(read_last_record, path) for path in paths])
+    assert get_timeout_count() == 0
+
+
 @mark_known_issue("with the offset defect, the offset -1 is refused with EINVAL")
 def test_io_uring_write_at_the_position_succeeds(cluster):
     with open_descriptor(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
