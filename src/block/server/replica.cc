@@ -9,6 +9,10 @@ namespace {
 // A boot number consists of the term of the slot, a count, and a random part.
 constexpr int kTermShift = 48;
 constexpr int kBootCountShift = 24;
+
+uint32_t get_wall_seconds(Runtime& runtime) {
+  return static_cast<uint32_t>(Duration(runtime.get_wall_time()) / 1s);
+}
 // Each rise of a change count rewrites the state on every replica of the set.
 constexpr Duration kMinChangeCountInterval = 100ms;
 
@@ -120,6 +124,7 @@ void Replica::start_boot() {
                             ((previous >> kBootCountShift) + 1) << kBootCountShift |
                                 environment_.runtime.get_random_number() >> (64 - kBootCountShift));
     append_boot_record(state_);
+    state_.set_boot_time(get_wall_seconds(environment_.runtime));
   }
   end_run();
 }
@@ -196,13 +201,15 @@ void Replica::finish_catch_up(bool is_unconfirmed) {
   changed_.notify_all();
 }
 
-void Replica::record_loss(bool is_total) {
+void Replica::record_loss(bool is_total, uint32_t last_boot_time) {
   environment_.count_event("probe_metadata_loss");
   environment_.logger.error(
       "replica set {}: more than fault_tolerance = {} replicas have lost their contents", replica_set_,
       environment_.config.fault_tolerance);
   // The time keeps the count rising if the loss has included the previous count.
-  const auto seconds = static_cast<uint32_t>(Duration(environment_.runtime.get_wall_time()) / 1s);
+  const uint32_t seconds = is_total ? last_boot_time : get_wall_seconds(environment_.runtime);
+  // A peer has recorded the same loss.
+  if (is_total && state_.total_loss_count() == seconds) return;
   state_.set_loss_count(std::max(state_.loss_count() + 1, seconds));
   if (is_total) state_.set_total_loss_count(state_.loss_count());
 }

@@ -47,7 +47,8 @@ class Replica {
   // counts of the peers that `request` relays. Returns the change count, which is durable after a flush.
   uint64_t record_client_change(const proto::VersionedRequest& request);
   // Records that the whole set may have lost acknowledged entries. The peers learn it from the state.
-  void record_loss(bool is_total);
+  // All replicas record a total loss, and derive one count from `last_boot_time`, their highest boot_time.
+  void record_loss(bool is_total, uint32_t last_boot_time = 0);
   void acknowledge_loss();
   bool is_complete(const proto::ReplicaState& state) const {
     return state.integrity() == proto::ReplicaState::COMPLETE && !is_obsolete(state.purge_round());

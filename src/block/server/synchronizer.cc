@@ -74,7 +74,13 @@ Task<> Synchronizer::run_boot() {
   if (GYREFS_GUARD(catch_up)) co_await catch_up();
   co_await store_.wait_for_space();
   if (!is_boot_current()) co_return;
-  if (is_beyond_fault_tolerance()) replica_.record_loss(count_complete_peers() == 0);
+  if (is_beyond_fault_tolerance()) {
+    uint32_t last_boot_time = replica_.get_state().boot_time();
+    for (const std::optional<PeerReport>& report : reports_) {
+      if (report) last_boot_time = std::max(last_boot_time, report->state().boot_time());
+    }
+    replica_.record_loss(count_complete_peers() == 0, last_boot_time);
+  }
   // Together with this replica, the peers that have reported in this boot form a majority.
   GYREFS_CHECK_INVARIANT(
       I2, std::cmp_greater_equal(std::ranges::count_if(reports_, &std::optional<PeerReport>::has_value),

@@ -89,6 +89,21 @@ TEST_F(PagedReplicaTest, WipedReplicasCopyAllPages) {
   for (uint64_t index = 0; index < kBlockCount; index += 101) EXPECT_EQ(read_value(index), make_value(index));
 }
 
+TEST_F(PagedReplicaTest, TotalLossCountsOnceAlthoughTheClocksDiffer) {
+  const auto read_loss_count = [&] {
+    return simulator_.run(blocks_.read(make_key(0)), 30s).total_loss_count;
+  };
+  uint32_t previous_count = 0;
+  for (int round = 0; round < 3; ++round) {
+    cluster_.servers[round].process.set_wall_clock_offset(2s * (round + 1));
+    for (DiskId disk = 0; disk < 3; ++disk) cluster_.restart_with_snapshot(disk, {});
+    const uint32_t loss_count = read_loss_count();
+    EXPECT_GT(loss_count, std::exchange(previous_count, loss_count));
+    simulator_.run_for(30s);
+    EXPECT_EQ(read_loss_count(), loss_count);
+  }
+}
+
 TEST_F(PagedReplicaTest, EachReplicaCanLoseAnotherPageAtOnce) {
   for (DiskId disk = 0; disk < 3; ++disk) damage_page(disk, 1000 * (disk + 1), /*is_unreadable=*/disk == 0);
   std::vector<Task<VersionedValue>> reads;
