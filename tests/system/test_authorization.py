@@ -2,7 +2,9 @@
 
 import contextlib
 import errno
+import functools
 import os
+import random
 import shutil
 import stat
 import subprocess
@@ -299,6 +301,32 @@ def test_supplementary_group_outside_the_pid_namespace_works_after_a_remote_chmo
         directory.chmod(0o771 + index)
         subprocess.run([*AS_MEMBER, *command.split()], cwd=isolated_mount / "directory", check=True)
     assert os.listdir(directory) == ["file"]
+
+
+def verify_group_member_is_not_refused(local, remote, modes):
+    """A member of GROUP_ID links and unlinks a file, while `remote` applies `modes` to its directory."""
+    create_inode(remote / "directory", stat.S_IFDIR | modes[0], OTHER_USER_ID, GROUP_ID)
+    create_inode(remote / "directory/file", stat.S_IFREG | 0o600, USER_ID)
+
+    def change_entries():
+        with impersonate(MEMBER):
+            try:
+                os.link("file", "link", src_dir_fd=parent, dst_dir_fd=parent)
+                os.unlink("link", dir_fd=parent)
+            except OSError as error:
+                raise AssertionError(error) from error
+
+    def change_mode(mode):
+        time.sleep(random.uniform(0, 0.02))
+        (remote / "directory").chmod(mode)
+
+    with open_descriptor(local / "directory", os.O_PATH) as parent:
+        for mode in modes * 100:
+            run_concurrently([functools.partial(change_mode, mode)], background=[change_entries])
+
+
+def test_supplementary_group_outside_the_pid_namespace_works_during_a_remote_chmod(cluster, isolated_mount):
+    verify_group_member_is_not_refused(isolated_mount, cluster.mounts[0], [0o770, 0o775])
 
 
 def test_rename_is_not_refused_for_a_target_that_was_its_source(cluster, roots):

@@ -4,8 +4,10 @@ import contextlib
 import errno
 import functools
 import os
+import random
 import signal
 import subprocess
+import time
 
 import pytest
 from fault_support import SHORT_LEASE
@@ -245,6 +247,57 @@ def test_entry_follows_a_rename_while_a_thread_without_an_id_polls_the_new_name(
             run_concurrently([functools.partial(os.rename, remote / source, remote / target)],
                              background=[functools.partial(os.path.exists, local / target / "output")] * 2)
             assert get_cached_path(descriptor) == str(local / target / "output")
+
+
+def verify_equal_renames_are_exclusive(local, remote):
+    """Renames the entry "0" to "1" and back for 20 s, each time by three concurrent calls."""
+    def rename_entry(root, source, target):
+        time.sleep(random.uniform(0, 0.003) if root == local else 0)
+        try:
+            os.rename(root / source, root / target)
+        except OSError as error:
+            assert error.errno in (errno.ENOENT, errno.ESTALE)
+            return error.errno
+        return 0
+
+    def rename_until_deadline():
+        names = ["0", "1"]
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            calls = [functools.partial(rename_entry, root, *names) for root in (local, local, remote)]
+            results = run_concurrently(calls)
+            assert results.count(0) == 1 or (0 not in results and errno.ESTALE in results)
+            if 0 in results:
+                names.reverse()
+
+    run_concurrently([rename_until_deadline],
+                     background=[functools.partial(os.path.exists, local / name) for name in "01"])
+
+
+@pytest.mark.parametrize("create_entry", [os.mkdir, os.mkfifo])
+def test_one_of_equal_renames_by_threads_without_an_id_succeeds(cluster, tmp_path, create_entry):
+    create_entry(cluster.mounts[0] / "0")
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        verify_equal_renames_are_exclusive(local, cluster.mounts[0])
+
+
+def test_concurrent_moves_by_threads_without_an_id_do_not_deadlock(cluster, tmp_path):
+    names = ["a", "b", "c", "a/a", "a/b", "b/a", "b/b", "c/a"]
+    exchange_entries = functools.partial(rename_with_flags, flags=RENAME_EXCHANGE)
+    calls = [(os.rename, 2), (exchange_entries, 2), (os.mkdir, 1), (os.stat, 1)]
+
+    def make_random_calls(root):
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            function, path_count = random.choice(calls)
+            try:
+                function(*(root / name for name in random.sample(names, path_count)))
+            except OSError as error:
+                assert error.errno != errno.EIO
+
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        roots = [local] * 6 + cluster.mounts
+        run_concurrently([functools.partial(make_random_calls, root) for root in roots])
 
 
 def test_entry_follows_a_local_rename_that_times_out_after_its_commit(make_cluster):

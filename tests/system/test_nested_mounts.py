@@ -7,6 +7,7 @@ import functools
 import itertools
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -169,22 +170,51 @@ def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_clus
         assert read_in_namespace(namespace, local) == MOUNTED_DATA
 
 
-def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file):
-    cluster = make_cluster(nodes=2)
-    local, remote = cluster.mounts
-
+def verify_lookups_during_renames(local, remote, name):
+    """A lookup of `name` on `local` gives no other error than ENOENT while `remote` renames it."""
     def rename_directories():
         for index in range(100):
-            (remote / "staging").mkdir()
+            (remote / name).mkdir()
             time.sleep(0.005)
-            (remote / "staging").rename(remote / f"step-{index}")
+            (remote / name).rename(remote / f"step-{index}")
 
-    def look_up_old_name():
-        with contextlib.suppress(FileNotFoundError):
-            (local / "staging").stat()
+    assert collect_lookup_errors(rename_directories, [local / name]) <= {errno.ENOENT}
 
+
+def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file):
+    local, remote = make_cluster(nodes=2).mounts
     with bind_file(local / "unrelated/staging"):
-        run_concurrently([rename_directories], background=[look_up_old_name])
+        verify_lookups_during_renames(local, remote, "staging")
+
+
+@contextlib.contextmanager
+def mount_in_chroot(path):
+    """Yields the /proc directory of a process with a private tmpfs at `path`, whose parent is its root."""
+    path.mkdir(parents=True)
+    script = ("import os, subprocess, sys; path = sys.argv[1];"
+              "subprocess.check_call(['mount', '--types', 'tmpfs', 'test', path]);"
+              "os.chroot(os.path.dirname(path)); print('mounted', flush=True); sys.stdin.read()")
+    with subprocess.Popen(["unshare", "--mount", sys.executable, "-c", script, path], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == "mounted\n"
+        yield Path(f"/proc/{process.pid}")
+
+
+def test_lookup_during_a_rename_ignores_a_chroot_in_another_file_system(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          mount_in_chroot(tmp_path / "root/chroot-staging")):
+        verify_lookups_during_renames(local, cluster.mounts[0], "chroot-staging")
+
+
+def test_mount_in_a_chroot_follows_a_rename_during_lookups(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    paths = [cluster.mounts[0] / "root" / name for name in ("chroot-source", "chroot-target")]
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          mount_in_chroot(local / "root/chroot-source") as process_directory):
+        rename_directory = functools.partial(rename_repeatedly, *paths, 10)
+        collect_lookup_errors(rename_directory, [local / "root/chroot-source"])
+        assert " /chroot-source " in (process_directory / "mountinfo").read_text()
 
 
 @contextlib.contextmanager

@@ -44,9 +44,9 @@ bool holds_inode_lock(const Request& request, const KernelNode& node) {
 }
 
 // True if a thread without an id may have waited for a second inode lock since its check of the directory
-// `node`, and that check has preceded a change. The kernel repeats each of these calls after ESTALE.
+// `node`, and that check has preceded a revocation. The kernel repeats each of these calls after ESTALE.
 bool needs_new_kernel_check(const Request& request, const KernelNode& node) {
-  return request.header.pid == 0 && node.first_locked_request == request.header.unique &&
+  return request.header.pid == 0 && node.first_request_after_revocation == request.header.unique &&
          request.has_opcode(FUSE_LINK, FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2);
 }
 
@@ -154,6 +154,8 @@ bool Authorizer::is_checked_by_kernel(const Request& request, KernelNode& node) 
   // file. The check of the next holder follows the reply to this one.
   if (node.approval_time != TimePoint::min() && holds_inode_lock(request, node)) {
     if (node.first_locked_request == 0) node.first_locked_request = request.header.unique;
+    if (std::exchange(node.has_pending_revocation, false))
+      node.first_request_after_revocation = request.header.unique;
     if (node.first_locked_request == request.header.unique) return false;
   }
   return now >= node.approval_time && has_received_permissions(request, node);

@@ -273,8 +273,9 @@ bool EntryTracker::separate_foreign_lookup(const Request& request, const fs::Att
   // The agent moves only the current id, and the working directories with it.
   if (S_ISDIR(attributes.mode) && (parent == FUSE_ROOT_ID || is_live_directory(nodes_.find_node(parent)))) {
     if (request.node->is_superseded) return true;
-    // The agent has looked up the new name, so a private id could drop the moved entry.
-    if (current->may_have_moved) return false;
+    // The agent has looked up the new name, so a private id could drop the moved entry. During a rename,
+    // the kernel moves no entry to another parent for a lookup.
+    if (current->may_have_moved && parent != location.parent) return false;
     directories_.start_update(attributes.inode, {location.name});
     return true;
   }

@@ -13,6 +13,8 @@ struct MountRecord {
   // The directory of its file system that the mount shows.
   std::string root;
   std::string path;
+  // That of the root directory to which `path` is relative, or empty if it is unknown.
+  std::string root_directory_device;
 };
 
 // By mount id.

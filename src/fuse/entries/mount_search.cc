@@ -5,6 +5,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <set>
@@ -16,12 +18,13 @@
 namespace gyrefs::fuse {
 namespace {
 
-MountRecords parse_mount_records(std::istream& table) {
+MountRecords parse_mount_records(std::istream& table, const std::string& root_directory_device) {
   MountRecords records;
   for (std::string line; std::getline(table, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     if (fields.size() < 5) continue;
-    MountRecord record{.parent_id = fields[1], .device = fields[2]};
+    MountRecord record{
+        .parent_id = fields[1], .device = fields[2], .root_directory_device = root_directory_device};
     if (absl::CUnescape(fields[3], &record.root) && absl::CUnescape(fields[4], &record.path))
       records.emplace(fields[0], std::move(record));
   }
@@ -32,6 +35,16 @@ MountRecords parse_mount_records(std::istream& table) {
 std::string read_link(const std::string& path) {
   std::error_code error;
   return std::filesystem::read_symlink(path, error).string();
+}
+
+// Returns an empty string if the daemon may not follow the link. Sends no request to a FUSE daemon.
+std::string read_root_directory_device(int process_id) {
+  struct statx status{};
+  if (statx(AT_FDCWD, absl::StrCat("/proc/", process_id, "/root").c_str(),
+            AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) {
+    return {};
+  }
+  return absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
 }
 
 Result<std::vector<MountRecords>> read_process_tables(const std::vector<int>& process_ids,
@@ -52,7 +65,7 @@ Result<std::vector<MountRecords>> read_process_tables(const std::vector<int>& pr
     if (!text.ok() || text->empty()) continue;
     if (table_texts.insert(*text).second) {
       std::istringstream table(*text);
-      tables.push_back(parse_mount_records(table));
+      tables.push_back(parse_mount_records(table, read_root_directory_device(process_id)));
     }
     if (namespace_name.empty() || root.empty()) continue;
     searched_keys.emplace(namespace_name, root);
@@ -78,6 +91,7 @@ MountPaths collect_mount_paths(const std::vector<MountRecords>& tables, const st
   }
   for (const MountRecords& records : tables) {
     for (const auto& [id, record] : records) {
+      if (!record.root_directory_device.empty() && record.root_directory_device != device) continue;
       if (!resolved_ids.contains(id)) paths.partial_paths.insert(record.path);
     }
   }

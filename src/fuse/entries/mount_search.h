@@ -13,7 +13,7 @@ namespace gyrefs::fuse {
 struct MountPaths {
   // Relative to its root.
   std::set<std::string> complete_paths;
-  // Relative to the root directory of a process after a chroot, which may be in any file system.
+  // Relative to the root directory of a process after a chroot, which may be in this file system.
   std::set<std::string> partial_paths;
 };
 

@@ -161,7 +161,8 @@ Task<bool> RenameSerializer::is_blocked(const Request& request) {
 Task<> RenameSerializer::wait_for_directory_update(const Request& request, std::shared_ptr<Event> update) {
   const ThreadState& thread = *request.thread;
   const NodeId id = request.header.nodeid;
-  const bool may_hold_lock = id == thread.last_lookup.location.parent ||
+  // Threads without an id share their record of lookups.
+  const bool may_hold_lock = request.header.pid == 0 || id == thread.last_lookup.location.parent ||
                              (thread.was_rename_target && id == thread.previous_lookup.location.parent);
   const bool is_updated = co_await update->wait_until(
       may_hold_lock ? environment_.runtime.get_time() + kLockedUpdateTimeout : request.deadline);
