@@ -10,7 +10,7 @@ A holder ran `sh -c 'job &'` while its daemon was down, or in the container of i
 
 | Option | Verdict |
 |---|---|
-| A recording process that outlives the daemon | Exact while it lives. It gets no event in a container, ends with the unit or the container of the daemon, and otherwise remains after an unmount. Built later, see below. |
+| A recording process that outlives the daemon | Exact while it lives. It gets no event in a container, ends with the unit or the container of the daemon, and otherwise remains after an unmount. Built and removed, see below. |
 | Refuse every process without a record that started after the grant | Misses nothing. In a container it refuses every later command, and on a host every service that started during the gap. |
 | Refuse the session, process group or cgroup of the holder | It includes the other commands of a shell, which must keep working. |
 | **The same, if the parent is outside that group and the origin is unknown** | Chosen. The commands of a shell have their parent in the group. An orphan has init or a subreaper. |
@@ -23,24 +23,34 @@ Under systemd, the cgroup also identifies a job that has called `setsid`.
 A process of unknown origin that is in the group for another reason gets EIO until the holder closes its lost lock. Examples are another orphan of the same login, and a later member of the holder's pipeline.
 Start times have a resolution of 10 ms, so that includes an orphan from just before the grant.
 
-## Two later fixes
+## Inherited descriptors
 
-**Inherited descriptors.** At first, only the opener and the locker were compared. Now each process is a candidate holder of a `flock` or OFD lock. That costs a search of `/proc` for each change,
+At first, only the opener and the locker were compared. Now each process is a candidate holder of a `flock` or OFD lock. That costs a search of `/proc` for each change,
 but only by a process of unknown origin whose groups differ from its parent's, and while a lock is lost. Test: `test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused`.
 
-**A standby recorder.** At its first lock, the daemon starts `gyrefs-forks`, which shares the connector socket and sleeps until the daemon exits. So it also gets the events that a paused daemon has left in the queue.
-It leaves the unit's cgroup, and exits when the next daemon starts or no holder remains, which answers two objections in the table. The supervisor could not do this, because its exit is a part of a stop.
-The cost is one idle process for each mount that has had a lock. On a host, a restart now causes neither an escape nor the refusal of another process's orphan.
-The group rule stays active after a restart, because a kill can lose events that were read and not yet written. Gaps are now stored too, since a second restart forgot the first.
-Tests: `test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing`, `test_unrelated_orphan_in_the_group_of_a_holder_outlasts_a_restart` and `test_standby_recorder_ends_with_the_daemon_and_the_last_holder`.
+## A failed attempt: the standby recorder
+
+With 395d611, the daemon started `gyrefs-forks` at its first lock. That process shared the connector socket, and recorded from the daemon's exit until the next daemon started or no holder remained.
+Its own tests passed: a restart on a host caused neither an escape nor a false refusal. The wrong guess was that leaving the unit's cgroup and exiting with the last holder answered the objections in the table.
+An independent test of the change, model-labelled, found four deterministic bugs, none of which needed a fault:
+
+| Case | Result | Cause |
+|---|---|---|
+| `umount -l` with an open file, and a new mount | The mount took 5.2 s instead of 0.1 s, and the new node was expelled. | The event loop waited 5 s for the old standby, with a lease of 4.25 s. |
+| SIGTERM with 500 `flock` locks and about 7,000 processes, then the holder's exit | The same stall and expulsion. The standby still ran 15 s after the next unmount, and had used 20.8 CPU seconds. | It searched all descriptors twice for each lock. |
+| SIGTERM to the daemon's `name=systemd` cgroup of version 1 | The standby was still in it after 20 s. By inference, systemd would wait 90 s at each stop. | It left only the hierarchies with a freezer, and blocked all signals. |
+| A lazily unmounted daemon exits after its successor's first lock | At the next restart, an orphan wrote without the lock. | It unlinked the lock file of the successor's standby, which then exited. |
+
+These are worse than the bug, which needs a fork while the daemon is down, so the process was removed. The supervisor cannot record instead, because its exit is a part of a stop.
+Only the gap time in the record file remains, without which a second restart forgot the first. By reading, a lazily unmounted daemon can still unlink its successor's record file.
 
 ## Left
 
-Forks still have no record in a container, after dropped events, and if both processes are killed. Tracing a holder, attaching inherited perf events to it, or moving it to a cgroup would change an application.
+Forks still have no record in a container, after dropped events, and while no daemon runs. Tracing a holder, attaching inherited perf events to it, or moving it to a cgroup would change an application.
 A BPF tracepoint needs privileges on the host, with which the daemon can run there.
 
 - An orphan whose new parent is in every group that it shares with the holder, as below a container's entry script. `/proc` shows it exactly like an ordinary child of that parent.
-  `test_orphan_without_a_fork_record_changes_nothing` is the expected failure, because the test process is such a subreaper.
+  `test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing` is the expected failure, because the test process is such a subreaper.
 - The false refusal under Cost, for the same reason: `test_unrelated_orphan_without_a_fork_record_is_not_refused`.
 - A holder outside the PID namespace, after a restart. Its requests carry the id 0 and a user, and the kernel hashes lock owners with a key for each mount, so they equal those of the user's other programs.
   Refusing that user could not end either: the close goes to the dead mount, and `/proc` does not show the exit. The entry in `fusectl` lasts as long as any bind mount or working directory on the dead mount.

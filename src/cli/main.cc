@@ -6,7 +6,6 @@
 #include "cli/cluster_task.h"
 #include "cli/command.h"
 #include "cli/mount_helper.h"
-#include "fuse/lock_holders/standby_recorder.h"
 #include "fuse/supervisor/supervisor_process.h"
 
 namespace {
@@ -60,9 +59,6 @@ int main(int argument_count, char** arguments) {
     }
     if (argument_count > 0 && std::string_view(arguments[0]) == gyrefs::fuse::kSupervisorProgramName) {
       return gyrefs::fuse::run_supervisor(argument_count, arguments, gyrefs::cli::run_cluster_task);
-    }
-    if (argument_count > 0 && std::string_view(arguments[0]) == gyrefs::fuse::kStandbyRecorderProgramName) {
-      return gyrefs::fuse::run_standby_recorder(argument_count, arguments);
     }
     return run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

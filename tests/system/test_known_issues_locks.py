@@ -13,8 +13,7 @@ from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
 from test_lock_owners import close_descriptor_of_waiter, is_byte_locked
 from test_lost_locks import (LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT, Interpreter,
-                             assert_unrelated_orphan_is_not_refused, kill_standby_recorder,
-                             mount_in_container)
+                             lock_after_starting_job, mount_in_container, start_programs_in_one_group)
 from test_write_only_sizes import UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -108,11 +107,10 @@ def test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end(clust
 
 
 @mark_known_issue("the fork has no record, and the orphan shares all its groups with its new parent")
-def test_orphan_without_a_fork_record_changes_nothing(cluster):
+def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
         holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
                               LOCK_STATEMENTS["posix"])
-        kill_standby_recorder(cluster)
         cluster.kill("node-0")
         holder.run_statements("job = start_orphan()")
         cluster.start("node-0")
@@ -121,7 +119,12 @@ def test_orphan_without_a_fork_record_changes_nothing(cluster):
 
 @mark_known_issue("without a fork record, the orphan equals one of the holder")
 def test_unrelated_orphan_without_a_fork_record_is_not_refused(cluster):
-    assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder=False)
+    with start_programs_in_one_group(cluster.mounts[0]) as (holder, unrelated):
+        lock_after_starting_job(holder, "posix")
+        cluster.kill("node-0")
+        unrelated.run_statements("job = start_orphan()")
+        cluster.start("node-0")
+        unrelated.run_statements("create_in_orphan(job)")
 
 
 @mark_known_issue("the requests of the holder equal those of each other program of its user")

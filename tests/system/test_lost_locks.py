@@ -250,17 +250,6 @@ def assert_only_job_of_holder_is_refused(holder, unrelated):
     holder.run_statements("create_in_orphan(job)")
 
 
-def list_standby_recorders(cluster):
-    return list_children(cluster.pids["node-0"], "gyrefs-forks")
-
-
-def kill_standby_recorder(cluster):
-    if "cannot record forks" in cluster.read_logs()["node-0"]:
-        return
-    wait_until(lambda: list_standby_recorders(cluster))
-    os.kill(*list_standby_recorders(cluster), signal.SIGKILL)
-
-
 def lock_after_starting_job(holder, family):
     # The start times in /proc have a resolution of 10 ms.
     holder.run_statements("earlier_job = start_orphan()", "os.system('sleep 0.02')", OPEN_STATEMENT,
@@ -285,7 +274,6 @@ def test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder(reques
                 request.addfinalizer(lambda path=cgroup.path: wait_until(lambda: remove_empty_cgroup(path)))
                 cgroup.add_process(program.process.pid)
         lock_after_starting_job(holder, family)
-        kill_standby_recorder(cluster)
         getattr(cluster, fault)("node-0")
         for program in (holder, unrelated):
             program.run_statements(f"job = start_orphan({job_options})")
@@ -301,7 +289,6 @@ def test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused(cluster
         with open_on_failing_node(root / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             holder = stack.enter_context(Interpreter(root, pass_fds=[lock], start_new_session=True))
-        kill_standby_recorder(cluster)
         cluster.kill("node-0")
         holder.run_statements("job = start_orphan()")
         cluster.start("node-0")
@@ -310,58 +297,11 @@ def test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused(cluster
         holder.run_statements("create_in_orphan(job)")
 
 
-@pytest.mark.sanitizer
-@pytest.mark.usefixtures("require_process_connector")
-@pytest.mark.parametrize("fault", ["kill", "terminate"])
-def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster, fault):
-    """The holder shares all its groups with the new parent of the job."""
-    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as unrelated:
-        lock_after_starting_job(holder, "posix")
-        wait_until(lambda: list_standby_recorders(cluster))
-        [recorder_pid] = list_standby_recorders(cluster)
-        getattr(cluster, fault)("node-0")
-        for program in (holder, unrelated):
-            program.run_statements("job = start_orphan()")
-        cluster.start("node-0")
-        assert os.waitpid(recorder_pid, 0)[1] == 0
-        assert_only_job_of_holder_is_refused(holder, unrelated)
-
-
 @contextlib.contextmanager
 def start_programs_in_one_group(root):
     with (Interpreter(root, preexec_fn=os.setpgrp) as first,
           Interpreter(root, preexec_fn=lambda: os.setpgid(0, first.process.pid)) as second):
         yield first, second
-
-
-def assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder):
-    with start_programs_in_one_group(cluster.mounts[0]) as (holder, unrelated):
-        lock_after_starting_job(holder, "posix")
-        if not has_standby_recorder:
-            kill_standby_recorder(cluster)
-        cluster.kill("node-0")
-        unrelated.run_statements("job = start_orphan()")
-        cluster.start("node-0")
-        unrelated.run_statements("create_in_orphan(job)")
-
-
-@pytest.mark.usefixtures("require_process_connector")
-def test_unrelated_orphan_in_the_group_of_a_holder_outlasts_a_restart(cluster):
-    assert_unrelated_orphan_is_not_refused(cluster, has_standby_recorder=True)
-
-
-@pytest.mark.usefixtures("require_process_connector")
-@pytest.mark.parametrize("has_holder", [False, True])
-def test_standby_recorder_ends_with_the_daemon_and_the_last_holder(cluster, has_holder):
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
-        wait_until(lambda: list_standby_recorders(cluster))
-        [recorder_pid] = list_standby_recorders(cluster)
-        if not has_holder:
-            holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
-        cluster.terminate("node-0")
-        assert os.path.exists(f"/proc/{recorder_pid}") == has_holder
-    assert not has_holder or os.waitpid(recorder_pid, 0)[1] == 0
 
 
 @contextlib.contextmanager

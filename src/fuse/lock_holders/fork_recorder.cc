@@ -55,109 +55,57 @@ Duration get_suspended_duration() {
   return get_boot_time().time_since_epoch() - monotonic_time;
 }
 
-}  // namespace
+// Returns a record with the id 0, which stores gap_time_ for the next daemon.
+ForkRecord make_gap_record(TimePoint time) { return {.child = {0, time}}; }
 
 void write_fork_records(std::ofstream& file, const std::vector<ForkRecord>& records) {
   for (const ForkRecord& record : records) file.write(reinterpret_cast<const char*>(&record), sizeof(record));
   file.flush();
 }
 
-Status send_fork_subscription(int connector_socket, bool is_subscribed) {
-  const uint32_t operation = is_subscribed ? PROC_CN_MCAST_LISTEN : PROC_CN_MCAST_IGNORE;
-  std::array<char, kConnectorDataOffset + sizeof(operation)> message{};
-  const nlmsghdr header{.nlmsg_len = message.size(), .nlmsg_type = NLMSG_DONE};
-  const cn_msg connector_header{.id = {CN_IDX_PROC, CN_VAL_PROC}, .len = sizeof(operation)};
-  std::memcpy(message.data(), &header, sizeof(header));
-  std::memcpy(&message[sizeof(header)], &connector_header, sizeof(connector_header));
-  std::memcpy(&message[kConnectorDataOffset], &operation, sizeof(operation));
-  // Before Linux 6.6, each member of the group gets the events for as long as any process listens.
-  const int option = is_subscribed ? NETLINK_ADD_MEMBERSHIP : NETLINK_DROP_MEMBERSHIP;
-  const int group = CN_IDX_PROC;
-  if (send(connector_socket, message.data(), message.size(), 0) < 0 ||
-      setsockopt(connector_socket, SOL_NETLINK, option, &group, sizeof(group)) != 0) {
-    return make_system_error(errno, "cannot subscribe to the process connector");
-  }
-  return {};
-}
-
-// The kernel sends the event of a fork before the child runs.
-std::vector<ForkRecord> ForkEventReader::read_forks(int connector_socket) {
-  const Duration suspended_duration = get_suspended_duration();
-  std::vector<ForkRecord> records;
-  while (true) {
-    std::array<char, kConnectorDataOffset + sizeof(proc_event)> message{};
-    if (recv(connector_socket, message.data(), message.size(), 0) < 0) {
-      if (errno != ENOBUFS) break;
-      if (!overflow_time) overflow_time = last_fork_time;
-      continue;
-    }
-    proc_event event{};
-    std::memcpy(&event, &message[kConnectorDataOffset], sizeof(event));
-    // The error of suspended_duration must not put a fork before that of its parent.
-    const TimePoint time =
-        std::max(TimePoint(Duration(event.timestamp_ns) + suspended_duration), last_fork_time + 1ns);
-    last_fork_time = time;
-    records.push_back({.child = {static_cast<uint64_t>(event.event_data.fork.child_tgid), time},
-                       .ancestor = {static_cast<uint64_t>(event.event_data.fork.parent_tgid), time}});
-  }
-  return records;
-}
+}  // namespace
 
 ForkRecorder::ForkRecorder(const Environment& environment, std::filesystem::path path,
-                           std::filesystem::path holder_path, std::function<bool()> is_needed)
+                           std::function<bool()> is_needed)
     : environment_(environment),
       path_(std::move(path)),
       is_needed_(std::move(is_needed)),
-      standby_(path_, std::move(holder_path)),
       socket_(get_io_context(environment.runtime)),
       tasks_(environment.tasks) {}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only a failed allocation throws.
 ForkRecorder::~ForkRecorder() {
-  if (is_recording_ && is_needed_()) {
+  if (!is_recording_) return;
+  if (is_needed_()) {
     receive_events();
-    if (!standby_.has_process()) send_fork_subscription(socket_.native_handle(), false).IgnoreError();
+    set_subscription(false).IgnoreError();
   } else {
     stop_recording();
-    standby_.stop_process();
   }
 }
 
 void ForkRecorder::resume_recording() {
-  if (is_needed_()) subscribe_to_forks();
-  standby_.stop_predecessor();
+  if (is_needed_()) start_recording();
   if (!is_recording_) {
     unlink(path_.c_str());
     return;
   }
   gap_time_ = get_boot_time();
   std::ifstream file(path_, std::ios::binary);
-  TimePoint last_fork_time;
   for (ForkRecord record; file.read(reinterpret_cast<char*>(&record), sizeof(record));) {
     if (record.child.id == 0) {
-      gap_time_ = std::min({gap_time_, record.child.time, last_fork_time});
+      gap_time_ = std::min(gap_time_, record.child.time);
     } else {
       table_->add_record(record);
-      last_fork_time = std::max(last_fork_time, record.child.time);
     }
   }
   compact_records();
-  start_recording();
 }
 
 void ForkRecorder::start_recording() {
-  subscribe_to_forks();
-  if (!is_recording_) return;
-  if (const Status status = standby_.start_process(socket_.native_handle()); !status.ok()) {
-    environment_.logger.warn("no fork will be recorded after the exit of this daemon: {}",
-                             std::string(status.message()));
-  }
-}
-
-void ForkRecorder::subscribe_to_forks() {
   if (is_recording_ || has_failed_) return;
   Status status = socket_.is_open() ? Status() : open_socket();
-  if (status.ok()) status = send_fork_subscription(socket_.native_handle(), true);
+  if (status.ok()) status = set_subscription(true);
   is_recording_ = status.ok();
   has_failed_ = !status.ok();
   if (status.ok()) return;
@@ -191,9 +139,27 @@ Status ForkRecorder::open_socket() {
   return {};
 }
 
+Status ForkRecorder::set_subscription(bool is_subscribed) {
+  const uint32_t operation = is_subscribed ? PROC_CN_MCAST_LISTEN : PROC_CN_MCAST_IGNORE;
+  std::array<char, kConnectorDataOffset + sizeof(operation)> message{};
+  const nlmsghdr header{.nlmsg_len = message.size(), .nlmsg_type = NLMSG_DONE};
+  const cn_msg connector_header{.id = {CN_IDX_PROC, CN_VAL_PROC}, .len = sizeof(operation)};
+  std::memcpy(message.data(), &header, sizeof(header));
+  std::memcpy(&message[sizeof(header)], &connector_header, sizeof(connector_header));
+  std::memcpy(&message[kConnectorDataOffset], &operation, sizeof(operation));
+  // Before Linux 6.6, each member of the group gets the events for as long as any process listens.
+  const int option = is_subscribed ? NETLINK_ADD_MEMBERSHIP : NETLINK_DROP_MEMBERSHIP;
+  const int group = CN_IDX_PROC;
+  if (send(socket_.native_handle(), message.data(), message.size(), 0) < 0 ||
+      setsockopt(socket_.native_handle(), SOL_NETLINK, option, &group, sizeof(group)) != 0) {
+    return make_system_error(errno, "cannot subscribe to the process connector");
+  }
+  return {};
+}
+
 void ForkRecorder::stop_recording() {
   if (!std::exchange(is_recording_, false)) return;
-  send_fork_subscription(socket_.native_handle(), false).IgnoreError();
+  set_subscription(false).IgnoreError();
   table_ = std::make_shared<ForkTable>();
   record_count_ = max_record_count_ = 0;
   gap_time_ = TimePoint::max();
@@ -208,12 +174,27 @@ Task<> ForkRecorder::monitor_socket() {
   }
 }
 
+// The kernel sends the event of a fork before the child runs.
 std::vector<ForkRecord> ForkRecorder::read_queued_forks() {
-  std::vector<ForkRecord> records = reader_.read_forks(socket_.native_handle());
-  if (const std::optional<TimePoint> time = std::exchange(reader_.overflow_time, std::nullopt)) {
-    environment_.logger.warn("the process connector has dropped events, so some forks are not recorded");
-    gap_time_ = std::min(gap_time_, *time);
-    write_fork_records(file_, {make_gap_record(gap_time_)});
+  const Duration suspended_duration = get_suspended_duration();
+  std::vector<ForkRecord> records;
+  while (true) {
+    std::array<char, kConnectorDataOffset + sizeof(proc_event)> message{};
+    if (recv(socket_.native_handle(), message.data(), message.size(), 0) < 0) {
+      if (errno != ENOBUFS) break;
+      environment_.logger.warn("the process connector has dropped events, so some forks are not recorded");
+      gap_time_ = std::min(gap_time_, last_fork_time_);
+      write_fork_records(file_, {make_gap_record(gap_time_)});
+      continue;
+    }
+    proc_event event{};
+    std::memcpy(&event, &message[kConnectorDataOffset], sizeof(event));
+    // The error of suspended_duration must not put a fork before that of its parent.
+    const TimePoint time =
+        std::max(TimePoint(Duration(event.timestamp_ns) + suspended_duration), last_fork_time_ + 1ns);
+    last_fork_time_ = time;
+    records.push_back({.child = {static_cast<uint64_t>(event.event_data.fork.child_tgid), time},
+                       .ancestor = {static_cast<uint64_t>(event.event_data.fork.parent_tgid), time}});
   }
   return records;
 }

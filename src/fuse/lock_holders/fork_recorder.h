@@ -4,34 +4,17 @@
 #include <fstream>
 
 #include "fuse/lock_holders/fork_table.h"
-#include "fuse/lock_holders/standby_recorder.h"
 #include "runtime/environment.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
-
-// Converts the events of the process connector to records.
-struct ForkEventReader {
-  std::vector<ForkRecord> read_forks(int connector_socket);
-
-  TimePoint last_fork_time;
-  // The last_fork_time at the first report of dropped events.
-  std::optional<TimePoint> overflow_time;
-};
-
-Status send_fork_subscription(int connector_socket, bool is_subscribed);
-// Returns a record with the id 0, which states that forks may be missing from `time` on, and after the
-// records that precede it in the file.
-inline ForkRecord make_gap_record(TimePoint time) { return {.child = {0, time}}; }
-void write_fork_records(std::ofstream& file, const std::vector<ForkRecord>& records);
 
 // Fills a ForkTable from the kernel's process connector, and keeps its records in a local file for the next
 // daemon on the mount point. Event loop only.
 class ForkRecorder {
  public:
   // An empty `path` keeps no file. The recording stops at the first fork for which `is_needed` returns false.
-  ForkRecorder(const Environment& environment, std::filesystem::path path, std::filesystem::path holder_path,
-               std::function<bool()> is_needed);
+  ForkRecorder(const Environment& environment, std::filesystem::path path, std::function<bool()> is_needed);
   ForkRecorder(const ForkRecorder&) = delete;
   ForkRecorder& operator=(const ForkRecorder&) = delete;
   ~ForkRecorder();
@@ -48,7 +31,7 @@ class ForkRecorder {
 
  private:
   Status open_socket();
-  void subscribe_to_forks();
+  Status set_subscription(bool is_subscribed);
   void stop_recording();
   Task<> monitor_socket();
   std::vector<ForkRecord> read_queued_forks();
@@ -64,8 +47,7 @@ class ForkRecorder {
   size_t record_count_ = 0;
   // The value of record_count_ above which compact_records runs.
   size_t max_record_count_ = 0;
-  ForkEventReader reader_;
-  StandbyRecorder standby_;
+  TimePoint last_fork_time_;
   TimePoint gap_time_ = TimePoint::max();
   bool is_recording_ = false;
   bool has_failed_ = false;

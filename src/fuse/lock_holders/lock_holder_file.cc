@@ -42,15 +42,6 @@ std::string make_holder_file_prefix(const std::string& mount_path) {
 
 }  // namespace
 
-std::vector<LockHolder> read_lock_holders(const std::filesystem::path& path) {
-  std::vector<LockHolder> holders;
-  std::ifstream file(path, std::ios::binary);
-  for (LockHolder holder; file.read(reinterpret_cast<char*>(&holder), sizeof(holder));) {
-    if (holder.file.inode != 0) holders.push_back(holder);
-  }
-  return holders;
-}
-
 LockHolderFile::LockHolderFile(const std::string& mount_path, spdlog::logger& logger)
     : logger_(logger),
       directory_(create_runtime_directory()),
@@ -68,7 +59,10 @@ void LockHolderFile::take_previous_holders(const std::function<void(const LockHo
   for (std::filesystem::directory_iterator entry(directory_, error); !error && entry != end(entry);
        entry.increment(error)) {
     if (entry->path() == path_ || !entry->path().filename().string().starts_with(name_prefix_)) continue;
-    std::ranges::for_each(read_lock_holders(entry->path()), adopt);
+    std::ifstream file(entry->path(), std::ios::binary);
+    for (LockHolder holder; file.read(reinterpret_cast<char*>(&holder), sizeof(holder));) {
+      if (holder.file.inode != 0) adopt(holder);
+    }
     unlink(entry->path().c_str());
   }
 }

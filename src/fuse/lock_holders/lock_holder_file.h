@@ -8,9 +8,6 @@
 
 namespace gyrefs::fuse {
 
-// Returns the holders in the file of a LockHolderFile.
-std::vector<LockHolder> read_lock_holders(const std::filesystem::path& path);
-
 // Keeps the lock holders of a mount in a local file, for the next daemon on its mount point. The file is an
 // array of LockHolder, in which a free slot has zeros. It need not survive a reboot, so it is never synced.
 class LockHolderFile {
@@ -26,7 +23,6 @@ class LockHolderFile {
   // Returns the slot index.
   size_t add_holder(const LockHolder& holder);
   void remove_holder(size_t slot_index);
-  const std::filesystem::path& get_path() const { return path_; }
   // Returns the path for the ForkRecorder of the mount point, or an empty one if no directory is usable.
   std::filesystem::path get_fork_file_path() const;
 

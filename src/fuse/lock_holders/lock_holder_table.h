@@ -63,8 +63,7 @@ class LockHolderTable {
   // By LockOwner::id.
   std::map<uint64_t, Entry> entries_;
   std::map<Incarnation, size_t> entry_counts_;
-  ForkRecorder forks_{environment_, file_.get_fork_file_path(), file_.get_path(),
-                      [this] { return !entries_.empty(); }};
+  ForkRecorder forks_{environment_, file_.get_fork_file_path(), [this] { return !entries_.empty(); }};
   TaskGroup tasks_;
 };
 

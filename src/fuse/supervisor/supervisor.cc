@@ -28,8 +28,7 @@ Result<pid_t> spawn_supervisor(const SupervisorArguments& arguments) {
   return spawn_child_process(arguments.format_command_line(), descriptors);
 }
 
-}  // namespace
-
+// Moves a process to the root of each cgroup hierarchy that has a freezer. A root cannot be frozen.
 Status leave_freezable_cgroups(pid_t process_id) {
   Status status;
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(setmntent("/proc/self/mounts", "re"),
@@ -43,6 +42,8 @@ Status leave_freezable_cgroups(pid_t process_id) {
   }
   return status;
 }
+
+}  // namespace
 
 Supervisor::Supervisor(const Environment& environment, const fs::Node& node, std::string config_path,
                        std::shared_ptr<Device> device, std::function<void()> read_backlog,

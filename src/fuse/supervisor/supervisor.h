@@ -10,9 +10,6 @@
 
 namespace gyrefs::fuse {
 
-// Moves a process to the root of each cgroup hierarchy that has a freezer. A root cannot be frozen.
-Status leave_freezable_cgroups(pid_t process_id);
-
 // The daemon's side of the supervisor process, which empties the kernel's caches when the lease ends or the
 // daemon exits. It starts that process, restarts it, and empties the caches too, so that either of the two
 // may be stopped. Event loop only. See docs/internals/supervisor.md.
