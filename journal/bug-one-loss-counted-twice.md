@@ -13,3 +13,5 @@ The cost is one field in the replica's state, which is rewritten at each boot.
 A loss that leaves a complete replica still uses the current time. A second count then costs a restoration of the cluster record, and damages no log.
 
 Test: `PagedReplicaTest.TotalLossCountsOnceAlthoughTheClocksDiffer`.
+
+Its first two versions passed without the fix, because the first read already saw the highest count. It now cuts the reader off from the replica with the faster clock.

@@ -93,12 +93,14 @@ TEST_F(PagedReplicaTest, TotalLossCountsOnceAlthoughTheClocksDiffer) {
   const auto read_loss_count = [&] {
     return simulator_.run(blocks_.read(make_key(0)), 30s).total_loss_count;
   };
+  cluster_.servers[2].process.set_wall_clock_offset(2s);
   uint32_t previous_count = 0;
   for (int round = 0; round < 3; ++round) {
-    cluster_.servers[round].process.set_wall_clock_offset(2s * (round + 1));
+    simulator_.get_network().partition("disk-2", simulator_.get_driver().get_host());
     for (DiskId disk = 0; disk < 3; ++disk) cluster_.restart_with_snapshot(disk, {});
     const uint32_t loss_count = read_loss_count();
     EXPECT_GT(loss_count, std::exchange(previous_count, loss_count));
+    simulator_.get_network().heal_all();
     simulator_.run_for(30s);
     EXPECT_EQ(read_loss_count(), loss_count);
   }
