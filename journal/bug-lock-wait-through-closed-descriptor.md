@@ -23,6 +23,10 @@ The lock still leaks, until the process closes another descriptor of the file or
 or its FLUSH follows the reply. No inspection can exclude the last case, because the kernel checks the descriptor after the reply. The leak gives no second holder.
 `test_untraceable_wait_through_a_closed_descriptor_leaves_no_lock` is the expected failure.
 
+An independent test of the fix, model-labelled, found that the lock also stays while another thread of the process waits for a lock on the file, even beyond the description's last close. That leak is older than the fix.
+`withdraw_grant` does nothing beside another request of the owner, whose grant it could remove, and nothing repeats it. A deferred withdrawal was not attempted for lack of time to test it: an error there would give two holders.
+`test_wait_through_a_closed_descriptor_leaves_no_lock_beside_a_second_wait` is the expected failure.
+
 ## Tests
 
 `test_interrupted_wait_through_a_closed_descriptor_leaves_other_locks` and `test_granted_wait_through_a_closed_descriptor_leaves_no_lock` in `tests/system/test_lock_owners.py`

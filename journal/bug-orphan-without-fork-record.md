@@ -28,6 +28,17 @@ Start times have a resolution of 10 ms, so that includes an orphan from just bef
 At first, only the opener and the locker were compared. Now each process is a candidate holder of a `flock` or OFD lock. That costs a search of `/proc` for each change,
 but only by a process of unknown origin whose groups differ from its parent's, and while a lock is lost. Test: `test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused`.
 
+An independent test of that change, model-labelled, found that the search ran for each lock. With 500 locks and 2,400 processes, an unrelated `mkdir` took 55 s and gave EIO, against 0.065 s before.
+One search now serves all locks. It still takes 0.1 to 0.6 s on such a loaded machine, which is better than a write without the lock.
+Test: `test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock`.
+
+## An exited parent from before the grant
+
+The same test found a false EIO after a clean restart. A script that was older than the lock, in the holder's session, ran `job &` and exited. The job's fork had a record, but the script's had none, so the origin was unknown.
+Trusting each recorded fork would let the job of a child from the gap write. A daemon that adopts holders therefore reads the start times of all processes once, off the event loop, and compares that of the exited ancestor with the grant.
+The false EIO remains if the ancestor exits before that scan, which includes the scan of a second restart.
+Tests: `test_orphan_of_a_process_from_before_the_grant_is_not_refused`, and `test_orphan_of_an_unrecorded_child_is_refused_after_each_restart` for the opposite case.
+
 ## A failed attempt: the standby recorder
 
 With 395d611, the daemon started `gyrefs-forks` at its first lock. That process shared the connector socket, and recorded from the daemon's exit until the next daemon started or no holder remained.

@@ -23,4 +23,10 @@ A daemon with a matching `/proc` pays nothing.
 
 `test_caller_is_inspected_in_a_container_with_the_proc_of_the_host` and `test_orphan_beside_a_daemon_in_a_container_is_refused[proc_of_the_host]` in `tests/system/test_lost_locks.py`.
 Without the fix, the second passed with the lowest ids, and refused an unrelated job with ids above 300. Tests with `RWF_APPEND` and with an append of 20 MiB passed without it, so no wrong byte was shown.
-The fallback and `gyrefs cluster` have no test in such a namespace.
+The daemon's fallback has no test in such a namespace.
+
+## `gyrefs cluster` without the detached mount
+
+An independent test of the change, model-labelled, ran it without `CAP_SYS_ADMIN`. It took each missing file for an exit, so `status` showed 9 of 9 daemons as dead, and `down` stopped none and succeeded.
+Signal 0 cannot detect a reused id, so `down` could then kill another process. The commands now fail there with a message instead. That includes `up`, whose daemons no command could stop.
+Test: `test_command_fails_without_a_proc_of_its_pid_namespace` in `tests/system/test_cluster_command.py`

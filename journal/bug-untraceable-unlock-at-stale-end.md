@@ -44,3 +44,9 @@ Neither cost could be removed without allowing two holders again.
 | No watch for a caller with an `RLIMIT_FSIZE` | That caller would again unlock too much, without an error. |
 
 The expected failures are `test_first_lock_of_an_untraceable_child_succeeds_after_a_remote_extension` and `test_locked_append_of_an_untraceable_child_survives_a_late_lease`.
+
+## An unlock by another thread
+
+An independent test of the second fix, model-labelled, unlocked bytes 0 to 9 in a second thread, 100 ms after the first had locked them. That gave ENOLCK, as each thread's first request did for 4 s, and the lock stayed.
+An unlock now passes if its range equals that of a lock which was requested after the correction. Passing every unlock would again release bytes at a stale end, so other ranges still fail once.
+Test: `test_untraceable_thread_unlocks_the_range_of_another_thread`

@@ -1,5 +1,8 @@
+#include <unistd.h>
+
 #include "cli/command.h"
 #include "cli/local_cluster/local_cluster.h"
+#include "runtime/linux/proc_directory.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -11,7 +14,9 @@ CLI::App& add_directory_command(CLI::App& parent, const std::string& name, const
   CLI::App& command = *parent.add_subcommand(name, description);
   const auto path = std::make_shared<std::string>();
   command.add_option("DIR", *path, "The cluster's directory")->required();
-  set_action(command, [path, action = std::move(action)] {
+  set_action(command, [path, action = std::move(action)]() -> Status {
+    if (access(get_proc_directory().c_str(), F_OK) != 0)
+      return make_error(ENOTSUP, "/proc belongs to another PID namespace; mount a proc file system there");
     return path->empty() ? make_error(EINVAL, "DIR is empty") : action(ClusterDirectory(*path));
   });
   return command;

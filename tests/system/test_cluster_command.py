@@ -136,3 +136,11 @@ def test_stats_counts_the_work_of_one_node(cluster):
     assert cluster.get_stats(1)["write_count"] == 0
     assert "write_count" in run_gyrefs("stats", cluster.mounts[0]).stdout
     assert "not a GyreFS mount" in get_error_message("stats", cluster.directory)
+
+
+def test_command_fails_without_a_proc_of_its_pid_namespace(tmp_path):
+    prefix = ["unshare", "--pid", "--kill-child", "setpriv", "--bounding-set=-sys_admin",
+              "--inh-caps=-sys_admin"]
+    command = make_command("cluster", "up", tmp_path / "cluster", "--nodes=0", "--disk-size=64MiB")
+    result = subprocess.run([*prefix, *command], capture_output=True, text=True)
+    assert result.returncode != 0 and "/proc belongs to another PID namespace" in result.stderr

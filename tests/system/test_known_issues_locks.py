@@ -11,7 +11,7 @@ import time
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_lock_owners import close_descriptor_of_waiter, is_byte_locked
+from test_lock_owners import WAITER_PROGRAM, close_descriptor_of_waiter, is_byte_locked
 from test_lost_locks import (LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT, Interpreter,
                              lock_after_starting_job, mount_in_container, start_programs_in_one_group)
 from test_write_only_sizes import UNTRACEABLE_PROLOGUE, run_untraceable_program
@@ -172,3 +172,16 @@ def test_locked_append_of_an_untraceable_child_survives_a_late_lease(cluster):
         finally:
             cluster.resume("manager-0")
         assert appender.process.stdout.readline() == "0\n"
+
+
+@mark_known_issue("a withdrawal could remove the grant of the other request")
+def test_wait_through_a_closed_descriptor_leaves_no_lock_beside_a_second_wait(cluster):
+    second_program = WAITER_PROGRAM.replace("SEEK_SET, 0", "SEEK_SET, 50").replace("(first,", "(second,")
+    with open_descriptor(cluster.mounts[1] / "file") as contender:
+        fcntl.lockf(contender, fcntl.LOCK_EX, 1, 50)
+        with close_descriptor_of_waiter(cluster, contender) as process:
+            process.run_statements("first_waiter = waiter", f"exec({second_program!r})")
+            for offset, thread_name in ((0, "first_waiter"), (50, "waiter")):
+                fcntl.lockf(contender, fcntl.LOCK_UN, 1, offset)
+                process.run_statements(f"{thread_name}.join()")
+            wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)

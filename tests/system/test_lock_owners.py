@@ -13,9 +13,9 @@ from pathlib import Path
 
 import pytest
 from harness import open_descriptor, wait_until
-from system_calls import call_fcntl_lock, expect_error
+from system_calls import call_fcntl_lock, expect_error, open_on_failing_node
 from test_directory_moves import restart_without_capabilities
-from test_lost_locks import Interpreter
+from test_lost_locks import Interpreter, drop_locks_of_first_node
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 # Locks argv[1], and after the end of its input argv[2]. Exits with the errno value.
@@ -201,3 +201,14 @@ def test_interrupted_flock_wait_leaves_a_later_shared_lock_of_its_description(cl
         time.sleep(0.5)
         with expect_error(errno.EWOULDBLOCK):
             fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_query_with_f_unlck_fails_for_a_lost_lock(cluster):
+    with open_on_failing_node(cluster.mounts[0] / "file") as descriptor:
+        call_fcntl_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 10)
+        drop_locks_of_first_node(cluster, "expulsion")
+        with pytest.raises(OSError) as error:
+            call_fcntl_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_UNLCK, 0, 10)
+        if error.value.errno == errno.EINVAL:
+            pytest.skip("F_OFD_GETLK with F_UNLCK needs Linux 6.6")
+        assert error.value.errno == errno.EIO

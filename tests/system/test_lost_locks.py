@@ -49,6 +49,7 @@ LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_des
                    "flock": "fcntl.flock(lock, fcntl.LOCK_EX)"}
 OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
 START_DAEMON_STATEMENT = "daemon = subprocess.Popen(command, stdout=sys.stderr)"
+DAEMONIZE_STATEMENT = "if os.fork(): os._exit(0)"
 CHANGE_STATEMENTS = [
     "os.open(f'{root}/data', os.O_WRONLY)",
     "os.open(f'{root}/new', os.O_RDONLY | os.O_CREAT)",
@@ -302,6 +303,53 @@ def start_programs_in_one_group(root):
     with (Interpreter(root, preexec_fn=os.setpgrp) as first,
           Interpreter(root, preexec_fn=lambda: os.setpgid(0, first.process.pid)) as second):
         yield first, second
+
+
+@pytest.mark.sanitizer
+@pytest.mark.usefixtures("require_process_connector")
+def test_orphan_of_a_process_from_before_the_grant_is_not_refused(cluster):
+    with start_programs_in_one_group(cluster.mounts[0]) as (holder, unrelated):
+        lock_after_starting_job(holder, "flock")
+        drop_locks_of_first_node(cluster, "termination")
+        wait_until(lambda: "read the start times" in cluster.read_logs()["node-0"])
+        unrelated.run_statements(DAEMONIZE_STATEMENT)
+        unrelated.process.wait()
+        unrelated.run_statements("os.mkdir(f'{root}/new')")
+
+
+def test_orphan_of_an_unrecorded_child_is_refused_after_each_restart(cluster):
+    with Interpreter(cluster.mounts[0], start_new_session=True) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], "read_end, write_end = os.pipe()")
+        cluster.terminate("node-0")
+        # Descendants evaluate the next statements. The holder keeps its lock until they have exited.
+        holder.run_statements("if os.fork(): os.close(write_end), os.wait(), os.read(read_end, 1), exit()")
+        cluster.start("node-0")
+        holder.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT)
+        wait_until(lambda: holder.get_error("os.kill(parent_id, 0)") == errno.ESRCH)
+        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+        drop_locks_of_first_node(cluster, "termination")
+        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+
+
+def test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock(cluster):
+    lock_count = 500
+    with (mount_in_container(cluster, "--mount-proc") as (container, start_program),
+          start_program() as holder, start_program() as unrelated):
+        holder.run_statements(f"files = [open(f'{{root}}/{{index}}', 'w') for index in range({lock_count})]",
+                              "for file in files: fcntl.flock(file, fcntl.LOCK_EX)")
+        container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
+        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        unrelated.run_statements("job = start_orphan()")
+        # The field syscr counts the daemon's read calls. A periodic check of the holders adds to it.
+        count_expression = "int(open(f'/proc/{daemon.pid}/io').read().split()[5])"
+
+        def is_read_count_bounded():
+            container.run_statements(f"read_count = {count_expression}")
+            unrelated.run_statements("create_in_orphan(job)")
+            return container.get_error(
+                f"if {count_expression} - read_count >= 2 * {lock_count}: raise OSError(-1, '')") == 0
+
+        wait_until(is_read_count_bounded)
 
 
 @contextlib.contextmanager

@@ -107,6 +107,14 @@ for descriptor in descriptors:
     fcntl.lockf(second, fcntl.LOCK_UN)
     os.close(descriptor)
 """
+# Another thread unlocks the range of the first lock.
+UNLOCKING_THREAD_PROGRAM = UNTRACEABLE_PROLOGUE + """
+from concurrent.futures import ThreadPoolExecutor
+os.write(second, bytes(1000))
+assert lock_range(first, 10) == 0 or lock_range(first, 10) == 0
+ThreadPoolExecutor().submit(fcntl.lockf, first, fcntl.LOCK_UN, 10).result()
+assert lock_range(second, 10) == 0
+"""
 # No other node changes the size, so no first lock may fail.
 LOCAL_CHANGE_PROGRAM = """
 import os, sys
@@ -204,6 +212,10 @@ def run_untraceable_program(cluster, program):
 
 def test_untraceable_child_gets_no_lock_at_a_stale_end(cluster):
     assert run_untraceable_program(cluster, UNTRACEABLE_PROGRAM) == 0
+
+
+def test_untraceable_thread_unlocks_the_range_of_another_thread(cluster):
+    assert run_untraceable_program(cluster, UNLOCKING_THREAD_PROGRAM) == 0
 
 
 def test_untraceable_child_does_not_unlock_at_a_stale_end(cluster):

@@ -165,6 +165,8 @@ struct Ancestor {
   // Of the first known fork that has led to `process`, if no live process is known to have caused that.
   // TimePoint::max() if its own fork is not recorded.
   std::optional<TimePoint> unattributed_fork_time = std::nullopt;
+  // The exited process that has made that fork, or 0.
+  uint64_t unrecorded_ancestor_id = 0;
 };
 
 // Returns the nearest ancestor in `forks` that has not exited, or sets descendant.unattributed_fork_time.
@@ -174,15 +176,18 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
   std::optional<TaskIdentity> task =
       forks.find_ancestor({process.get_id(), TimePoint::max()}, process.get_start_time());
   TimePoint fork_time = TimePoint::max();
+  uint64_t exited_id = 0;
   while (task) {
     Result<ProcessView> ancestor = ProcessView::read_process(observer, task->id);
     if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task))
       return Ancestor{*std::move(ancestor), task->time};
     fork_time = task->time;
+    exited_id = task->id;
     // The earlier time excludes a cycle.
     task = forks.find_ancestor({task->id, task->time - 1ns}, TimePoint::min());
   }
   descendant.unattributed_fork_time = fork_time;
+  descendant.unrecorded_ancestor_id = exited_id;
   return std::nullopt;
 }
 
@@ -209,44 +214,59 @@ std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView cal
   return lineage;
 }
 
-// Returns the ids of the tasks that may have `lock`. Any process can inherit an open file description.
-std::vector<int> list_holder_candidates(const LostLock& lock) {
-  std::vector<int> ids;
-  if (lock.holder.is_process_lock == 0) ids = list_numbered_entries(get_proc_directory()).value_or(ids);
-  ids.push_back(static_cast<int>(lock.holder.locker.id));
+// Returns the ids of the tasks that may have one of `locks`. Any process can inherit an open file
+// description.
+std::set<int> list_holder_candidates(const LostLocks& locks) {
+  std::set<int> ids;
+  bool has_description_lock = false;
+  for (const LostLock& lock : locks.entries) {
+    ids.insert(static_cast<int>(lock.holder.locker.id));
+    has_description_lock |= lock.holder.is_process_lock == 0;
+  }
+  if (!has_description_lock) return ids;
+  const auto process_ids = list_numbered_entries(get_proc_directory()).value_or(std::vector<int>());
+  ids.insert(process_ids.begin(), process_ids.end());
   return ids;
 }
 
-// Returns true if `process` has started after the grant of one of `locks`, and shares a membership with the
-// holder that it cannot have inherited from its present parent.
-bool may_be_orphan_of_holder(const CallerThread& observer, const ProcessView& process, const LostLocks& locks,
+// Returns the latest possible start time of the first known process from which `descendant` originates.
+TimePoint get_origin_start_time(const Ancestor& descendant, const LostLocks& locks) {
+  const TimePoint start_time = descendant.process.get_start_time();
+  if (locks.start_times == nullptr) return start_time;
+  const auto entry = locks.start_times->find(descendant.unrecorded_ancestor_id);
+  return entry != locks.start_times->end() ? std::min(entry->second, start_time) : start_time;
+}
+
+// Returns true if the origin of `descendant` has started after the grant of one of `locks`, and its process
+// shares a membership with the holder that it cannot have inherited from its present parent.
+bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& descendant, const LostLocks& locks,
                              DescriptorCopies& copies) {
-  const auto precedes_process = [&](const LostLock& lock) {
-    return lock.holder.locker.time < process.get_start_time() + get_tick_duration();
-  };
+  const ProcessView& process = descendant.process;
+  const TimePoint origin_time = get_origin_start_time(descendant, locks) + get_tick_duration();
+  const auto precedes_process = [&](const LostLock& lock) { return lock.holder.locker.time < origin_time; };
   if (process.get_parent_id() == 0 || std::ranges::none_of(locks.entries, precedes_process)) return false;
   const Result<ProcessView> parent = ProcessView::read_process(observer, process.get_parent_id());
   if (!parent.ok()) return false;
   const auto memberships = process.read_memberships(observer);
   const auto parent_memberships = parent->read_memberships(observer);
   if (memberships == parent_memberships) return false;
-  for (const LostLock& lock : locks.entries) {
-    if (!precedes_process(lock)) continue;
-    for (const int candidate_id : list_holder_candidates(lock)) {
-      Result<ProcessView> holder = ProcessView::read_process(observer, candidate_id);
-      // The ids order the processes of one tick.
-      if (!holder.ok() || std::pair(holder->get_start_time(), holder->get_id()) >=
-                              std::pair(process.get_start_time(), process.get_id())) {
-        continue;
-      }
-      const auto holder_memberships = holder->read_memberships(observer);
-      for (size_t index = 0; index < memberships.size(); ++index) {
-        // The cgroups of a parent that has just exited are empty.
-        if (memberships[index] == holder_memberships[index] && !parent_memberships[index].empty() &&
-            memberships[index] != parent_memberships[index] &&
-            is_lock_holder(*holder, lock, locks.mount_device, copies)) {
-          return true;
-        }
+  for (const int candidate_id : list_holder_candidates(locks)) {
+    Result<ProcessView> holder = ProcessView::read_process(observer, candidate_id);
+    // The ids order the processes of one tick.
+    if (!holder.ok() || std::pair(holder->get_start_time(), holder->get_id()) >=
+                            std::pair(process.get_start_time(), process.get_id())) {
+      continue;
+    }
+    const auto has_earlier_lock = [&](const LostLock& lock) {
+      return precedes_process(lock) && is_lock_holder(*holder, lock, locks.mount_device, copies);
+    };
+    const auto holder_memberships = holder->read_memberships(observer);
+    for (size_t index = 0; index < memberships.size(); ++index) {
+      // The cgroups of a parent that has just exited are empty.
+      if (memberships[index] == holder_memberships[index] && !parent_memberships[index].empty() &&
+          memberships[index] != parent_memberships[index] &&
+          std::ranges::any_of(locks.entries, has_earlier_lock)) {
+        return true;
       }
     }
   }
@@ -259,17 +279,26 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
                                   const ForkTable& forks) {
   ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread, thread.get_id()));
   DescriptorCopies copies;
-  for (auto& [process, max_grant_time, unattributed_fork_time] :
-       list_lineage(thread, std::move(caller), forks)) {
+  for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks)) {
     for (const LostLock& lock : locks.entries) {
-      if (lock.holder.locker.time > max_grant_time) continue;
-      if (is_lock_holder(process, lock, locks.mount_device, copies)) return true;
+      if (lock.holder.locker.time > ancestor.max_grant_time) continue;
+      if (is_lock_holder(ancestor.process, lock, locks.mount_device, copies)) return true;
     }
     const bool may_follow_gap =
-        locks.fork_gap_time != TimePoint::max() && unattributed_fork_time >= locks.fork_gap_time;
-    if (may_follow_gap && may_be_orphan_of_holder(thread, process, locks, copies)) return true;
+        locks.fork_gap_time != TimePoint::max() && ancestor.unattributed_fork_time >= locks.fork_gap_time;
+    if (may_follow_gap && may_be_orphan_of_holder(thread, ancestor, locks, copies)) return true;
   }
   return false;
+}
+
+Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer) {
+  ASSIGN_OR_RETURN(const std::vector<int> process_ids, list_numbered_entries(get_proc_directory()));
+  ProcessStartTimes start_times;
+  for (const int process_id : process_ids) {
+    const Result<ProcessView> process = ProcessView::read_process(observer, process_id);
+    if (process.ok()) start_times[process_id] = process->get_start_time();
+  }
+  return start_times;
 }
 
 bool has_remaining_process(const CallerThread& observer, const LockHolder& holder) {

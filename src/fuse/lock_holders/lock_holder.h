@@ -23,18 +23,25 @@ struct LostLock {
   uint64_t file_number = 0;
 };
 
+// By process id.
+using ProcessStartTimes = absl::flat_hash_map<uint64_t, TimePoint>;
+
 struct LostLocks {
   std::vector<LostLock> entries;
   // Of the current mount. No request reports the close of a file on another device.
   uint64_t mount_device = 0;
   // See ForkRecorder::get_gap_time.
   TimePoint fork_gap_time = TimePoint::max();
+  // Of the processes at the start of the daemon. May be null.
+  std::shared_ptr<const ProcessStartTimes> start_times;
 };
 
 // Returns true if the process of `thread`, or one of its ancestors, has one of `locks`. An ancestor that only
 // `forks` shows counts if it had the lock at the fork. After a gap in `forks`, so does a holder from which an
 // orphan may descend. Fails if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
+// Reads all processes in /proc. Blocks.
+Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
 // Returns false if no process of the machine has the lock of `holder`, which is on a dead mount. Blocks.
 bool has_remaining_process(const CallerThread& observer, const LockHolder& holder);
 

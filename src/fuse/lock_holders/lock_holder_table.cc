@@ -50,6 +50,7 @@ LockHolderTable::LockHolderTable(const Environment& environment, const fs::Node&
     ++entry_counts_[kNoIncarnation];
   });
   forks_.resume_recording();
+  if (!owner_ids.empty()) tasks_.spawn(load_start_times());
   tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
 }
 
@@ -73,6 +74,8 @@ void LockHolderTable::remove_holder(uint64_t owner_id) {
   file_.remove_holder(entry.slot_index);
   if (--entry_counts_[entry.incarnation] == 0) entry_counts_.erase(entry.incarnation);
   entries_.erase(position);
+  // The recording of forks ends, so nothing would show the reuse of an id.
+  if (entries_.empty()) start_times_.reset();
 }
 
 Task<Status> LockHolderTable::verify_caller(Request& request) {
@@ -143,7 +146,8 @@ bool LockHolderTable::has_lost_locks() const {
 }
 
 LostLocks LockHolderTable::list_lost_locks() const {
-  LostLocks locks{.mount_device = device_, .fork_gap_time = forks_.get_gap_time()};
+  LostLocks locks{
+      .mount_device = device_, .fork_gap_time = forks_.get_gap_time(), .start_times = start_times_};
   for (const auto& [owner_id, entry] : entries_) {
     if (is_lost(entry.incarnation)) locks.entries.push_back({entry.holder, entry.file_number});
   }
@@ -164,6 +168,15 @@ bool LockHolderTable::is_exempt(const Request& request, const LostLocks& locks) 
 bool LockHolderTable::has_expired_handle(uint64_t file_number) const {
   const Result<fs::FileHandle> file = files_.find_handle(file_number);
   return file.ok() && file->incarnation != node_.get_incarnation();
+}
+
+Task<> LockHolderTable::load_start_times() {
+  Result<ProcessStartTimes> start_times =
+      co_await calls_.inspect_thread(geteuid(), getpid(), TimePoint::max(), read_process_start_times);
+  if (!start_times.ok() || !entry_counts_.contains(kNoIncarnation)) co_return;
+  environment_.logger.info("read the start times of {} processes, to identify the orphans of lost locks",
+                           start_times->size());
+  start_times_ = std::make_shared<const ProcessStartTimes>(*std::move(start_times));
 }
 
 // No request reports the close of a descriptor on the mount of an earlier daemon.

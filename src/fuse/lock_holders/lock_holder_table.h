@@ -52,6 +52,7 @@ class LockHolderTable {
   LostLocks list_lost_locks() const;
   bool is_exempt(const Request& request, const LostLocks& locks) const;
   bool has_expired_handle(uint64_t file_number) const;
+  Task<> load_start_times();
   Task<> remove_ended_holders(std::vector<uint64_t> owner_ids);
 
   Environment environment_;
@@ -64,6 +65,7 @@ class LockHolderTable {
   std::map<uint64_t, Entry> entries_;
   std::map<Incarnation, size_t> entry_counts_;
   ForkRecorder forks_{environment_, file_.get_fork_file_path(), [this] { return !entries_.empty(); }};
+  std::shared_ptr<const ProcessStartTimes> start_times_;
   TaskGroup tasks_;
 };
 

@@ -94,6 +94,17 @@ bool is_watched_since_open(const HandlerContext& context, const Request& request
   return file != nullptr && file->read_node != nullptr;
 }
 
+// Returns true if the range of `request` has been computed after `correction`, or unlocks exactly such a
+// lock.
+bool verify_lock_range(const Request& request, LockSizeCorrection& correction) {
+  const fuse_file_lock lock = request.get_argument<fuse_lk_in>().lk;
+  const std::pair range(lock.start, lock.end);
+  if (!correction.answered_thread_ids.contains(request.header.pid))
+    return lock.type == F_UNLCK && correction.verified_ranges.contains(range);
+  if (lock.type != F_UNLCK && !request.has_opcode(FUSE_GETLK)) correction.verified_ranges.insert(range);
+  return true;
+}
+
 // For a caller whose l_whence is unknown, and which has inherited its descriptor from one that needs no
 // watched size. Fails if the range may derive from a stale size. The repetition of the call finds the true
 // one. `cached_size` is that at the arrival of `request`.
@@ -114,8 +125,7 @@ Task<Status> verify_cached_size(const HandlerContext& context, const Request& re
       corrections[input.fh].deadline = request.deadline;
     }
   }
-  if (!corrections.contains(input.fh) ||
-      corrections[input.fh].answered_thread_ids.contains(request.header.pid))
+  if (!corrections.contains(input.fh) || verify_lock_range(request, corrections[input.fh]))
     co_return Status();
   CO_RETURN_IF_ERROR(co_await context.cache.synchronize_size(request.node, request.deadline));
   LockSizeCorrection& correction = corrections[input.fh];
@@ -202,12 +212,13 @@ Task<Reply> LockRequests::test_lock(const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context_.files.find_handle(input.fh));
   const std::shared_ptr<LockOwner> owner = find_owner(request, file);
   token::FileLock lock = decode_lock(file.inode, input);
-  // F_OFD_GETLK with F_UNLCK, which Linux 6.6 has added.
-  if (lock.mode == token::TokenMode::kNone)
-    co_return make_reply(encode_lock(owner != nullptr ? find_own_lock(*owner, lock) : std::nullopt));
   lock.owner = owner != nullptr ? owner->id : 0;
   CO_ASSIGN_OR_RETURN(const std::optional<token::FileLock> conflict,
                       co_await context_.call(request, &fs::FileSystem::find_conflicting_lock, file, lock));
+  // F_OFD_GETLK with F_UNLCK, which Linux 6.6 has added. The call above has verified the handle and the
+  // lease.
+  if (lock.mode == token::TokenMode::kNone)
+    co_return make_reply(encode_lock(owner != nullptr ? find_own_lock(*owner, lock) : std::nullopt));
   co_return make_reply(encode_lock(conflict));
 }
 

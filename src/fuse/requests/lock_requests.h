@@ -12,6 +12,8 @@ namespace gyrefs::fuse {
 struct LockSizeCorrection {
   TimePoint deadline;
   std::set<uint32_t> answered_thread_ids;
+  // The start and end of each lock that those threads have requested since.
+  std::set<std::pair<uint64_t, uint64_t>> verified_ranges;
 };
 // By the number of the open file.
 using LockSizeCorrections = std::map<uint64_t, LockSizeCorrection>;
