@@ -42,3 +42,8 @@ A lookup by path that keeps the node id is left to try. It would miss a renamed 
 ## Test
 
 `tests/system/test_limited_appends.py`. Its first version appended through `printf`, and passed without the fix, because that program's `fstat` refreshes the size.
+
+## One inspection for each descriptor
+
+An independent test, model-labelled, measured 270 to 370 ms for a truncation beside 800 write-only descriptors on another node, against 6 ms before a0b182c. The daemon searched the opener for a ring once for each descriptor.
+It now reuses a negative result within one truncation. Test: `test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor` in `tests/system/test_write_only_sizes.py`

@@ -1,5 +1,6 @@
 """Calls that the kernel resolves against a cached size that is not kept current."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -228,6 +229,26 @@ def test_untraceable_child_does_not_unlock_at_a_stale_end(cluster):
                          ids=["race", "empty_file", "concurrent_locks", "local_changes"])
 def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, program):
     assert run_untraceable_program(cluster, program) == 0
+
+
+def test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor(cluster):
+    descriptor_count = 500
+    path, other_path = cluster.get_paths("log")
+
+    def get_read_call_count():
+        with open(f"/proc/{cluster.pids['node-0']}/io") as file:
+            return int(dict(line.split() for line in file)["syscr:"])
+
+    def count_reads_of_truncation(size):
+        initial_count = get_read_call_count()
+        os.truncate(other_path, size)
+        return get_read_call_count() - initial_count
+
+    path.write_bytes(bytes(1000))
+    with contextlib.ExitStack() as stack:
+        for _ in range(descriptor_count):
+            stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        assert min(map(count_reads_of_truncation, (900, 800, 700))) < descriptor_count
 
 
 def test_append_corrects_the_size_after_a_remote_truncation(cluster):

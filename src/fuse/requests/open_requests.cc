@@ -76,7 +76,11 @@ Task<bool> needs_size_watcher(const HandlerContext& context, uint32_t user_id, s
   co_return uses_ring;
 }
 
-Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t number) {
+// The sets of thread ids for which needs_size_watcher has returned false during one truncation.
+using UnwatchedThreadSets = std::set<std::set<uint32_t>>;
+
+Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t number,
+                                        std::shared_ptr<UnwatchedThreadSets> unwatched_threads) {
   const OpenFileTable::OpenFile* const file = context.files.find_file(number);
   // A watcher gets the size marker, which a file with a pin does not tolerate.
   if (file == nullptr || file->claim == nullptr || file->is_executed || file->exact_size_pin != nullptr)
@@ -87,7 +91,9 @@ Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t 
   const TimePoint deadline = context.runtime.get_time() + context.config.operation_timeout;
   const uint64_t minimum_size = context.cache.get_minimum_size(*node);
   const std::set<uint32_t> thread_ids{static_cast<uint32_t>(file->opener.id), file->last_writer_thread_id};
+  if (unwatched_threads->contains(thread_ids)) co_return Status();
   const bool needs_watcher = co_await needs_size_watcher(context, file->opener_user_id, thread_ids, deadline);
+  if (!needs_watcher) unwatched_threads->insert(thread_ids);
   if (!needs_watcher || context.files.find_file(number) == nullptr) co_return Status();
   // An append in progress may have taken the truncated size.
   for (const uint64_t other_number : context.files.list_files(inode)) {
@@ -182,10 +188,12 @@ Task<Result<uint64_t>> watch_file_size(const HandlerContext& context, const Requ
 }
 
 Task<> watch_size_for_ring_writers(const HandlerContext& context, InodeId inode, TimePoint deadline) {
+  const auto unwatched_threads = std::make_shared<UnwatchedThreadSets>();
   for (const uint64_t number : context.files.list_files(inode)) {
     if (context.tasks->is_cancelled()) break;
     const auto finished = std::make_shared<Event>();
-    context.tasks->spawn(set_event_after(watch_size_for_ring_writer(context, number), finished));
+    context.tasks->spawn(
+        set_event_after(watch_size_for_ring_writer(context, number, unwatched_threads), finished));
     co_await finished->wait_until(deadline);
   }
 }
