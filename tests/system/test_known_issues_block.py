@@ -3,11 +3,12 @@
 import os
 import re
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import wait_until
+from harness import make_command, wait_until
 from test_damage import DATA_OFFSET, get_report, list_object_blocks, stop_without_logs
 from test_disk_management import ADDED, append_server, run_disk_command
 from test_full_disk_catch_up import check_attributes, start_with_outdated_full_disk
@@ -73,6 +74,41 @@ def test_outdated_disk_that_is_full_of_live_data_serves_all_missed_files(make_cl
             executor.submit(check_attributes, cluster).result(timeout=15)
         finally:
             cluster.start("block-server-2")
+
+
+@pytest.mark.xfail(reason="a replica with deferred entries refuses LIST", strict=False)
+def test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data(make_cluster):
+    cluster = start_with_outdated_full_disk(make_cluster)
+    cluster.terminate("node-0")
+    try:
+        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
+                                timeout=30)
+    finally:
+        cluster.start("block-server-2")
+    assert result.returncode == 0 or (result.returncode > 0 and result.stderr)
+
+
+@pytest.mark.xfail(reason="a peer stores the boot of an incomplete replica as a rebuild",
+                   raises=AssertionError, strict=False)
+def test_current_disk_serves_after_an_incomplete_catch_up_of_a_zeroed_disk(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
+    cluster.expects_clean_fsck = False
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"data")
+    cluster.down()
+    disk_path = cluster.get_disk_path("block-server-0")
+    saved_path = disk_path.rename(disk_path.with_suffix(".saved"))
+    disk_path.touch()
+    os.truncate(disk_path, saved_path.stat().st_size)
+    for name in ("block-server-2", "block-server-0"):
+        cluster.start(name)
+    # block-server-0 registers its boot, but cannot complete its catch-up without block-server-1.
+    time.sleep(3)
+    cluster.terminate("block-server-0")
+    saved_path.rename(disk_path)
+    start_and_wait_for_leader(cluster, ("block-server-0", "manager-0"))
+    cluster.start("node-0")
+    assert path.read_bytes() == b"data"
 
 
 @pytest.mark.xfail(reason="recovery cannot tell which records an invalid batch had", raises=AssertionError,

@@ -1,0 +1,10 @@
+# A repair stalls beside a full, outdated disk (open)
+
+Found by an independent storage test, model-labelled. A small disk was [full and outdated](bug-full-disk-catch-up.md), and a second of the three was down.
+`gyrefs fsck --repair` joined the cluster, printed nothing more, and had not ended after 60 s or, in one run, 200 s. With all three disks it reports a clean file system.
+
+Cause, by reading: a replica with deferred entries refuses `LIST`, because the listing would omit them. `try_list_keys` then waits for a majority without a deadline.
+
+No fix was attempted, for lack of time. Left to try: merge the keys of the deferred entries into the listing. Failing that, fsck should exit with an error that names the disks.
+
+Test: `test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data`, an expected failure.
