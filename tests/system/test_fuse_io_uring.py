@@ -3,12 +3,14 @@
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import random
 import re
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -431,6 +433,83 @@ def test_overwrites_below_the_size_succeed_during_a_remote_truncation(cluster, a
                 if is_last_batch:
                     break
             truncation.result()
+
+
+def run_delayed_append(cluster, descriptor, change_file):
+    """Returns the result of an RWF_APPEND with a reused entry, which takes its offset before `change_file`.
+
+    The append waits for node-2 in the page fault of its buffer, and gives EFAULT if that node is expelled.
+    """
+    source_path = cluster.mounts[2] / "source"
+    source_path.write_bytes(LOCAL_DATA.raw)
+    with (open(source_path, "rb") as source,
+          mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+          ThreadPoolExecutor(1) as executor):
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        entry = make_ring_entry(IORING_OP_WRITE, descriptor, 0, address, 6, os.RWF_APPEND)
+
+        def append_record():
+            with Ring(8) as ring:
+                ring.submit_entries(entry)
+                return ring.run_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 8)[0]
+
+        cluster.pause("node-2")
+        try:
+            append = executor.submit(append_record)
+            time.sleep(0.2)
+            change_file()
+        finally:
+            cluster.resume("node-2")
+    assert append.result() in (6, -errno.EINTR, -errno.EFAULT)
+    return append.result()
+
+
+@pytest.mark.parametrize("truncating_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("is_reopened", [False, True], ids=["one_open", "later_open"])
+def test_append_with_a_reused_entry_keeps_a_remote_record_after_a_truncation(make_cluster, truncating_index,
+                                                                             is_reopened):
+    cluster = make_cluster(nodes=3, disk_size="128MiB")
+    paths = cluster.get_paths("log")
+    paths[1].write_bytes(bytes(64))
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, open(paths[1], "ab", buffering=0) as remote_file:
+        os.truncate(paths[truncating_index], 0)
+        if is_reopened:
+            os.close(os.open(paths[0], os.O_RDONLY))
+        result = run_delayed_append(cluster, descriptor, lambda: remote_file.write(REMOTE_DATA))
+    expected_records = [LOCAL_DATA.raw, REMOTE_DATA] if result == 6 else [REMOTE_DATA]
+    assert sorted(paths[1].read_bytes().splitlines(keepends=True)) == expected_records
+
+
+def test_append_with_a_reused_entry_keeps_the_data_of_a_concurrent_rewrite(make_cluster):
+    cluster = make_cluster(nodes=3, disk_size="128MiB")
+    local, remote, _ = cluster.get_paths("log")
+    remote.write_bytes(bytes(64))
+    # The node watches no size for a thread that has ended, so the new data does not raise its cached size.
+    with ThreadPoolExecutor(1) as executor:
+        descriptor = executor.submit(os.open, local, os.O_WRONLY).result()
+    with open(descriptor, "wb"):
+        run_delayed_append(cluster, descriptor, lambda: remote.write_bytes(REMOTE_DATA * 10))
+    assert remote.read_bytes().startswith(REMOTE_DATA * 10)
+
+
+@pytest.mark.parametrize("truncating_index", [0, 1], ids=["local", "remote"])
+def test_overwrite_through_a_later_ring_succeeds_with_a_readable_descriptor(cluster, truncating_index):
+    paths = cluster.get_paths("file")
+    paths[1].write_bytes(b"a" * 96)
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, open(paths[1], "ab", buffering=0) as remote_file:
+        os.truncate(paths[truncating_index], 0)
+        remote_file.write(b"b" * 96)
+        with Ring(8) as ring:
+            check_overwrites_with_reused_entries(ring, descriptor, paths[1])
+
+
+def test_truncation_before_the_open_fails_no_overwrite_with_a_reused_entry(cluster):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(b"a" * 96)
+    with open(local, "rb"):
+        remote.write_bytes(b"b" * 96)
+    with open_descriptor(local, os.O_WRONLY) as descriptor, Ring(8) as ring:
+        check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
 def test_untraceable_caller_overwrites_existing_data(cluster):

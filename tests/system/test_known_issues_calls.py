@@ -78,6 +78,15 @@ def test_overwrite_through_a_later_ring_succeeds_after_a_remote_rewrite(cluster)
             check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
+@mark_known_issue("an open with O_WRONLY keeps a stale cached size, at which a write may be an append")
+def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_extension(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring(8) as ring:
+        with open(remote, "ab") as remote_file:
+            remote_file.write(b"b" * 96)
+        check_overwrites_with_reused_entries(ring, descriptor, remote)
+
+
 @mark_known_issue("only the agent lowers the cached size of an idle writer")
 def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster):
     restart_without_capabilities(cluster, ["node-0"])

@@ -62,6 +62,7 @@ class CachedSize {
     if (generation > generation_) {
       locked_size_ = std::min(locked_size_, size);
       lowest_truncated_size = std::min(lowest_truncated_size, size);
+      if (size < max_writer_opening_size) required_locked_size = max_writer_opening_size;
     }
     size_ = generation > generation_ ? size : std::max(size_, size);
     generation_ = generation;
@@ -128,8 +129,13 @@ class CachedSize {
   };
   std::optional<ForeignReply> foreign_reply;
   uint8_t foreign_reply_count = 0;
-  // The lowest size after a truncation since the first open of the current untraceable writers.
+  // The lowest size after a truncation since the last open, or since the first of the current untraceable
+  // writers.
   uint64_t lowest_truncated_size = UINT64_MAX;
+  // The highest size at an open with O_RDWR since the node last had no reader.
+  uint64_t max_writer_opening_size = 0;
+  // A truncation has made overwrites below this offset ambiguous, so announcements raise the locked size.
+  uint64_t required_locked_size = 0;
   // The highest upper bound that a refresh has lowered, until the holder of the inode lock at that time has
   // released it. That thread may have read the earlier size. 0 if there is none.
   uint64_t replaced_upper_bound = 0;

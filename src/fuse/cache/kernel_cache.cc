@@ -67,7 +67,8 @@ Task<> KernelCache::update_size(InodeId inode, uint64_t generation, uint64_t siz
   (co_await synchronize_readers(inode, TimePoint::max())).IgnoreError();
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
     if (node->reader_count > 0) co_await wait_for_foreign_reply(node, size);
-    if (node->has_unknown_writer) co_await wait_for_locked_size(node);
+    if (node->has_unknown_writer || node->size.get_locked_size() < node->size.required_locked_size)
+      co_await wait_for_locked_size(node);
   }
 }
 

@@ -94,12 +94,19 @@ class KernelCache {
   void mark_size_unstable(KernelNode& node) { node.size.may_be_unstable = true; }
   // Returns a lower bound of the kernel's size.
   uint64_t get_minimum_size(const KernelNode& node) const { return node.size.get_stable_lower_bound(); }
+  void record_writer_opening_size(KernelNode& node, uint64_t size) const {
+    node.size.max_writer_opening_size = std::max(node.size.max_writer_opening_size, size);
+  }
   // Returns the highest size of the file that the kernel may show.
   fs::SizeVersion get_visible_size(const KernelNode& node) const {
     return {node.get_generation(), std::min(node.size.get_size(), node.size.get_upper_bound())};
   }
   // True if the kernel may have chosen `offset` for an append. `opening_size` is get_minimum_size at OPEN.
   bool may_be_append_offset(const KernelNode& node, uint64_t opening_size, uint64_t offset) const;
+  // True if an append may have taken `offset` before a truncation lowered the cached size below it.
+  bool may_be_obsolete_append_offset(const KernelNode& node, uint64_t offset) const {
+    return offset > node.size.get_upper_bound() && offset <= node.size.get_max_append_offset();
+  }
   // The same for the `size` of a truncating SETATTR, which is also compared with the kernel's actual size.
   Task<bool> may_be_cached_size(NodeReference node, uint64_t opening_size, uint64_t size);
   // True if both may_be_append_offset and the kernel's actual size show that no append has taken `offset`.

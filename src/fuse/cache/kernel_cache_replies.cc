@@ -238,7 +238,7 @@ Task<Status> KernelCache::update_locked_size(NodeReference node, TimePoint deadl
 }
 
 bool KernelCache::may_be_append_offset(const KernelNode& node, uint64_t opening_size, uint64_t offset) const {
-  if (node.has_unknown_writer) opening_size = std::min(opening_size, node.size.lowest_truncated_size);
+  opening_size = std::min(opening_size, node.size.lowest_truncated_size);
   // The current lower bound may have risen after the kernel chose the offset.
   const uint64_t lower_bound =
       std::max(node.size.get_locked_size(), std::min(opening_size, get_minimum_size(node)));

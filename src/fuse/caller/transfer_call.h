@@ -26,6 +26,8 @@ struct Transfer {
   bool has_append_descriptor = false;
   // `offset` may be the kernel's cached size, as it is for an append.
   bool may_be_append = false;
+  // `offset` may have been the cached size before a truncation.
+  bool may_be_overtaken_append = false;
   // The kernel ends the call at this offset, as it does at RLIMIT_FSIZE.
   uint64_t max_file_size = UINT64_MAX;
 };

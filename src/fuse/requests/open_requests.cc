@@ -89,17 +89,11 @@ Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t 
   if (node == nullptr || (node->has_unknown_writer && is_size_watched(context, number))) co_return Status();
   const InodeId inode = node->attributes.inode;
   const TimePoint deadline = context.runtime.get_time() + context.config.operation_timeout;
-  const uint64_t minimum_size = context.cache.get_minimum_size(*node);
   const std::set<uint32_t> thread_ids{static_cast<uint32_t>(file->opener.id), file->last_writer_thread_id};
   if (unwatched_threads->contains(thread_ids)) co_return Status();
   const bool needs_watcher = co_await needs_size_watcher(context, file->opener_user_id, thread_ids, deadline);
   if (!needs_watcher) unwatched_threads->insert(thread_ids);
   if (!needs_watcher || context.files.find_file(number) == nullptr) co_return Status();
-  // An append in progress may have taken the truncated size.
-  for (const uint64_t other_number : context.files.list_files(inode)) {
-    uint64_t& minimum_cached_size = context.files.find_file(other_number)->minimum_cached_size;
-    minimum_cached_size = std::min(minimum_cached_size, minimum_size);
-  }
   if (!is_size_watched(context, number))
     CO_RETURN_IF_ERROR((co_await add_size_watcher(context, node, number, deadline)).status());
   if (!is_size_watched(context, number)) co_return Status();
@@ -151,6 +145,7 @@ Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Reque
   }
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
                       co_await context.call(request, &fs::FileSystem::open, inode, mode));
+  if (!is_readable) context.files.transfer_truncated_size(*node);
   const uint64_t number = context.files.add_file({.handle = file,
                                                   .node_id = node->id,
                                                   .read_node = is_readable ? node : nullptr,
@@ -176,8 +171,11 @@ Task<Result<fuse_open_out>> open_file(const HandlerContext& context, const Reque
     }
     std::move(release_on_failure).Cancel();
   }
+  // The kernel may not have applied a known truncation yet.
+  const uint64_t opening_size = std::min(context.cache.get_minimum_size(*node), node->get_attributes().size);
   if (OpenFileTable::OpenFile* const entry = context.files.find_file(number))
-    entry->minimum_cached_size = context.cache.get_minimum_size(*node);
+    entry->minimum_cached_size = opening_size;
+  if ((flags & O_ACCMODE) == O_RDWR) context.cache.record_writer_opening_size(*node, opening_size);
   // Without FOPEN_KEEP_CACHE, each open drops the pages of the node id. PageCacheTracker relies on that.
   co_return fuse_open_out{.fh = number, .open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
 }

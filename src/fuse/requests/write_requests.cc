@@ -99,8 +99,9 @@ Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Re
   if (is_size_marker(transfer.offset))
     co_return context.calls.refuse_call(request, EIO, "a write has taken its offset from the size marker");
   // An unknown call can have RWF_APPEND, and its offset is then the kernel's cached size.
+  const bool may_be_append = transfer.may_be_append || transfer.may_be_overtaken_append;
   const fs::WriteMode mode =
-      !is_append && transfer.may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
+      !is_append && may_be_append ? fs::WriteMode::kOnlyUnwritten : fs::WriteMode::kOverwrite;
   const Status status =
       co_await change_contents(context, request, &fs::FileSystem::write_part, file, transfer.offset, data,
                                mode, context.calls.get_pinned_call(request, transfer, call));
@@ -207,6 +208,7 @@ Task<Reply> handle_write(const HandlerContext& context, Request& request) {
   transfer.has_append_descriptor = (input.flags & O_APPEND) != 0;
   transfer.may_be_append =
       context.cache.may_be_append_offset(*request.node, file->minimum_cached_size, input.offset);
+  transfer.may_be_overtaken_append = context.cache.may_be_obsolete_append_offset(*request.node, input.offset);
   if ((input.flags & kLargeFileFlag) == 0) transfer.max_file_size = INT32_MAX;
   CO_ASSIGN_OR_RETURN(std::optional<CommittedWrite> write,
                       co_await context.calls.continue_write(request, transfer));
