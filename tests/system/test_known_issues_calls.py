@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import test_timeouts
 from harness import KIB, MIB, open_descriptor, run_concurrently
+from inode_locks import hold_inode_lock
 from system_calls import RWF_NOAPPEND, Ring, open_on_failing_node, submit_io_uring
 from test_directory_moves import restart_without_capabilities
 from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, check_overwrites_with_reused_entries, make_read,
@@ -85,6 +86,24 @@ def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_extension(cluster
         with open(remote, "ab") as remote_file:
             remote_file.write(b"b" * 96)
         check_overwrites_with_reused_entries(ring, descriptor, remote)
+
+
+@mark_known_issue("a correction waits 20 ms for an agent for each blocked inode lock before it")
+def test_size_correction_of_an_idle_file_does_not_time_out_behind_blocked_files(cluster):
+    blocked_count = 200
+    local_paths, remote_paths = zip(*(cluster.get_paths(str(index)) for index in range(blocked_count + 1)))
+    for path in remote_paths:
+        path.write_bytes(REMOTE_DATA)
+    with ThreadPoolExecutor(blocked_count) as executor, contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path, APPEND_FLAGS)) for path in local_paths]
+        for descriptor in descriptors[1:]:
+            stack.enter_context(hold_inode_lock(descriptor))
+        truncations = [executor.submit(os.truncate, path, 0) for path in remote_paths[1:]]
+        time.sleep(0.2)
+        os.truncate(remote_paths[0], 0)
+        for truncation in truncations:
+            truncation.result()
+    assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) <= blocked_count
 
 
 @mark_known_issue("only the agent lowers the cached size of an idle writer")
