@@ -30,7 +30,12 @@ Counting every recent free was rejected, since a `fallocate` that cannot fit wou
 The zeroing call itself got ENOSPC once in CI. By reading, it asked for its overdraft only in the last attempt, which met another call's committed reservation before
 that call's old data was freed. Now every attempt may overdraw, and a refusal starts a reclamation. That failure was not reproduced.
 
-The cost is that a true ENOSPC can take four base periods beside continuous zeroing. Test: `test_repeated_zero_ranges_cause_no_enospc_on_another_node`.
+Test: `test_repeated_zero_ranges_cause_no_enospc_on_another_node`.
+
+A further independent test, model-labelled, showed the cost: beside continuous zeroing, a true ENOSPC took up to 32 s, even for 1 TiB on 100 MiB. One attempt waited only
+if the final balance and the bytes of those grants covered the request. That refused 1 TiB at once, but one of three runs of the two races in `test_zero_range_without_space.py`
+then failed, and its output was not kept. So it was undone. An exact count of the bytes that are reserved twice is left to try. The regression stays, because the false
+ENOSPC was worse. Its expected failure is in `ContinuousReplacementTest`.
 
 ## Cost
 

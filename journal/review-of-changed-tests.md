@@ -38,3 +38,15 @@ nothing in `spec/` or `scripts/` changed. Files that only gained tests are omitt
 | `is_stale` (`9323504`) | Uses `listxattr` for a directory. | As strict | None |
 | `LinuxRpcTest.ServesOwnAndOtherRuntimes` (`08922cb`) | Creates the payloads first. | As strict | None. The sizes, lanes and timeouts are the same. |
 | `test_units.py`, `test_disk_format.py`, format and protocol numbers, test doubles, `i386_call.c` | More assertions and images, and new versions. | Stricter or as strict | None |
+
+## After `7fe4264`
+
+Independent testers of the fixes gave these verdicts by reading, also model-labelled.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_large_packet_loss.py`, `test_fault_zombie.py` (`e45fb90`) | They wait for the expelled node's log line. | The old tests had a race. The assertions are the same. |
+| `RefusedTrimIsRepeatedAndDelaysNoOtherTrim` (`b078ca8`) | It causes a refused trim. | The old test was wrong, and the new one is stricter. |
+| `RegistersInPagesAreLinearizable` (`9447e87`) | It adds seeds until its rare path has run. | The old test was fragile, not wrong. As strict for linearizability, **weaker** for coverage: one hit in 60 seeds, for 12. |
+| `test_lookup_during_a_rename_ignores_unrelated_mounts` (`d12574d`) | It no longer requires zero mount searches, which the fix needs. | **Weaker.** Another test bounds their number. |
+| `test_mapped_file_changes.py`, `test_stalled_write_delays_no_read_of_another_file` | They accepted timeouts of a retained pin. | Weaker; restored in `4f1fd47` |
