@@ -10,7 +10,7 @@ import time
 
 import pytest
 from fault_support import SHORT_LEASE
-from file_layout import write_full_stripes
+from file_layout import list_regions, read_sectors, write_full_stripes
 from harness import (KIB, MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until,
                      zero_file)
 
@@ -190,15 +190,17 @@ def test_lost_rows_are_listed_by_byte_range_and_give_eio_until_they_are_overwrit
 
 
 def test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk(cluster):
-    write_full_stripes(cluster, "file", CONTENTS)
+    path = cluster.mounts[0] / "file"
+    write_full_stripes(cluster, path.name, CONTENTS)
+    regions = list_regions(path)
     stop_without_logs(cluster)
     names = [f"block-server-{index}" for index in range(3)]
-    stopped_name = next(name for name in names
-                        if CONTENTS[:4080] in cluster.get_disk_path(name).read_bytes()[DATA_OFFSET:])
+    sectors = {name: read_sectors(cluster.get_disk_path(name), regions) for name in names}
+    [stopped_name] = [name for name in names if CONTENTS[:4080] in b"".join(sectors[name].values())]
     for name in set(names) - {stopped_name}:
         with open_descriptor(cluster.get_disk_path(name)) as descriptor:
-            for offset in range(DATA_OFFSET, 2 * DATA_OFFSET, SECTOR_SIZE):
-                os.pwrite(descriptor, b"corrupt", offset)
+            for index in sectors[name]:
+                os.pwrite(descriptor, b"corrupt", index * SECTOR_SIZE)
     for name in (*names, "manager-0"):
         cluster.start(name)
     run_gyrefs("fsck", cluster.config_path, check=False)
@@ -208,7 +210,7 @@ def test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk(cluster):
     assert result.returncode == 1 and "needs a block server that is down" in result.stderr
     run_repair(cluster)
     cluster.up()
-    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+    with open_descriptor(path) as descriptor:
         assert os.pread(descriptor, 4080, 0) == CONTENTS[:4080]
 
 
