@@ -1,5 +1,6 @@
 """A request does not show the flags or the offset of an io_uring entry, or that it continues a read."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
+from node_id_modes import stop_agents
 from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_WRITEV,
                           IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, LIBC, RWF_NOAPPEND, Ring,
                           get_address, make_ring_entry, make_vector, submit_io_uring)
@@ -510,6 +512,26 @@ def test_truncation_before_the_open_fails_no_overwrite_with_a_reused_entry(clust
         remote.write_bytes(b"b" * 96)
     with open_descriptor(local, os.O_WRONLY) as descriptor, Ring(8) as ring:
         check_overwrites_with_reused_entries(ring, descriptor, remote)
+
+
+@pytest.mark.parametrize("ring_size, stops_agents", [(16, False), (16, True), (8, False)],
+                         ids=["intact_entries", "stopped_agents", "reused_entries"])
+def test_overwrite_succeeds_after_a_remote_rewrite_of_a_closed_file(cluster, ring_size, stops_agents):
+    """With `stops_agents`, the open cannot discard the old size as a possible append offset."""
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(b"a" * 192)
+    local.stat()
+    time.sleep(0.3)
+    with open(remote, "wb", 0) as remote_file, contextlib.ExitStack() as stack, Ring(ring_size) as ring:
+        local.stat()
+        with stop_agents(cluster.pids["node-0"]) if stops_agents else contextlib.nullcontext():
+            descriptor = stack.enter_context(open_descriptor(local, os.O_WRONLY))
+        remote_file.write(b"b" * 192)
+        # No offset is the cached size, at which a write with a reused entry may be an append.
+        entries = [make_write(descriptor, LOCAL_DATA, offset) for offset in range(6, 192, 12)]
+        ring.submit_entries(*entries[:8])
+        assert ring.run_entries(*entries[8:]) == [6] * 16
+    assert remote.read_bytes() == (b"b" * 6 + LOCAL_DATA.raw) * 16
 
 
 def test_untraceable_caller_overwrites_existing_data(cluster):

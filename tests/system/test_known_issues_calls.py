@@ -79,18 +79,6 @@ def test_overwrite_through_a_later_ring_succeeds_after_a_remote_rewrite(cluster)
             check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
-@pytest.mark.xfail(reason="the size before the truncation stays a possible append offset", strict=False)
-def test_overwrite_succeeds_after_a_remote_rewrite_of_a_closed_file(cluster):
-    local, remote = cluster.get_paths("file")
-    remote.write_bytes(b"a" * 96)
-    local.stat()
-    time.sleep(0.3)
-    with open(remote, "wb", 0) as remote_file, open_descriptor(local, os.O_WRONLY) as descriptor:
-        remote_file.write(b"b" * 96)
-        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"c" * 8), 8, 16) == 8
-    assert remote.read_bytes() == b"b" * 16 + b"c" * 8 + b"b" * 72
-
-
 @mark_known_issue("an open with O_WRONLY keeps a stale cached size, at which a write may be an append")
 def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_extension(cluster):
     local, remote = cluster.get_paths("file")

@@ -201,6 +201,16 @@ Task<bool> KernelCache::lower_size_under_inode_lock(NodeReference node) {
   co_return true;
 }
 
+Task<> KernelCache::discard_obsolete_append_offsets(NodeReference node, std::function<bool()> has_writer) {
+  if (node->size.get_max_append_offset() <= node->size.get_upper_bound() || has_writer()) co_return;
+  // The reply to a WRITE of the thread id 0 may have raised the size above the upper bound.
+  const std::optional<Result<AgentResult>> cached =
+      co_await run_with_timeout(environment_.runtime, LeaseTiming(environment_.config).kernel_wait_timeout,
+                                kernel_.run_agent_command(AgentOperation::kReadCachedAttributes, node->id));
+  if (cached && cached->ok() && (*cached)->size <= node->size.get_upper_bound() && !has_writer())
+    node->size.lower_max_append_offset();
+}
+
 Task<Status> KernelCache::synchronize_readers(InodeId inode, TimePoint deadline, NodeId excluded_id) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
     // The kernel compares RLIMIT_FSIZE with the size of a write-only file. A superseded id is either about to

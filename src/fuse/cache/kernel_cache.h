@@ -109,6 +109,9 @@ class KernelCache {
   }
   // The same for the `size` of a truncating SETATTR, which is also compared with the kernel's actual size.
   Task<bool> may_be_cached_size(NodeReference node, uint64_t opening_size, uint64_t size);
+  // Ends may_be_obsolete_append_offset unless `has_writer` returns true, because an append needs an open
+  // file.
+  Task<> discard_obsolete_append_offsets(NodeReference node, std::function<bool()> has_writer);
   // True if both may_be_append_offset and the kernel's actual size show that no append has taken `offset`.
   Task<bool> rules_out_append(NodeReference node, uint64_t opening_size, uint64_t offset);
   // Returns once each thread has run whose reply has at least `minimum_effect` on `node`, because that reply

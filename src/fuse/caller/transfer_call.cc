@@ -301,7 +301,7 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   // These may all be finished entries, so only the treatment of an unknown call needs no check of their
   // buffers.
   if (find_common_append_flag(matching_entries, transfer) == transfer.has_append_descriptor &&
-      (transfer.has_append_descriptor || !transfer.may_be_append) &&
+      (transfer.has_append_descriptor || (!transfer.may_be_append && !transfer.may_be_overtaken_append)) &&
       are_single_requests(matching_entries, transfer)) {
     return {.is_identified = true};
   }

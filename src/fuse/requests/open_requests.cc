@@ -116,6 +116,10 @@ Task<Reply> handle_open(const HandlerContext& context, const Request& request) {
   // The retry gets another node id.
   if (request.node->has_unclaimed_program) co_return make_error(ESTALE);
   CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_open(request, flags));
+  if (get_file_use(flags) == fs::FileUse::kWrite) {
+    co_await context.cache.discard_obsolete_append_offsets(
+        request.node, [&] { return context.files.has_writer(*request.node); });
+  }
   CO_ASSIGN_OR_RETURN(const fuse_open_out output, co_await open_file(context, request, request.node, flags));
   co_return make_reply(output);
 }
