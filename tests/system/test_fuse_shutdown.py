@@ -1,5 +1,6 @@
 """SIGTERM for a mount daemon that has work in progress."""
 
+import contextlib
 import fcntl
 import os
 import random
@@ -8,10 +9,12 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, find_agent_launcher_of, list_agents_of, open_descriptor
+from harness import KIB, MIB, open_descriptor, wait_until
 from namespace_cluster import NamespaceCluster
+from node_id_modes import stop_agents
 from page_readers import PageReader
 from process_control import run_to_device_call, run_to_next_stop, stop_event_loop
 from system_calls import open_on_failing_node
@@ -32,6 +35,13 @@ def cluster(make_cluster):
     return make_cluster(nodes=2, disk_size="128MiB", fuse_request_size="128KiB")
 
 
+def is_agent_process(pid):
+    """Returns False after the exit of `pid`, because a zombie has an empty command line."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"gyrefs\0kernel-agent")
+    return False
+
+
 def test_daemon_exits_cleanly_during_a_size_correction(cluster):
     """The corrections wait for stopped agents, so the node's coroutines are still in the kernel cache."""
     file_count = 8
@@ -41,11 +51,8 @@ def test_daemon_exits_cleanly_during_a_size_correction(cluster):
         descriptors.append(os.open(cluster.mounts[1] / str(index), os.O_RDONLY))
     # This starts an agent.
     os.truncate(cluster.mounts[0] / "0", 50)
-    pid = cluster.pids["node-1"]
-    for agent in (find_agent_launcher_of(pid), *list_agents_of(pid)):
-        os.kill(agent, signal.SIGSTOP)
     paths = [cluster.mounts[0] / str(index) for index in range(file_count)]
-    with ThreadPoolExecutor(file_count) as executor:
+    with stop_agents(cluster.pids["node-1"]) as stopped_pids, ThreadPoolExecutor(file_count) as executor:
         truncations = [executor.submit(os.truncate, path, 10) for path in paths]
         with pytest.raises(TimeoutError):
             truncations[-1].result(timeout=0.5)
@@ -57,6 +64,7 @@ def test_daemon_exits_cleanly_during_a_size_correction(cluster):
             os.close(descriptor)
     assert cluster.unexpected_exits == []
     assert [path.stat().st_size for path in paths] == [10] * file_count
+    wait_until(lambda: not any(map(is_agent_process, stopped_pids)))
 
 
 def test_split_read_returns_its_full_count(cluster):
