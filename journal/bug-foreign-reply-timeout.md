@@ -35,3 +35,4 @@ the announcement waits for that, or for a later request. The test then passed 5 
 An independent test, model-labelled, measured the cost: a remote append just after such a call takes 758 ms in place of 10 ms. We keep it, because a shorter wait gives stale sizes more often.
 
 **Tests:** `test_inode_lock_after_an_attribute_change_does_not_deadlock_with_a_remote_append` and `KernelCacheTest.AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply`.
+The second fails without the tag, and `KernelCacheTest.RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAgent` without 1ec688b.

@@ -10,6 +10,7 @@ We rejected a limit on their number, because that many stalled writes would brin
 
 **A regression:** each waiter that timed out started an agent, so one delay started dozens. An independent test, model-labelled, found that with 32 threads. A rerun started 702 processes,
 and 10 once a waiter adds an agent only if no other has during its wait. `test_concurrent_waits_for_inode_locks_add_one_agent_at_a_time` failed in 1 of 3 runs without that.
+It needs a chance delay of all agents. `test_waits_behind_stopped_agents_request_one_agent_at_a_time` stops them instead. It fails in 20 of 20 runs without that change, which requests an agent for each of its 192 files.
 
 **Cost:** one process for each blocked inode lock. Idle ones beyond eight end at the next command.
 

@@ -12,4 +12,4 @@ A request corrects its own file without a slot, as before. The limit exceeds the
 In one run of the case, at a load average above 100, the call that met the expulsion gave EIO after 1 s, and the next succeeded after 9.8 s.
 The cost is that 64 blocked corrections keep the markers of files without requests.
 
-Test: `KernelCacheTest.RemovesTheMarkersOfManyFilesWithBoundedConcurrency`.
+Test: `KernelCacheTest.RemovesTheMarkersOfManyFilesWithBoundedConcurrency`. Without the slots it fails with 1,000 concurrent corrections.

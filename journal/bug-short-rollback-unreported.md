@@ -28,7 +28,7 @@ Over 600 simulator seeds passed. But two existing tests no longer reached the pa
 
 | Test | Finding |
 |---|---|
-| `RegistersInPagesAreLinearizable` | None of its 12 seeds corrupted a live batch. 72 other seeds did so 21 times with the change, and 12 times without. It keeps its seeds, and now adds further ones until one does. |
+| `RegistersInPagesAreLinearizable` | None of its 12 seeds corrupted a live batch. 72 other seeds did so 21 times with the change, and 12 times without. It keeps its seeds, and adds further ones until one does. Those [no longer count](review-of-changed-tests.md) for the coverage. |
 | `RefusedTrimIsRepeatedAndDelaysNoOtherTrim` | It [had refused no trim](bug-refused-trim-test-refused-no-trim.md) before either. |
 
 Cost: about 15 bytes for each replica in a write request. Under load, each replica stores its state up to 10 times a second for itself and for each peer, in the

@@ -47,6 +47,6 @@ Independent testers of the fixes gave these verdicts by reading, also model-labe
 |---|---|---|
 | `test_large_packet_loss.py`, `test_fault_zombie.py` (`e45fb90`) | They wait for the expelled node's log line. | The old tests had a race. The assertions are the same. |
 | `RefusedTrimIsRepeatedAndDelaysNoOtherTrim` (`b078ca8`) | It causes a refused trim. | The old test was wrong, and the new one is stricter. |
-| `RegistersInPagesAreLinearizable` (`9447e87`) | It adds seeds until its rare path has run. | The old test was fragile, not wrong. As strict for linearizability, **weaker** for coverage: one hit in 60 seeds, for 12. |
+| `RegistersInPagesAreLinearizable` (`9447e87`) | It adds seeds until its rare path has run. | The old test was fragile, not wrong. As strict for linearizability, **weaker** for coverage: one hit in 60 seeds, for 12. Restored: the coverage is checked after the 12 seeds again, of which 2 and 11 now corrupt a live batch. |
 | `test_lookup_during_a_rename_ignores_unrelated_mounts` (`d12574d`) | It no longer requires zero mount searches, which the fix needs. | **Weaker.** Another test bounds their number. |
 | `test_mapped_file_changes.py`, `test_stalled_write_delays_no_read_of_another_file` | They accepted timeouts of a retained pin. | Weaker; restored in `4f1fd47` |

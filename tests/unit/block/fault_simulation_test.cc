@@ -246,9 +246,10 @@ TEST(FaultSimulationTest, RegistersInPagesAreLinearizable) {
       probe_totals[name] += simulation.get_cluster().get_counter(name);
   };
   for (const uint64_t seed : list_seeds(1, 12)) run_seed(seed);
-  // Only about one seed in five corrupts a live batch, and any change of the timing selects other ones.
-  for (uint64_t seed = 13; seed <= 60 && probe_totals["probe_disk_log_corrupt"] == 0; ++seed) run_seed(seed);
   expect_probe_coverage(probe_totals);
+  // About one seed in five corrupts a live batch. After a coverage failure, these seeds still check that
+  // path.
+  for (uint64_t seed = 13; seed <= 60 && probe_totals["probe_disk_log_corrupt"] == 0; ++seed) run_seed(seed);
 }
 
 TEST(FaultSimulationTest, DetectsInjectedBugs) {
