@@ -2,6 +2,8 @@
 
 #include <spdlog/fmt/fmt.h>
 
+#include <cstring>
+
 #include "cli/value_parser.h"
 
 namespace gyrefs::cli {
@@ -18,13 +20,16 @@ CLI::Validator make_transform(const std::function<Result<uint64_t>(std::string_v
 
 }  // namespace
 
+bool report_status(Status status) {
+  if (std::fflush(stdout) != 0)
+    status.Update(make_error(errno, fmt::format("cannot write to stdout: {}", std::strerror(errno))));
+  if (!status.ok()) fmt::print(stderr, "gyrefs: {}\n", std::string(status.message()));
+  return status.ok();
+}
+
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
-    if (status.ok()) return;
-    std::fflush(stdout);
-    fmt::print(stderr, "gyrefs: {}\n", std::string(status.message()));
-    throw CLI::RuntimeError(EXIT_FAILURE);
+    if (!report_status(action())) throw CLI::RuntimeError(EXIT_FAILURE);
   });
 }
 

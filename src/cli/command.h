@@ -26,6 +26,9 @@ void add_scrub_command(CLI::App& parent);
 void add_acknowledge_metadata_loss_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
+// Flushes stdout, and prints the error of `status` or of the flush. Returns true if there is none.
+bool report_status(Status status);
+
 // Runs `action` if `command` is selected. After a failure, the program prints its message and exits with 1.
 void set_action(CLI::App& command, std::function<Status()> action);
 

@@ -15,7 +15,7 @@ constexpr Duration kConnectTimeout = 60s;
 void print_repair_step(const std::string& description) {
   fmt::print("{}\n", description);
   // An interrupted repair must have said what it has discarded.
-  std::fflush(stdout);
+  if (!report_status({})) std::_Exit(EXIT_FAILURE);
 }
 
 Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rpc::RpcServer& server,

@@ -81,7 +81,7 @@ class Checker {
 
   // A node that has died is a member until its lease ends, and its recovery follows.
   Task<Status> wait_until_quiet() {
-    const TimePoint deadline = context_.runtime.get_time() + LeaseTiming(context_.config).base_period * 3;
+    const TimePoint deadline = context_.runtime.get_time() + get_departure_timeout(context_.config);
     for (;; co_await context_.runtime.sleep_for(50ms)) {
       bool has_other_member = false;
       for (const auto& [incarnation, member] : view_.members) {
@@ -91,8 +91,7 @@ class Checker {
           continue;
         }
         if (is_active && context_.runtime.get_time() > deadline)
-          co_return make_error(EBUSY,
-                               fmt::format("node {} is mounted; unmount every node first", member.name));
+          co_return make_mounted_node_error(member.name);
         has_other_member = true;
       }
       if (has_other_member) continue;
@@ -231,6 +230,12 @@ class Checker {
 };
 
 }  // namespace
+
+Duration get_departure_timeout(const Config& config) { return LeaseTiming(config).base_period * 3; }
+
+Status make_mounted_node_error(const std::string& name) {
+  return make_error(EBUSY, fmt::format("node {} is mounted; unmount every node first", name));
+}
 
 Task<Result<Findings>> run_check(const fs::NodeContext& context, std::set<RegionId>& verified_regions) {
   while (true) {

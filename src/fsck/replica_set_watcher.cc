@@ -3,6 +3,7 @@
 #include "base/timeouts.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/damage_reporting.h"
+#include "fsck/checker.h"
 #include "proto/block.pb.h"
 #include "runtime/combinators.h"
 
@@ -22,17 +23,20 @@ Task<std::vector<Result<Reply>>> call_block_servers(const Environment& environme
   return collect_all(environment.runtime, std::move(calls));
 }
 
-Task<bool> is_any_node_mounted(const Environment& environment, rpc::RpcClient& rpc) {
+// Returns the name of a node that the leader takes for mounted.
+Task<std::optional<std::string>> find_mounted_node(const Environment& environment, rpc::RpcClient& rpc) {
   const Result<cluster::MembershipStatus> status = co_await cluster::fetch_membership_status(
       environment, rpc, LeaseTiming(environment.config).base_period / 2);
-  co_return status.ok() && std::ranges::any_of(status->leases, [&](const auto& entry) {
-    const auto& [incarnation, lease] = entry;
+  if (!status.ok()) co_return std::nullopt;
+  for (const auto& [incarnation, lease] : status->leases) {
     // The commit of this expulsion may need the damaged set.
-    if (!lease.expulsion_reason.empty() && lease.remaining_time == Duration::zero()) return false;
+    if (!lease.expulsion_reason.empty() && lease.remaining_time == Duration::zero()) continue;
     const cluster::Member* member = status->view.find_active_member(incarnation);
-    return member != nullptr && member->role == cluster::MemberRole::kNode &&
-           member->name != cluster::kRepairMemberName;
-  });
+    if (member != nullptr && member->role == cluster::MemberRole::kNode &&
+        member->name != cluster::kRepairMemberName)
+      co_return member->name;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -41,6 +45,8 @@ Task<Status> watch_replica_sets(Environment environment, const RepairLog* repair
   rpc::RpcClient rpc(environment, kNoIncarnation);
   const proto::BlockServerStatusRequest status_request;
   const proto::SalvageMetadataRequest salvage_request;
+  const TimePoint departure_deadline =
+      environment.runtime.get_time() + get_departure_timeout(environment.config);
   for (;; co_await environment.runtime.sleep_for(LeaseTiming(environment.config).base_period / 10)) {
     const auto replies =
         co_await call_block_servers<proto::BlockServerStatusReply>(environment, rpc, status_request);
@@ -51,7 +57,10 @@ Task<Status> watch_replica_sets(Environment environment, const RepairLog* repair
                            "every replica of some metadata is damaged, so it cannot be checked; "
                            "gyrefs fsck --repair makes the rest of it available");
     }
-    if (co_await is_any_node_mounted(environment, rpc)) continue;
+    if (const std::optional<std::string> name = co_await find_mounted_node(environment, rpc)) {
+      if (environment.runtime.get_time() > departure_deadline) co_return make_mounted_node_error(*name);
+      continue;
+    }
     (*repair_log)("Merging the damaged replicas of some metadata: any file or directory may be outdated");
     co_await call_block_servers<proto::SalvageMetadataReply>(environment, rpc, salvage_request);
   }

@@ -157,7 +157,7 @@ def list_mount_points(directory):
     """Returns the mount points below `directory`, dead ones included, without accessing them."""
     paths = (
         Path(re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), line.split(" ")[1]))
-        for line in Path("/proc/self/mounts").read_text().splitlines()
+        for line in Path("/proc/self/mounts").read_text(errors="surrogateescape").splitlines()
     )
     return sorted(path for path in paths if path.is_relative_to(directory))
 

@@ -69,7 +69,8 @@ class Cgroup:
     """A new cgroup of version 1 or 2 that has a freezer."""
 
     def __init__(self, version):
-        mounts = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+        table = Path("/proc/self/mounts").read_text(errors="surrogateescape")
+        mounts = [line.split() for line in table.splitlines()]
         expected = {"cgroup2", "rw"} if version == 2 else {"cgroup", "rw", "freezer"}
         roots = [Path(path) for _, path, file_system, options, *_ in mounts
                  if expected <= {file_system, *options.split(",")}]

@@ -1,6 +1,7 @@
 """`gyrefs cluster` and `gyrefs stats`."""
 
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -97,14 +98,33 @@ def test_down_spares_a_process_with_a_reused_pid(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER)
     cluster.terminate("node-0")
     pid_file = cluster.directory / "run/node-0.node.pid"
-    _, start_time, boot_id = pid_file.read_text().split()
+    _, start_time, boot_id, inode_number = pid_file.read_text().split()
     with subprocess.Popen(["sleep", "600"]) as unrelated_process:
         try:
-            pid_file.write_text(f"{unrelated_process.pid} {int(start_time) - 1} {boot_id}")
+            pid_file.write_text(f"{unrelated_process.pid} {int(start_time) - 1} {boot_id} {inode_number}")
             cluster.down()
         finally:
             unrelated_process.send_signal(signal.SIGUSR1)
     assert unrelated_process.returncode == -signal.SIGUSR1
+
+
+def test_down_of_a_copied_directory_spares_the_original_cluster(make_cluster, tmp_path):
+    cluster = make_cluster(**SMALL_CLUSTER)
+    copy_directory = tmp_path / "copy"
+    shutil.copytree(cluster.directory, copy_directory, ignore=shutil.ignore_patterns("disk", "mnt"))
+    run_gyrefs("cluster", "down", copy_directory)
+    assert {process["state"] for process in cluster.get_status().values()} == {"running"}
+
+
+def test_up_fails_while_a_lazily_unmounted_node_has_an_open_file(make_cluster):
+    cluster = make_cluster(**SMALL_CLUSTER)
+    mount = cluster.mounts[0]
+    with (mount / "file").open("w"):
+        subprocess.run(["umount", "--lazy", mount], check=True)
+        assert f"{mount} is not mounted" in get_error_message("cluster", "up", cluster.directory)
+    wait_until(lambda: cluster.get_status()["node-0"]["pid"] is None)
+    cluster.up()
+    assert os.listdir(mount) == ["file"]
 
 
 def test_clusters_start_at_the_same_time(make_cluster):

@@ -1,12 +1,15 @@
 """Damage beyond the fault tolerance on real mounts, and `gyrefs fsck --repair`."""
 
+import contextlib
 import errno
 import json
 import os
 import random
+import re
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from fault_support import SHORT_LEASE
@@ -81,6 +84,12 @@ def corrupt_blocks(cluster, is_selected, updates_checksum=True):
                     struct.pack_into("<I", disk, end - 4, compute_crc32c(disk[begin:end - 4]))
 
     edit_disks(cluster, edit)
+
+
+def corrupt_sectors(disk_path, indexes):
+    with open_descriptor(disk_path) as descriptor:
+        for index in indexes:
+            os.pwrite(descriptor, b"corrupt", index * SECTOR_SIZE)
 
 
 def get_report(cluster):
@@ -198,9 +207,7 @@ def test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk(cluster):
     sectors = {name: read_sectors(cluster.get_disk_path(name), regions) for name in names}
     [stopped_name] = [name for name in names if CONTENTS[:4080] in b"".join(sectors[name].values())]
     for name in set(names) - {stopped_name}:
-        with open_descriptor(cluster.get_disk_path(name)) as descriptor:
-            for index in sectors[name]:
-                os.pwrite(descriptor, b"corrupt", index * SECTOR_SIZE)
+        corrupt_sectors(cluster.get_disk_path(name), sectors[name])
     for name in (*names, "manager-0"):
         cluster.start(name)
     run_gyrefs("fsck", cluster.config_path, check=False)
@@ -228,7 +235,9 @@ def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
     assert "metadata may be lost" in " ".join(get_report(cluster)["problems"])
 
 
-def test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended(cluster):
+@contextlib.contextmanager
+def corrupt_replicas_while_mounted(cluster):
+    """Corrupts every replica of a block, and kills the nodes at the end of the context."""
     path = cluster.mounts[0] / "damaged"
     path.write_bytes(b"damaged")
     damaged_inode = path.stat().st_ino
@@ -245,10 +254,58 @@ def test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended(cluster)
     with subprocess.Popen(["cat", path]):
         try:
             wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]))
+            yield
         finally:
             # The leader cannot commit these expulsions, because its record is in the damaged set.
             cluster.kill("node-0", "node-1")
+
+
+def test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended(cluster):
+    with corrupt_replicas_while_mounted(cluster):
+        pass
     assert "Merging" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+
+
+def test_repair_of_damaged_replicas_names_the_mounted_node(cluster):
+    with corrupt_replicas_while_mounted(cluster):
+        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
+                                text=True, timeout=90)
+    assert result.returncode == 1 and re.search("node-[01] is mounted", result.stderr)
+    run_repair(cluster)
+
+
+def store_and_corrupt_file(cluster):
+    """Stores CONTENTS as `file`, stops the cluster, and corrupts all sectors of that file."""
+    path = cluster.mounts[0] / "file"
+    write_full_stripes(cluster, path.name, CONTENTS)
+    regions = list_regions(path)
+    stop_without_logs(cluster)
+    for disk_path in cluster.directory.glob("disk/*.img"):
+        corrupt_sectors(disk_path, read_sectors(disk_path, regions))
+
+
+def test_repair_discards_nothing_if_its_output_cannot_be_written(cluster):
+    store_and_corrupt_file(cluster)
+    cluster.up(nodes=0)
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), stdout=output,
+                                stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "cannot write to stdout" in result.stderr
+    assert f"Marking bytes [0, {len(CONTENTS)}) of /file as lost" in run_repair(cluster)
+
+
+def test_documented_rsync_command_restores_lost_bytes(cluster, tmp_path):
+    store_and_corrupt_file(cluster)
+    run_repair(cluster)
+    cluster.up()
+    path, backup_path = cluster.mounts[0] / "file", tmp_path / "file"
+    assert_fails_with_eio(path.read_bytes)
+    backup_path.write_bytes(CONTENTS)
+    os.utime(backup_path, ns=(0, path.stat().st_mtime_ns))
+    manual = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    [row] = [line for line in manual.splitlines() if line.startswith("| Files |")]
+    subprocess.run([*re.findall("`(rsync .*?)`", row)[-1].split(), backup_path, path], check=True)
+    assert path.read_bytes() == CONTENTS
 
 
 def test_cluster_mounts_after_the_wipe_of_a_whole_replica_set(make_cluster):

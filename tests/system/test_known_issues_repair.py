@@ -58,9 +58,3 @@ def test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted(clus
     corrupt_all_replicas(cluster)
     cluster.restart("manager-0")
     assert "Merging" not in capture_output("fsck", cluster.config_path, "--repair", timeout=30)
-
-
-@pytest.mark.xfail(reason="the check for mounts follows a join that needs the damaged metadata", strict=False)
-def test_repair_of_damaged_replicas_names_the_mounted_node(cluster):
-    corrupt_all_replicas(cluster)
-    assert "node-0" in capture_output("fsck", cluster.config_path, "--repair", timeout=30)

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <spdlog/fmt/fmt.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,6 +18,12 @@
 
 namespace gyrefs::cli {
 namespace {
+
+// Returns 0 if `path` does not exist.
+ino_t get_inode_number(const std::filesystem::path& path) {
+  struct stat attributes = {};
+  return ::stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
 
 // The fields of /proc/PID/stat that proc(5) numbers 3, 9, 20 and 22.
 struct ProcessStatistics {
@@ -79,12 +86,17 @@ ProcessIdentity ProcessIdentity::from_pid(pid_t pid) {
 
 ProcessIdentity ProcessIdentity::load(const std::filesystem::path& pid_file) {
   ProcessIdentity identity;
-  std::ifstream(pid_file) >> identity.pid >> identity.start_time >> identity.boot_id;
+  std::ifstream file(pid_file);
+  file >> identity.pid >> identity.start_time >> identity.boot_id;
+  // A copy of a pid file names a process of another cluster directory.
+  if (ino_t inode_number = 0; file >> inode_number && inode_number != get_inode_number(pid_file)) return {};
   return identity;
 }
 
 Status ProcessIdentity::save(const std::filesystem::path& pid_file) const {
-  if (std::ofstream(pid_file) << fmt::format("{}\n{}\n{}\n", pid, start_time, boot_id) << std::flush)
+  std::ofstream file(pid_file);
+  if (file << fmt::format("{}\n{}\n{}\n{}\n", pid, start_time, boot_id, get_inode_number(pid_file))
+           << std::flush)
     return {};
   return make_error(EIO, fmt::format("cannot write {}: {}", pid_file.string(), std::strerror(errno)));
 }

@@ -87,6 +87,24 @@ Status stop_role(const std::vector<ClusterProcess>& processes) {
   return status;
 }
 
+// Waits until each of `nodes` is mounted or dead. A daemon outlives its mount while it leaves the cluster,
+// and after a lazy unmount until the last file is closed.
+Status wait_for_mount_or_exit(std::vector<ClusterProcess> nodes) {
+  for (const auto deadline = Clock::now() + kTerminateTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::set<std::filesystem::path> mount_points = list_fuse_mounts();
+    std::erase_if(nodes, [&](const ClusterProcess& node) {
+      return mount_points.contains(node.mount_point) || !is_process_alive(node);
+    });
+    if (nodes.empty()) return {};
+    if (Clock::now() > deadline) {
+      return make_error(EBUSY,
+                        fmt::format("{} is running, but {} is not mounted; after a lazy unmount, close "
+                                    "the files that are open there",
+                                    nodes.front().name, nodes.front().mount_point.string()));
+    }
+  }
+}
+
 // A started process that is not ready yet.
 struct Startup {
   ClusterProcess process;
@@ -108,7 +126,10 @@ struct Startup {
 
 class Launcher {
  public:
-  Status start_role(const std::vector<ClusterProcess>& processes) {
+  // Starts those of `processes` that are dead.
+  Status start_role(std::vector<ClusterProcess> processes) {
+    RETURN_IF_ERROR(wait_for_mount_or_exit(select_role(processes, Role::kNode)));
+    std::erase_if(processes, is_process_alive);
     RETURN_IF_ERROR(remove_mounts(processes));
     for (const ClusterProcess& process : processes) {
       RETURN_IF_ERROR(start_process(process));
@@ -185,11 +206,9 @@ bool is_process_alive(const ClusterProcess& process) {
 }
 
 Status start_processes(const std::vector<ClusterProcess>& processes) {
-  std::vector<ClusterProcess> dead_processes = processes;
-  std::erase_if(dead_processes, is_process_alive);
   auto launcher = std::make_unique<Launcher>();
   for (const Role role : {Role::kBlockServer, Role::kManager, Role::kNode}) {
-    if (Status status = launcher->start_role(select_role(dead_processes, role)); !status.ok()) {
+    if (Status status = launcher->start_role(select_role(processes, role)); !status.ok()) {
       const std::vector<ClusterProcess> started_processes = launcher->get_started_processes();
       // Closes the readiness socket, so that no daemon blocks on it.
       launcher.reset();
