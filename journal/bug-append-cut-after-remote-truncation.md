@@ -36,8 +36,18 @@ EINTR for the append in progress was rejected, because it would fail `echo >> lo
 
 After those 2 s the correction runs in the background. An `open` that races with the truncation can miss the notice.
 
-Without `CAP_DAC_READ_SEARCH`, the agent cannot open the file to lower its size, so the bug remains for an idle writer too. An independent test of the fixes found that.
-A lookup by path that keeps the node id is left to try. It would miss a renamed file, and one that has got a new id: `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
+## Without `CAP_DAC_READ_SEARCH`
+
+An independent test of the fixes, model-labelled, found the bug for an idle writer too, because the agent cannot open the node id.
+A further agent now finds the file in `/proc/TID/fd` of the opener and the last writer, and calls `fstat`. The daemon treats that GETATTR like one of an application, so it lowers no upper bound, and a missed descriptor does no harm.
+A lookup by path was rejected by reading: it would miss a renamed file, and one that has got a new id.
+
+**Cost:** with two such nodes that both append and truncate, the median truncation took 14 ms in place of 7 ms, in one run each on a loaded machine.
+`test_append_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search` fails without the fix, and the tester's script passes with it.
+
+**Open:** no fix is possible for an untraceable writer of a file without a usable path, because no notification lowers a size. For one with a path, the lookup is left to try.
+So are a search of all processes after the opener has exited, and the same `fstat` on a node with readers. We excluded those nodes, because there it would zero a page that a READ may hold.
+See `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
 
 ## Test
 

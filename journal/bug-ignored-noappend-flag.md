@@ -31,7 +31,7 @@ If no append can have the offset, and an entry with `RWF_NOAPPEND` has exactly t
 
 The write is still appended if its offset may be the cached size, which for an inherited write-only descriptor is any offset from the node's last write on. Without the agent nothing is refused.
 At the cached size itself no fix is possible: the request equals that of `echo >> log` after another node's append. Likewise `RWF_APPEND` at a stale size in a hole equals the `pwrite` of a rank that fills its part of a shared file.
-See `test_ambiguous_overwrite_at_the_cached_size_is_not_appended` and `test_ambiguous_append_is_not_stored_in_a_hole`.
+See `test_ambiguous_overwrite_at_the_cached_size_is_not_appended` and `test_append_with_a_reused_entry_is_not_stored_in_a_hole`. An append whose entry is intact is [now refused](bug-ambiguous-append-stored-in-hole.md) there.
 
 ## Test
 

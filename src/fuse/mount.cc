@@ -104,6 +104,8 @@ class Mount::Session : public fs::KernelCacheListener {
   Task<> finish_remote_truncation(InodeId inode, TimePoint deadline) override {
     co_await watch_size_for_ring_writers(context_, inode, deadline);
     co_await cache_.correct_size_between_writes(inode, deadline);
+    Runtime& runtime = environment_.runtime;
+    co_await run_with_timeout(runtime, deadline - runtime.get_time(), refresh_appender_sizes(inode));
   }
   Task<> suspend_size(InodeId inode) override { return cache_.suspend_size(inode); }
   Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) override {
@@ -120,6 +122,22 @@ class Mount::Session : public fs::KernelCacheListener {
   }
 
  private:
+  // Covers the write-only files with O_APPEND or an RLIMIT_FSIZE whose cached size no correction has lowered.
+  Task<Status> refresh_appender_sizes(InodeId inode) {
+    std::map<uint32_t, NodeId> node_ids_by_thread;
+    for (const uint64_t number : files_.list_files(inode)) {
+      const OpenFileTable::OpenFile& file = *files_.find_file(number);
+      const NodeReference node = nodes_.find_node(file.node_id);
+      if (node != nullptr && node->reader_count == 0 && cache_.may_have_excessive_size(*node) &&
+          file.exact_size_pin != nullptr)
+        node_ids_by_thread[file.opener.id] = node_ids_by_thread[file.last_writer_thread_id] = node->id;
+    }
+    node_ids_by_thread.erase(0);
+    for (const auto& [thread_id, node_id] : node_ids_by_thread)
+      co_await kernel_.refresh_size_through_descriptors(node_id, inode, thread_id);
+    co_return Status();
+  }
+
   Environment environment_;
   fs::Node& node_;
   const std::shared_ptr<Device> device_;

@@ -534,6 +534,40 @@ def test_overwrite_succeeds_after_a_remote_rewrite_of_a_closed_file(cluster, rin
     assert remote.read_bytes() == (b"b" * 6 + LOCAL_DATA.raw) * 16
 
 
+def append_after_remote_hole(cluster):
+    """Returns the results of an RWF_APPEND beside a finished write of its buffer, and of a retry on EINTR."""
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
+        ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        os.ftruncate(descriptor, 0)
+        os.truncate(remote, 100)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        results = ring.run_entries(append)
+        return results + ring.run_entries(append) if results == [-errno.EINTR] else results
+
+
+def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
+    assert append_after_remote_hole(cluster)[-1] == 6
+    assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+
+def test_appends_and_sparse_writes_of_one_buffer_succeed_on_one_node(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
+        def write_record(offset, flags=0):
+            assert ring.run_entries(make_write(descriptor, LOCAL_DATA, offset, flags)) == [6]
+
+        write_record(0, os.RWF_APPEND)
+        write_record(6)
+        os.ftruncate(descriptor, 18)
+        write_record(12)
+        os.posix_fallocate(descriptor, 0, 24)
+        write_record(18)
+        os.pwrite(descriptor, LOCAL_DATA.raw, 30)
+        write_record(24)
+    assert remote.read_bytes() == LOCAL_DATA.raw * 6
+
+
 def test_untraceable_caller_overwrites_existing_data(cluster):
     cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("file")

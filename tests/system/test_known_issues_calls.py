@@ -13,13 +13,13 @@ import pytest
 import test_timeouts
 from harness import KIB, MIB, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
-from system_calls import RWF_NOAPPEND, Ring, open_on_failing_node, submit_io_uring
-from test_directory_moves import restart_without_capabilities
-from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, check_overwrites_with_reused_entries, make_read,
-                                make_write)
+from system_calls import (IORING_OP_NOP, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
+                          submit_io_uring)
+from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
+                                check_overwrites_with_reused_entries, make_read, make_write)
 from test_fuse_split_calls import stop_node_during_split_call
 from test_known_issues_locks import is_successful, mark_known_issue
-from test_limited_appends import APPEND_FLAGS, append_under_limit
+from test_limited_appends import APPEND_FLAGS, check_append_without_capabilities
 from test_short_reads import check_read_at_the_previous_end, read_with_io_uring
 
 REQUEST_SIZE = 128 * KIB
@@ -59,14 +59,18 @@ def test_ambiguous_overwrite_at_the_cached_size_is_not_appended(cluster):
 
 
 @mark_known_issue("a write with RWF_APPEND at a stale cached size equals a write into the hole")
-def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
+def test_append_with_a_reused_entry_is_not_stored_in_a_hole(cluster):
     local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
-        ring.run_entries(make_write(descriptor, LOCAL_DATA))
-        os.ftruncate(descriptor, 0)
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring(8) as ring:
         os.truncate(remote, 100)
-        ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+        ring.submit_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+        ring.run_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 8)
     assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+
+@mark_known_issue("an append beside a finished write of the same buffer is refused with EINTR")
+def test_ambiguous_append_succeeds_after_a_remote_extension(cluster):
+    assert append_after_remote_hole(cluster) == [6]
 
 
 @mark_known_issue("a write at the truncated size may be an append, so it is refused with EINTR")
@@ -106,15 +110,12 @@ def test_size_correction_of_an_idle_file_does_not_time_out_behind_blocked_files(
     assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) <= blocked_count
 
 
-@mark_known_issue("only the agent lowers the cached size of an idle writer")
-def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster):
-    restart_without_capabilities(cluster, ["node-0"])
-    local, remote = cluster.get_paths("log")
-    with open_descriptor(local, APPEND_FLAGS) as descriptor:
-        os.ftruncate(descriptor, MIB - 1)
-        os.truncate(remote, 0)
-        append_under_limit(descriptor)
-    assert remote.read_bytes() == b"record"
+@mark_known_issue("without the agent, only the size of a write-only file of a traceable thread is lowered")
+@pytest.mark.parametrize("access_mode, capabilities", [(os.O_WRONLY, ["dac_read_search", "sys_ptrace"]),
+                                                       (os.O_RDWR, ["dac_read_search"])],
+                         ids=["untraceable", "read_write"])
+def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster, access_mode, capabilities):
+    check_append_without_capabilities(cluster, access_mode, capabilities)
 
 
 @mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")

@@ -7,9 +7,10 @@ import threading
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
-from system_calls import Ring
+from system_calls import Ring, get_address, make_ring_entry, make_vector
 from test_fuse_io_uring import make_read, make_write
 
+IORING_OP_READV = 1
 CALL_COUNT = 30
 # A loaded machine can make a few calls outlast their pin.
 MAX_TIMEOUT_COUNT = CALL_COUNT // 3
@@ -103,3 +104,30 @@ def test_write_after_a_short_entry_gets_a_token_for_its_whole_range(cluster):
             finally:
                 resume_timer.join()
             assert os.pread(remote_descriptor, 3, MIB) == b"nnn"
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["worker", "direct"])
+def test_read_with_more_buffers_than_a_request_has_pages_is_not_torn(cluster, open_flags):
+    local, remote = cluster.get_paths("file")
+    buffers = [ctypes.create_string_buffer(16) for _ in range(256)]
+    size = sum(map(len, buffers))
+    vector = make_vector(buffers)
+    local.write_bytes(bytes(size))
+    torn_versions = set()
+
+    def write_versions():
+        for version in range(1, 256):
+            assert os.pwrite(remote_descriptor, bytes([version]) * size, 0) == size
+
+    def read_version():
+        entry = make_ring_entry(IORING_OP_READV, descriptor, 0, get_address(vector), len(buffers))
+        with Ring() as ring:
+            assert ring.run_entries(entry) == [size]
+        data = b"".join(buffers)
+        if data != data[:1] * size:
+            torn_versions.add(data[0])
+
+    with (open_descriptor(local, os.O_RDONLY | open_flags) as descriptor,
+          open_descriptor(remote) as remote_descriptor):
+        run_concurrently([write_versions], background=[read_version])
+    assert len(torn_versions) <= get_timeout_count(cluster) <= MAX_TIMEOUT_COUNT

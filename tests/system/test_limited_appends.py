@@ -11,6 +11,7 @@ import time
 import pytest
 from harness import MIB, open_descriptor, run_concurrently, wait_until
 from system_calls import get_cached_size, open_on_failing_node
+from test_directory_moves import restart_without_capabilities
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 # Appends to argv[1] under a limit of 1 MiB, and truncates argv[2] whenever the file is almost that long.
@@ -59,6 +60,21 @@ def test_append_of_an_idle_writer_after_a_remote_o_trunc_is_not_cut(cluster):
         other_path.write_bytes(b"")
         append_under_limit(descriptor)
     assert other_path.read_bytes() == b"record"
+
+
+def check_append_without_capabilities(cluster, access_mode, capabilities):
+    restart_without_capabilities(cluster, ["node-0"], capabilities)
+    path, other_path = cluster.get_paths("log")
+    with open_descriptor(path, access_mode | os.O_APPEND | os.O_CREAT) as descriptor:
+        for new_size in (5000, 0):
+            os.ftruncate(descriptor, MIB - 1)
+            os.truncate(other_path, new_size)
+            append_under_limit(descriptor)
+            assert other_path.read_bytes() == bytes(new_size) + b"record"
+
+
+def test_append_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search(cluster):
+    check_append_without_capabilities(cluster, os.O_WRONLY, ["dac_read_search"])
 
 
 def test_later_append_after_a_remote_truncation_is_not_cut(cluster):

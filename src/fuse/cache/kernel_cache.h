@@ -92,6 +92,7 @@ class KernelCache {
   Task<Status> update_locked_size(NodeReference node, TimePoint deadline);
   // Precedes a truncation, fallocate or copy_file_range. See CachedSize::may_be_unstable.
   void mark_size_unstable(KernelNode& node) { node.size.may_be_unstable = true; }
+  bool may_have_excessive_size(const KernelNode& node) const { return node.size.may_be_too_high(); }
   // Returns a lower bound of the kernel's size.
   uint64_t get_minimum_size(const KernelNode& node) const { return node.size.get_stable_lower_bound(); }
   void record_writer_opening_size(KernelNode& node, uint64_t size) const {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <sys/syscall.h>
 
 #include "runtime/combinators.h"
@@ -94,6 +95,13 @@ Task<Result<AgentResult>> LinuxKernel::run_lock_command(NodeId id) {
   });
   const absl::Cleanup notify_waiters = [this] { lock_command_finished_.notify_all(); };
   co_return co_await agent->run_command(AgentOperation::kWaitForInodeLock, {id});
+}
+
+Task<> LinuxKernel::refresh_size_through_descriptors(NodeId id, InodeId inode, uint32_t thread_id) {
+  if (!has_error(co_await run_agent_command(AgentOperation::kReadCachedAttributes, id), EPERM)) co_return;
+  AgentEntry entry{.directory_inode = inode};
+  absl::StrCat("/proc/", thread_id, "/fd").copy(entry.name.data(), entry.name.size() - 1);
+  (co_await descriptor_agent_.run_command(AgentOperation::kStatDescriptors, entry)).IgnoreError();
 }
 
 Task<> LinuxKernel::wait_until_reply_is_applied(fuse_in_header header) {

@@ -22,6 +22,8 @@ class LinuxKernel : public KernelInterface {
   Task<Result<bool>> is_blocked_in_truncation(fuse_in_header header, bool is_truncate_call) override;
   Task<bool> may_wait_for_page(fuse_in_header header, NodeId id) override;
   Task<bool> is_in_page_fault(fuse_in_header header) override;
+  // If no agent may open the node `id`, refreshes its size like an fstat of the thread `thread_id`.
+  Task<> refresh_size_through_descriptors(NodeId id, InodeId inode, uint32_t thread_id);
 
  private:
   struct LockAgent : KernelAgent {
@@ -39,6 +41,9 @@ class LinuxKernel : public KernelInterface {
   CallTracker& calls_;
   AgentLauncher& launcher_;
   KernelAgent query_agent_{environment_, launcher_};
+  // For kStatDescriptors. Its requests count as those of an application, because no agent observes their
+  // effect.
+  KernelAgent descriptor_agent_{environment_, launcher_};
   // For kWaitForInodeLock. A stalled call holds its inode lock, and must not delay other files.
   std::list<LockAgent> lock_agents_;
   Condition lock_command_finished_;

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 
 #include "base/types.h"
@@ -332,6 +333,13 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
     return candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
            !is_appending(candidate, transfer);
   });
+  call.has_appending_entry =
+      std::ranges::any_of(candidates,
+                          [&](const Candidate& candidate) {
+                            return candidate.match == MatchLevel::kExact && is_appending(candidate, transfer);
+                          }) &&
+      std::ranges::none_of(candidates,
+                           [&](const Candidate& entry) { return begins_earlier(entry, transfer); });
   // A read that is longer may be the one that this request continues.
   if (call.is_identified && transfer.direction == Direction::kRead)
     call.is_identified = candidates[0].match == MatchLevel::kExact;
@@ -436,9 +444,10 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
     if (!may_be_ring_request(thread, arguments, transfer)) return make_kernel_call(transfer);
   }
   if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) {
-    if (!transfer.limit.can_be_filled_by(transfer.size, 1)) return TransferCall();
+    if (!transfer.limit.can_be_filled_by(transfer.size, IOV_MAX)) return TransferCall();
     const TransferCall call = identify_ring_entry(thread, system_call, transfer).value_or(TransferCall());
-    return TransferCall{.remaining_entry_size = call.remaining_entry_size};
+    return TransferCall{.remaining_entry_size = call.remaining_entry_size,
+                        .max_buffer_count = call.max_buffer_count};
   }
   return identify_ring_entry(thread, system_call, transfer);
 }

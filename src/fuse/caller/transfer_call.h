@@ -61,6 +61,8 @@ struct TransferCall {
   std::optional<bool> is_append;
   // An io_uring entry that does not append has the offset and the data of the request.
   bool has_overwriting_entry = false;
+  // An io_uring entry that appends has the data of the request, which continues no other entry.
+  bool has_appending_entry = false;
 
   // The next five members are set only for Transfer::has_offset_defect.
   // The process has an io_uring queue, but the entry of the request is no longer in it.

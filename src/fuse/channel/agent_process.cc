@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -184,7 +185,25 @@ Status wait_for_inode_lock(int node) {
                                                                                      : make_error(errno);
 }
 
+Status stat_descriptors(const AgentEntry& entry) {
+  ASSIGN_OR_RETURN(const struct statx root, get_cached_status(AT_FDCWD));
+  DIR* const directory = opendir(entry.name.data());
+  if (directory == nullptr) return make_error(errno);
+  const absl::Cleanup close_directory = [directory] { closedir(directory); };
+  while (const dirent* const link = readdir(directory)) {
+    const int file = openat(dirfd(directory), link->d_name, O_PATH);
+    if (file < 0) continue;
+    const Result<struct statx> status = get_cached_status(file);
+    if (struct stat ignored{}; status.ok() && status->stx_ino == entry.directory_inode &&
+                               format_device(*status) == format_device(root))
+      fstat(file, &ignored);
+    close(file);
+  }
+  return {};
+}
+
 Status execute_command(const AgentCommand& command, AgentResult& result) {
+  if (command.operation == AgentOperation::kStatDescriptors) return stat_descriptors(command.entry);
   if (command.operation == AgentOperation::kDrop)
     return drop_entry(command.target.directory_id, command.entry);
   ASSIGN_OR_RETURN(const int node, open_directory(command.entry));

@@ -33,6 +33,9 @@ enum class AgentOperation : uint8_t {
   kWaitForInodeLock,
   // Like kRename, with RENAME_EXCHANGE.
   kExchange,
+  // Causes a GETATTR through each descriptor in the /proc directory entry.name that has the inode
+  // entry.directory_inode. Needs no CAP_DAC_READ_SEARCH, and returns no attributes.
+  kStatDescriptors,
 };
 
 struct AgentCommand {
