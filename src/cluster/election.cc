@@ -25,8 +25,12 @@ Election::Election(const Environment& environment, rpc::RpcServer& server, std::
 
 Task<> Election::run_table_fetches() {
   while (true) {
-    if (may_lack_disk_table_ && get_serving_term() == nullptr)
-      co_await block::fetch_disk_table(environment_, rpc_, environment_.runtime.get_random_number());
+    // The last term may have ended before any block server received its table. After a split, the replica set
+    // of the record exists only once they have it.
+    if (may_lack_disk_table_ && get_serving_term() == nullptr) {
+      co_await block::fetch_disk_table(environment_, rpc_, environment_.runtime.get_random_number(),
+                                       /*sends_table=*/true);
+    }
     co_await environment_.runtime.sleep_for(timing_.disk_table_poll_interval / 2);
   }
 }

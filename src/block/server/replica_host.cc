@@ -123,6 +123,11 @@ bool ReplicaHost::is_caught_up() const {
 
 Task<Result<proto::FetchDiskTableReply>> ReplicaHost::fetch_table(const proto::FetchDiskTableRequest& request,
                                                                   rpc::CallContext&) {
+  if (request.known_table().epoch() > environment_.disk_directory.get_table().epoch) {
+    CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(request.known_table()));
+    environment_.disk_directory.adopt_stored_table(table, environment_.config);
+    notify_table_change();
+  }
   const std::vector<PlacementGroup>& groups = placement_.get_groups(table_);
   for (const auto& [replica_set, replica] : replicas_) {
     if (!replica.is_newer_than(groups[replica_set % groups.size()], groups.size())) continue;

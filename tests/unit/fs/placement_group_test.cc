@@ -258,6 +258,55 @@ TEST_F(PlacementGroupTest, ClientThatHasMissedASplitListsEveryKey) {
             20);
 }
 
+// The leader has committed a split that moves the cluster record to a new replica set, and no block server
+// has received the new disk table.
+class UnpublishedSplitTest : public PlacementGroupTest {
+ protected:
+  void SetUp() override {
+    start_cluster(1, 3);
+    add_disk();
+    ASSERT_NE(block::get_replica_set(block::KeySpace::kClusterRecord, 0, 2), 0);
+    ASSERT_TRUE(
+        simulator_.run_until([&] { return std::ranges::any_of(cluster_->managers, has_split_table); }, 60s));
+    ASSERT_TRUE(std::ranges::none_of(servers_, has_split_table));
+    leader_ = *std::ranges::find_if(cluster_->managers, has_split_table);
+    term_count_ = simulator_.get_counter_total("leader_term_count");
+  }
+
+  static bool has_split_table(SimulatedProcess* process) {
+    return process->get_environment().disk_directory.get_table().groups.size() > 1;
+  }
+
+  void expect_election() {
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return simulator_.get_counter_total("leader_term_count") > term_count_; }, 5s));
+    wait_for_moves();
+    expect_files();
+  }
+
+  SimulatedProcess* leader_ = nullptr;
+  uint64_t term_count_ = 0;
+};
+
+TEST_F(UnpublishedSplitTest, StandbyManagerReplacesACrashedLeader) {
+  for (const SimulatedProcess* server : servers_)
+    simulator_.get_network().partition(leader_->get_host(), server->get_host());
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return std::ranges::all_of(cluster_->managers, has_split_table); }, 1s));
+  leader_->crash();
+  expect_election();
+}
+
+TEST_F(UnpublishedSplitTest, OnlyManagerRegainsItsRoleAfterAPause) {
+  leader_->pause();
+  for (SimulatedProcess* manager : cluster_->managers) {
+    if (manager != leader_) manager->crash();
+  }
+  simulator_.run_for(5s);
+  leader_->resume();
+  expect_election();
+}
+
 TEST_F(PlacementGroupTest, ReplacedServerThatStartsAgainDoesNotDisableItsReplacement) {
   start_cluster(1, 3);
   simulator_.run_for(1min);
