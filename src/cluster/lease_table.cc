@@ -16,6 +16,9 @@ LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
       disks_(environment, view.disks) {
   const TimePoint now = environment_.runtime.get_time();
   disk_leases_.resize(disks_.get_states().size(), {.end = now + add_drift_margin(timing_.disk.duration)});
+  for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
+    if (view.disks[disk].is_up()) missing_disks_.insert(disk);
+  }
   for (const auto& [incarnation, member] : view.members) {
     if (member.state == MemberState::kActive) add_member(incarnation, view, 0);
     if (member.state == MemberState::kExpelled) fences_[incarnation] = {view.epoch, now};
@@ -70,7 +73,10 @@ bool LeaseTable::is_isolated(Incarnation local_member,
   std::set<std::string_view> silent_groups;
   for (size_t disk = 0; disk < disk_leases_.size(); ++disk) {
     const DiskEntry& entry = environment_.disk_directory.get_table().entries.at(disk);
-    if (entry.has_address() && disk_leases_[disk].has_renewed && is_silent(disk_leases_[disk]))
+    const bool is_renewal_expected =
+        disk_leases_[disk].has_renewed ||
+        (missing_disks_.contains(disk) && !renewing_counts.contains(MemberRole::kManager));
+    if (entry.has_address() && is_renewal_expected && is_silent(disk_leases_[disk]))
       silent_groups.insert(entry.failure_group);
   }
   return silent_counts[MemberRole::kNode] > std::max<size_t>(renewing_counts[MemberRole::kNode], 1) ||
@@ -100,6 +106,7 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
 
 Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch) {
   LeaseState& lease = disk_leases_.at(disk);
+  missing_disks_.erase(disk);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
   const bool is_granted = !GYREFS_GUARD(disk_renewal_fence_epoch) || fence_epoch >= fence_epoch_;
   disks_.record_report(disk, report, is_granted);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/timeouts.h"
 #include "cluster/disk_monitor.h"
@@ -51,8 +52,9 @@ class LeaseTable {
   bool is_expulsion_pending(Incarnation incarnation) const;
   // True if so many have stopped renewing that the likely cause is the cluster manager's own network: all
   // other members, most nodes, or more than f failure groups. Only those that renewed during this term count,
-  // so a real outage costs one failover.
-  // The silence of a member for which `is_failing` is true does not count either.
+  // so a real outage costs one failover. While no other manager renews, none can report a block server that
+  // has not reached this term, so each one that was up at the start of the term counts as well. The silence
+  // of a member for which `is_failing` is true does not count either.
   bool is_isolated(Incarnation local_member, const std::function<bool(Incarnation)>& is_failing) const;
 
   // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
@@ -90,6 +92,8 @@ class LeaseTable {
   Epoch completed_fence_epoch_;
   std::map<Incarnation, MemberLease> members_;
   std::vector<LeaseState> disk_leases_;
+  // The disks that were up at the start of this term, and have not requested a lease since.
+  std::set<DiskId> missing_disks_;
   DiskMonitor disks_;
   // The members in state kExpelled.
   std::map<Incarnation, Fence> fences_;

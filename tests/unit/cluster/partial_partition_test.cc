@@ -137,6 +137,33 @@ TEST_F(DiskPartitionTest, NewLeaderWithoutTwoFailureGroupsGivesUpItsRole) {
   expect_failover_result(/*is_successor_leader=*/false, /*unavailable_disk_count=*/0);
 }
 
+TEST_F(DiskPartitionTest, NewLeaderWithoutTwoFailureGroupsAndStandbyManagersGivesUpItsRole) {
+  MemberProcess* const old_leader = cluster_.find_leader();
+  old_leader->get_process().crash(CrashKind::kPowerLoss);
+  for (const DiskId disk : {3, 4}) partition_from_successor(disk);
+  for (size_t index = 0; index < 3; ++index) {
+    if (&cluster_.get_manager(index) != successor_)
+      simulator_.get_network().partition(successor_->get_host(), cluster_.get_manager(index).get_host());
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return cluster_.find_leader() == successor_; }, 10s));
+  simulator_.run_for(10s);
+  const MemberProcess* leader = cluster_.find_leader();
+  ASSERT_NE(leader, nullptr);
+  EXPECT_NE(leader, successor_);
+  EXPECT_TRUE(leader->get_membership().get_view().list_unavailable_disks().empty());
+}
+
+TEST_F(DiskPartitionTest, LastManagerOffersItsRoleOnceIfDisksHaveDiedWithTheOthers) {
+  for (const DiskId disk : {3, 4}) crash_block_server(disk);
+  for (size_t index = 0; index < 3; ++index) {
+    if (&cluster_.get_manager(index) != successor_)
+      cluster_.get_manager(index).get_process().crash(CrashKind::kPowerLoss);
+  }
+  simulator_.run_for(5min);
+  EXPECT_EQ(cluster_.find_leader(), successor_);
+  EXPECT_EQ(simulator_.get_counter_total("probe_leader_isolated"), 1);
+}
+
 TEST_F(DiskPartitionTest, DeadDiskCountsTowardTheHandover) {
   partition_from_successor(3);
   crash_block_server(4);
