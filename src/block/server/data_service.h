@@ -35,6 +35,8 @@ class DataService {
   // Validates the rows of a request, and waits for its turn and for the lease.
   Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
                                     Incarnation caller);
+  // True if a direct write of `runs` logs the sectors that await a write-back, instead of waiting for it.
+  bool should_replace_buffered_sectors(const std::vector<ShardRun>& runs) const;
   // Writes `data`, whose first sector is that of the first run. Returns once it is durable.
   Task<Status> write_runs(const std::vector<ShardRun>& runs, Buffer data, Incarnation caller,
                           bool is_background);

@@ -27,8 +27,7 @@ void SectorLog::restore_record(const MetadataRecord& record, ValueLocation locat
 }
 
 bool SectorLog::can_buffer(uint64_t size) const {
-  return size <= environment_.config.logged_shard_limit &&
-         open_.size + closed_.size + size <= kMaxBufferedSize;
+  return open_.size + closed_.size + size <= kMaxBufferedSize;
 }
 
 void SectorLog::append(uint64_t offset, const Buffer& data) {
@@ -71,9 +70,26 @@ Task<Result<Buffer>> SectorLog::read(uint64_t offset, size_t size) {
   co_return result;
 }
 
+uint64_t SectorLog::count_buffered_bytes(Range range) const {
+  uint64_t byte_count = 0;
+  for (uint64_t offset = range.begin; offset < range.end; offset += kSectorSize) {
+    if (is_buffered({offset, offset + kSectorSize})) byte_count += kSectorSize;
+  }
+  return byte_count;
+}
+
+void SectorLog::replace_buffered_sectors(uint64_t offset, const Buffer& data) {
+  for (uint64_t begin = 0; begin < data.size(); begin += kSectorSize) {
+    if (!is_buffered({offset + begin, offset + begin + kSectorSize})) continue;
+    environment_.count_event("probe_buffered_sector_replaced");
+    // A slice would keep all of `data` in memory.
+    append(offset + begin, Buffer::copy_from(data.get_view().substr(begin, kSectorSize)));
+  }
+}
+
 Task<> SectorLog::write_back_range(Range range) {
   if (!GYREFS_GUARD(overlap_write_back)) co_return;
-  while (open_.overlaps(range) || closed_.overlaps(range)) {
+  while (is_buffered(range)) {
     environment_.count_event("probe_write_waited_for_write_back");
     co_await force_write_back();
   }

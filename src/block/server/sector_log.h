@@ -25,6 +25,11 @@ class SectorLog {
   void append(uint64_t offset, const Buffer& data);
   // Reads the data area as if every buffered sector had been written back.
   Task<Result<Buffer>> read(uint64_t offset, size_t size);
+  // Returns the bytes of `range` that await a write-back.
+  uint64_t count_buffered_bytes(Range range) const;
+  // Appends the sectors of `data` that replace such bytes, under the conditions of append. Once the log is
+  // durable, neither a write-back nor a replay undoes a write of `data` that bypasses the log.
+  void replace_buffered_sectors(uint64_t offset, const Buffer& data);
   // Afterwards, until its next suspension, the caller may start a write of `range` that bypasses the log:
   // neither a write-back nor a replay will overwrite it.
   Task<> write_back_range(Range range);
@@ -45,6 +50,7 @@ class SectorLog {
     bool has_record_before(uint64_t position) const { return size > 0 && positions.begin < position; }
   };
 
+  bool is_buffered(Range range) const { return open_.overlaps(range) || closed_.overlaps(range); }
   void buffer_sectors(uint64_t offset, const Buffer& data, ValueLocation location);
   // Returns when a write-back has finished.
   Task<> force_write_back();

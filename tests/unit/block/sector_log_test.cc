@@ -151,6 +151,28 @@ TEST_F(SectorLogTest, ReplayDoesNotOverwriteALaterDirectWrite) {
   EXPECT_EQ(cluster_.get_counter("probe_sector_record_replayed"), 1);
 }
 
+TEST_F(SectorLogTest, DirectWriteToASlowDiskDoesNotWaitForAWriteBack) {
+  char fill = 'a';
+  // The power fails at each step of the two write-backs, and after them.
+  for (Duration crash_delay = 0s; crash_delay < 60s; crash_delay += 3s, ++fill) {
+    server_.disk.get_options() = {.minimum_latency = 1s, .maximum_latency = 3s};
+    for (const uint64_t sector : {5, 20}) ASSERT_OK(simulator_.run(write_sectors(sector, 8, 'z')));
+    ASSERT_OK(simulator_.run(write_sectors(6, 64, fill)));
+    ASSERT_EQ(cluster_.get_counter("probe_write_waited_for_write_back"), 0);
+    const auto expect_sectors = [&] {
+      EXPECT_EQ(read_sector(5), 'z');
+      for (const uint64_t sector : {6, 12, 13, 20, 27, 69}) EXPECT_EQ(read_sector(sector), fill) << sector;
+    };
+    simulator_.run_for(crash_delay);
+    server_.disk.get_options() = {};
+    expect_sectors();
+    server_.process.crash(CrashKind::kPowerLoss);
+    restart_server();
+    simulator_.run_for(10s);
+    expect_sectors();
+  }
+}
+
 TEST_F(SectorLogTest, WritesDirectlyIfTheMetadataAreaIsWellFilled) {
   for (uint64_t owner = 1; owner <= 8; ++owner) {
     simulator_.run(
