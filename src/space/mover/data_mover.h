@@ -16,13 +16,14 @@ class DataMover {
             const DiskTopology& topology, RegionTable& table, SpaceLedger& ledger,
             const RegionPlacement& placement, ShardAllocator& allocator, DiskWatcher& disk_watcher);
 
-  DiskMask get_target_disks() const { return context_.get_target_disks(); }
+  DiskMask get_target_disks() const { return context_.get_compaction_disks(); }
   // While this holds, no region should be narrowed by choice.
   bool is_short_of_space() const { return context_.is_short_of_space(); }
   // Recovers space without a delay, because a call waits for it. Returns false if no move can start.
   Task<bool> start_recovery();
   // Rebalancing frees no sector, but makes wider stripes fit.
   bool is_recovering_space() const { return compactor_.has_jobs() || rebalancer_.has_moves(); }
+  bool are_moves_failing() const { return mover_.are_moves_failing(); }
   // Sets the fields about redundancy and background work.
   void fill_status(proto::SpaceStatusReply& status) const;
 

@@ -32,6 +32,13 @@ DiskMask MoverContext::get_target_disks() const {
   return disks;
 }
 
+DiskMask MoverContext::get_compaction_disks() const {
+  DiskMask disks = get_target_disks();
+  const std::vector<DiskId> unwritable_disks = mover.list_unwritable_targets();
+  for (const DiskId disk : unwritable_disks) disks[disk] = false;
+  return unwritable_disks.empty() || topology.has_enough_groups(disks) ? disks : get_target_disks();
+}
+
 std::optional<Shard> MoverContext::place_moved_shard(const Region& region, size_t shard_index,
                                                      DiskMask disks) const {
   return place_around_failures(std::move(disks), mover.list_failed_targets(), [&](const DiskMask& subset) {

@@ -35,6 +35,8 @@ struct MoverContext {
   bool is_short_of_space() const { return compute_free_fraction() < kLowFreeFraction; }
   // Returns the disks that may receive the shards of a move.
   DiskMask get_target_disks() const;
+  // Returns those without RegionMover::list_unwritable_targets, if enough failure groups remain.
+  DiskMask get_compaction_disks() const;
   // Both call the RegionPlacement, with the disks to which a move has failed only if the others do not
   // suffice.
   std::optional<Shard> place_moved_shard(const Region& region, size_t shard_index, DiskMask disks) const;

@@ -214,7 +214,7 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
 }
 
 std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, uint64_t size) const {
-  const DiskMask disks = context_.get_target_disks();
+  const DiskMask disks = context_.get_compaction_disks();
   const StripeShape shape = context_.topology.get_shape(region.stripe_class, disks);
   const bool lacks_disks = shape != context_.topology.get_full_shape(region.stripe_class) &&
                            shape.get_width() < region.layout.shards.size();

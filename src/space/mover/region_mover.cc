@@ -56,12 +56,16 @@ Task<bool> RegionMover::execute_move(std::unique_ptr<RegionMove> move, bool is_n
     }
   }
   for (const DiskId disk : failed_disks) record_target_failure(disk);
+  if (step.changes_encoding() && (is_copied || !failed_disks.empty()))
+    record_packing_result(step.target, failed_disks);
   if (!is_copied || (GYREFS_GUARD(move_target_state) && !is_target_intact(step.target, step.shards))) {
     environment_.count_event("probe_space_move_failed");
+    ++consecutive_failure_count_;
     co_return false;
   }
   moved_bytes_ += move->get_rows().get_total_length() * step.shards.count() * kSectorSize;
   ++move_count_;
+  consecutive_failure_count_ = 0;
   table_.finish_move(std::move(move), is_narrowed, std::move(job.missing_rows));
   // This is part of the same transaction, so no leader sees an incomplete shard as verified.
   for (size_t index = 0; job.is_target_incomplete && index < step.target.shards.size(); ++index) {
@@ -119,6 +123,28 @@ std::vector<DiskId> RegionMover::list_failed_targets() const {
         membership_.get_view().disks[failure.disk].boot_id == failure.boot_id) {
       disks.push_back(failure.disk);
     }
+  }
+  return disks;
+}
+
+void RegionMover::record_packing_result(const RegionLayout& target, const std::vector<DiskId>& failed_disks) {
+  for (const Shard& shard : target.shards) {
+    if (std::ranges::count(failed_disks, shard.disk) == 0) {
+      packing_failures_.erase(shard.disk);
+      continue;
+    }
+    PackingFailures& failures = packing_failures_[shard.disk];
+    ++failures.count;
+    failures.expiry_time =
+        environment_.runtime.get_time() + LeaseTiming(environment_.config).long_disk_outage;
+  }
+}
+
+std::vector<DiskId> RegionMover::list_unwritable_targets() const {
+  std::vector<DiskId> disks;
+  for (const auto& [disk, failures] : packing_failures_) {
+    if (failures.count >= kMaxMoveFailureCount && environment_.runtime.get_time() < failures.expiry_time)
+      disks.push_back(disk);
   }
   return disks;
 }

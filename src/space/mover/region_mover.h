@@ -39,12 +39,19 @@ class RegionMover {
 
   // Returns the disks to which a move has failed recently and since their start, the earliest failure first.
   std::vector<DiskId> list_failed_targets() const;
+  // Returns the disks that the last kMaxMoveFailureCount packed copies to them could not write, the latest
+  // within long_disk_outage.
+  std::vector<DiskId> list_unwritable_targets() const;
   // The number of moves that this leader has finished.
   uint64_t get_move_count() const { return move_count_; }
+  // True if the last kMaxMoveFailureCount moves have all failed.
+  bool are_moves_failing() const { return consecutive_failure_count_ >= kMaxMoveFailureCount; }
   // The number of concurrent jobs that keeps every block server busy.
   size_t get_job_limit() const { return std::max<size_t>(8, membership_.get_view().disks.size()); }
 
  private:
+  static constexpr uint64_t kMaxMoveFailureCount = 3;
+
   struct Job {
     RegionHandle region;
     // Without rows.
@@ -67,7 +74,14 @@ class RegionMover {
     TimePoint expiry_time;
   };
 
+  // The consecutive failures of packed copies to one disk.
+  struct PackingFailures {
+    uint64_t count = 0;
+    TimePoint expiry_time;
+  };
+
   void record_target_failure(DiskId disk);
+  void record_packing_result(const RegionLayout& target, const std::vector<DiskId>& failed_disks);
   Task<> run_job(Job& job);
   Task<> run_steps(Job& job);
   Task<> run_step(Job& job, Range rows);
@@ -89,7 +103,9 @@ class RegionMover {
   std::map<RegionId, Range> unrecovered_bytes_;
   // One for each disk, the earliest first.
   std::vector<TargetFailure> target_failures_;
+  std::map<DiskId, PackingFailures> packing_failures_;
   uint64_t move_count_ = 0;
+  uint64_t consecutive_failure_count_ = 0;
   uint64_t& repaired_bytes_ = environment_.metrics.get_counter("repaired_bytes");
   uint64_t& moved_bytes_ = environment_.metrics.get_counter("moved_bytes");
   RateLimitedLog loss_log_{environment_, "loss_detection_count", "losses"};

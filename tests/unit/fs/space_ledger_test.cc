@@ -96,6 +96,28 @@ TEST(SpaceLedgerTest, OverwritesContinueWhileADiskStaysDown) {
   cluster.expect_contents(file);
 }
 
+TEST(SpaceLedgerTest, CompactionOmitsABlockServerThatIsPartitionedFromTheOthers) {
+  // Each row keeps live bytes, so only a compaction frees it.
+  constexpr uint64_t kStride = 12 * kKiB;
+  constexpr uint64_t kHoleSize = 9 * kKiB;
+  CapacityCluster cluster({.disk_size = 8 * kMiB});
+  ModelFile file = cluster.fill_free_space();
+  for (DiskId disk = 0; disk < 5; ++disk) {
+    cluster.get_simulator().get_network().partition(cluster.get_block_server(5).get_host(),
+                                                    cluster.get_block_server(disk).get_host());
+  }
+  const FileHandle handle = cluster.get_node().get_handle(file.inode);
+  for (uint64_t offset = 0; offset + kHoleSize < file.contents.size(); offset += kStride) {
+    ASSERT_OK(cluster.get_node().run(
+        [=](FileSystem& fs) { return fs.allocate(handle, {offset, offset + kHoleSize}, true, true); }));
+    file.contents.replace(offset, kHoleSize, kHoleSize, '\0');
+  }
+  cluster.get_simulator().run_for(100s);
+  const uint64_t size = file.contents.size() / 4;
+  EXPECT_EQ(cluster.extend_file(file, size), size);
+  cluster.expect_contents(file);
+}
+
 TEST(SpaceLedgerTest, FreeingATenthOfAFullFileSystemInSmallPartsMakesSpace) {
   constexpr uint64_t kPartSize = 10'000;
   CapacityCluster cluster;
@@ -123,6 +145,30 @@ TEST(SpaceLedgerTest, DataWrittenJustAfterDisksWereAddedIsWidened) {
             cluster.fetch_usage().total_bytes * 97 / 100);
   cluster.expect_contents(old_file);
   cluster.expect_contents(new_file);
+}
+
+TEST(SpaceLedgerTest, WritesDoNotWaitForADataMoverWhoseMovesKeepFailing) {
+  CapacityCluster cluster({.disk_size = 8 * kMiB});
+  Simulator& simulator = cluster.get_simulator();
+  cluster.fill_free_space();
+  // Only narrowed stripes fit on the added disks, and no block server can copy a shard to them.
+  for (DiskId added_disk = 6; added_disk < 9; ++added_disk) {
+    for (DiskId disk = 0; disk < 6; ++disk) {
+      simulator.get_network().partition(fmt::format("block-server-{}", added_disk),
+                                        cluster.get_block_server(disk).get_host());
+    }
+    cluster.add_disk(8 * kMiB);
+  }
+  ModelFile file = cluster.create_file();
+  ASSERT_TRUE(
+      simulator.run_until([&] { return simulator.get_counter_total("probe_space_move_failed") >= 3; }, 5min));
+  const uint64_t wait_count = simulator.get_counter_total("space_recovery_wait_count");
+  for (int write_count = 0; write_count < 30; ++write_count) {
+    ASSERT_EQ(cluster.extend_file(file, 128 * kKiB), 128 * kKiB);
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(simulator.get_counter_total("space_recovery_wait_count"), wait_count);
+  cluster.expect_contents(file);
 }
 
 TEST(SpaceLedgerTest, PreallocationOutlastsTheRestartOfABlockServer) {
