@@ -1,18 +1,26 @@
-# Six simulator seeds stall for 60 s (open)
+# Six simulator seeds stall for 60 s (one is open)
 
-Found by a run of new seeds, and repeated on 0e765fc. No cause has been confirmed, and no fix was tried. In the first five, the first fault begins very soon after
-the start of a new cluster. A change of the code changes what a seed does, so diagnose them on that commit. 6,000 seeds passed on 7fe4264, which is too few to tell whether these are regressions.
+Found by a run of 17,000 new seeds. A change of the code changes what a seed does, so all were diagnosed on 2e09b61. A temporary build recorded the source location
+and time of each `co_await` in the promise, and printed the stack of every suspended coroutine at given times. That does not change the events of a seed.
 
-| Seed | Faults | Log |
-|---|---|---|
-| 14301161 `--change-disks` | Two slow disks, and a pause of the manager during a split of the placement groups | The manager splits again when it resumes, and loses its lease. No leader is elected in 60 s without a fault. |
-| 14001816 | Slow and hung disks | No leader is elected in 60 s after the healing. |
-| 14004942 | The leader receives nothing from two block servers and a manager | It regains its role, and a node waits for 60 s. |
-| 14100841 `--delays` | One block server receives nothing from two nodes | A node waits for 60 s, and nothing is logged. |
-| 14401439 `--fill-metadata` | One block server is cut off from the others | A node waits for 60 s. |
-| 14500527 `--lasting-slow-disk` | One slow disk | A node waits for 60 s. |
+| Seed | Cause |
+|---|---|
+| 14301161 `--change-disks`, 14001816 | [No block server has the table of a committed split](bug-no-leader-after-unpublished-split.md). Fixed. |
+| 14004942 | [A new term ignores the block servers that it cannot reach](bug-isolated-leader-without-reporters.md). Fixed. |
+| 14401439 `--fill-metadata` | [Writes wait for compactions that all fail](bug-writes-wait-for-failing-moves.md). Fixed. |
+| 14500527 `--lasting-slow-disk` | [A direct write waits for two write-backs](bug-direct-write-waits-for-slow-write-backs.md). Fixed. |
+| 14100841 `--delays` | Open, see below |
 
-In the first two, the leader loses its lease during the commit of a split. A guess, from reading: it has adopted the new table, which no block server has received.
-It then asks for the cluster record in a replica set that does not exist yet, and keeps the votes. That would not need a new cluster, only an added disk.
+The first fault of five seeds began soon after the start of the cluster. That was a wrong lead: no cause needs a new cluster.
 
-Tests: `known_issue_seed_*` in `tests/simulation/CMakeLists.txt`.
+## The open seed
+
+node-0 cannot reach one block server, which is up for the leader. One operation of its workload writes until ENOSPC. Its calls succeed for 40.5 s, and the other
+disks are then full. `df` still shows the space of all disks, so the last call waits for the reclamation deadline, and returns after 31.9 s.
+
+No call exceeds the 60 s of P5. `run_lasting_fault` applies that limit to each call after a disk fault, but to the whole operation after a partition of a block server.
+With the limit on calls, the seed passes. The check was not changed, because that would weaken a fault test.
+
+The only change of the system that shortens the operation is an earlier ENOSPC. It was not made: the write is within the free space of `df`, and succeeds if the link is repaired during the wait.
+
+Test: `known_issue_seed_14100841` in `tests/simulation/CMakeLists.txt`, which is skipped on a violation, and passes otherwise.

@@ -18,12 +18,8 @@ add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 
 add_test(NAME simulation_with_full_disks_and_a_slow_disk
          COMMAND simulate --seed 9000 --seeds 12 --fill-metadata --lasting-slow-disk)
 # Expected failures: the violation of a known issue counts as skipped.
-foreach(arguments "14301161;--change-disks" 14001816 14004942 "14100841;--delays"
-                  "14401439;--fill-metadata" "14500527;--lasting-slow-disk")
-  list(GET arguments 0 seed)
-  add_test(NAME known_issue_seed_${seed} COMMAND simulate --seeds 1 --seed ${arguments})
-  set_tests_properties(known_issue_seed_${seed} PROPERTIES SKIP_RETURN_CODE 1)
-endforeach()
+add_test(NAME known_issue_seed_14100841 COMMAND simulate --seeds 1 --seed 14100841 --delays)
+set_tests_properties(known_issue_seed_14100841 PROPERTIES SKIP_RETURN_CODE 1)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate
             revoke_flush silent_holder disk_sync write_log_wait write_replay
             write_sequence kept_extents background_repair)
