@@ -1,6 +1,6 @@
 # The job of an exited locker writes under a lost lock
 
-Open. Found by an independent test of locks, model-labelled.
+Found by an independent test of locks, model-labelled.
 
 ## Symptom
 
@@ -10,16 +10,35 @@ It failed in each completed run, also with fork records of both the job and the 
 In a variant, the subshell starts the job after a restart of the daemon (2 of 2 runs). The test attributes that to 1ac7a24: a build shortly before it gave EIO, although an earlier one wrote too.
 That job is refused if it inherits the descriptor.
 
-## Cause, by reading
+## Cause
 
 The subshell was forked before the grant, so `list_lineage` either does not reach the shell, or gives it a `max_grant_time` that precedes the grant. Nothing records that the exited subshell was a holder:
 the locker's id is that of `flock(1)`. In the variant, `get_origin_start_time` exempts the orphans of each process that is older than the grant, which a locker always is.
 
-## Fixes left to try
+## Fix
 
-None was attempted, for lack of time to test one.
+- For a `flock` or OFD lock, the holder's fork is compared with the open, and the orphan's own fork with the grant. Comparing only the open would also refuse a job that was detached between the two.
+- The recording starts at the first grant, so the subshell usually had no record. If the open precedes the recording and the locker is not the opener, the request now adds records for the caller's ancestors since the open.
+  An ancestor that is already an orphan is linked to the opener. These records survive a restart, which fixes the variant: its chain no longer ends at an unrecorded process.
+- A zombie does not bound the time of the grant. The first version overlooked that `/proc` shows an exited locker until its subreaper has waited for it.
 
-- For a `flock` or OFD lock, compare the fork with the open of the description instead of the grant. That also refuses jobs from between the two, and needs a rule for a subshell without a record.
-- For the variant, do not exempt a process that has a lost lock at the scan of the start times.
+## Cost
 
-`test_job_of_an_exited_locker_changes_nothing` in `tests/system/test_known_issues_locks.py` is the expected failure of both cases.
+`flock 9` in a shell needs one inspection if the mount had no other lock at the open. A lock by the opener needs none.
+A process that the holder has forked since the open counts even if it has closed the descriptor, as it does while it is the holder's child. So does a locker from after the open that got its descriptor through a socket.
+
+## Left
+
+A child that was forked before the recording, and is neither the locker nor its ancestor, still has no record. Its job is not refused after its exit.
+
+| Option | Verdict |
+|---|---|
+| The parent id in the connector's exit event | Measured with 500 subshells of `bash`: 3 events had the parent id 0. It would only narrow the bug, and double the events that a paused daemon must queue. |
+| Read all processes at the first grant | Exact, but such a scan took [0.1 to 0.6 s](bug-orphan-without-fork-record.md), and each `flock` on a mount without other locks would wait for it. |
+| Read the opener's `children` files at that grant | Not built. It misses a child that is already an orphan, and its cost for each such `flock` grows with the opener's threads and children. |
+
+`test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing` is the expected failure.
+
+## Tests
+
+`test_job_of_an_exited_locker_changes_nothing`, whose four cases failed without the fix, and `test_orphan_from_between_the_open_and_the_grant_is_not_refused` in `tests/system/test_fork_records.py`

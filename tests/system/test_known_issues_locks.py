@@ -7,14 +7,16 @@ import os
 import resource
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
+from test_fork_records import MKDIR_STATEMENT, start_child_with_reused_id, wait_for_start_times
 from test_lock_owners import WAITER_PROGRAM, close_descriptor_of_waiter, is_byte_locked
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
-                             mount_in_container, start_programs_in_one_group)
+                             mount_in_container, skip_without_process_connector, start_programs_in_one_group)
 from test_write_only_sizes import UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -29,26 +31,18 @@ os.write(second, bytes(1000))
 assert lock_range(first, 10, os.fstat(first).st_size) == 0
 """
 WITHOUT_TRACING = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-# After `continue_in_child`, descendants evaluate the statements of an Interpreter. The parent keeps its
-# descriptors until they have exited. `fork_with_id` replaces the wait for a wraparound of the process ids.
-FORK_PROGRAM = """
-import ctypes, signal
-read_end, write_end = os.pipe()
-def continue_in_child(fork_result):
-    if fork_result:
-        os.close(write_end)
-        os.wait()
-        os.read(read_end, 1)
-        os._exit(0)
-def fork_with_id(process_id):
-    SYS_CLONE3 = 435
-    set_tid = ctypes.c_int(process_id)
-    arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(set_tid), 1)
-    result = ctypes.PyDLL(None, use_errno=True).syscall(SYS_CLONE3, arguments, ctypes.sizeof(arguments))
-    if result < 0:
-        raise OSError(ctypes.get_errno(), f"clone3 failed with set_tid={process_id}")
-    return result
+# After one line of input, starts a job for `create_in_orphan` without the descriptor $1, and exits.
+LATE_ORPHAN_SCRIPT = """
+lock=$1; exec 8<&0; read line
+(read line <&8; LC_ALL=C touch "$0/new" 2>&1 && echo) {lock}>&- &
 """
+# Forks and exits when the next daemon has replaced `record_file`.
+EARLY_EXIT_PROGRAM = """
+import time
+deadline = time.monotonic() + 10
+while time.monotonic() < deadline and os.fstat(record_file.fileno()).st_nlink:
+    time.sleep(0.0001)
+""" + DAEMONIZE_STATEMENT
 
 
 def mark_known_issue(reason):
@@ -138,45 +132,36 @@ def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
 
 
-def continue_in_orphan(interpreter):
-    interpreter.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT)
-    wait_until(lambda: interpreter.get_error("os.kill(parent_id, 0)") == errno.ESRCH, timeout=15)
+@mark_known_issue("the child was forked before the recording, and is no ancestor of the locker")
+def test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, f"script = {LATE_ORPHAN_SCRIPT!r}",
+                              "child = subprocess.Popen(['bash', '-c', script, root, str(lock)], text=True, "
+                              "pass_fds=[lock], stdin=subprocess.PIPE, stdout=subprocess.PIPE)",
+                              LOCK_STATEMENTS["flock"], "print(file=child.stdin, flush=True)", "child.wait()")
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.get_error("create_in_orphan(child)") == errno.EIO
 
 
-@pytest.mark.xfail(reason="no record shows that the exited locker was a holder", strict=False)
-@pytest.mark.parametrize("fault", ["expulsion", "termination"])
-def test_job_of_an_exited_locker_changes_nothing(cluster, fault):
-    """Equals `exec 9>lock; (flock 9; job 9>&- &)`. The job precedes the expulsion, or follows the restart."""
-    with Interpreter(cluster.mounts[0], start_new_session=True) as program:
-        program.run_statements(OPEN_STATEMENT, f"exec({FORK_PROGRAM!r})", "continue_in_child(os.fork())")
-        # The start times in /proc have a resolution of 10 ms.
-        time.sleep(0.02)
-        program.run_statements(LOCK_STATEMENTS["flock"])
-        if fault == "termination":
-            drop_locks_of_first_node(cluster, fault)
-            wait_until(lambda: "read the start times" in cluster.read_logs()["node-0"], timeout=15)
-        continue_in_orphan(program)
-        program.get_error("os.close(lock)")
-        if fault == "expulsion":
-            drop_locks_of_first_node(cluster, fault)
-        assert program.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+@mark_known_issue("only the start time of a live process shows that its id has been reused")
+def test_orphan_of_a_reused_id_that_exits_during_the_restart_changes_nothing(cluster):
+    paths = []
 
+    def stop_daemon():
+        for link in Path(f"/proc/{cluster.pids['node-0']}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if "/forks-of-" in (path := os.readlink(link)):
+                    paths.append(path)
+        cluster.terminate("node-0")
 
-@pytest.mark.xfail(reason="a stale fork record is attributed to the next process with its id", strict=False)
-def test_orphan_of_a_child_with_a_reused_id_changes_nothing(cluster):
-    with Interpreter(cluster.mounts[0], start_new_session=True) as program:
-        program.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], f"exec({FORK_PROGRAM!r})")
-        with Interpreter(cluster.mounts[0]) as unrelated:
-            unrelated.run_statements("os.mkdir(f'{root}/unrelated')")
-            # The daemon receives the fork event asynchronously.
-            time.sleep(0.2)
-            cluster.terminate("node-0")
-        clone_error = program.get_error(f"continue_in_child(fork_with_id({unrelated.process.pid}))")
+    skip_without_process_connector()
+    with start_child_with_reused_id(cluster, stop_daemon, lambda: None) as child:
+        child.run_statements(f"record_file = open({''.join(paths)!r})")
+        print(f"exec({EARLY_EXIT_PROGRAM!r})", file=child.process.stdin, flush=True)
         cluster.start("node-0")
-        if clone_error:
-            pytest.skip(f"clone3 with set_tid={unrelated.process.pid} failed: {os.strerror(clone_error)}")
-        continue_in_orphan(program)
-        assert program.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+        child.process.stdout.readline()
+        wait_for_start_times(cluster)
+        assert child.get_error(MKDIR_STATEMENT) == errno.EIO
 
 
 @mark_known_issue("without a fork record, the orphan equals one of the holder")

@@ -111,6 +111,10 @@ def cluster(make_cluster):
 
 @pytest.fixture
 def require_process_connector():
+    skip_without_process_connector()
+
+
+def skip_without_process_connector():
     """Skips the test unless the kernel reports a fork to this process, with the id that it knows."""
     if os.stat("/proc/self/ns/pid").st_ino != PROC_PID_INIT_INO:
         pytest.skip("the process connector needs the initial PID namespace")

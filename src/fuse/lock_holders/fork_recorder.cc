@@ -66,10 +66,11 @@ void write_fork_records(std::ofstream& file, const std::vector<ForkRecord>& reco
 }  // namespace
 
 ForkRecorder::ForkRecorder(const Environment& environment, std::filesystem::path path,
-                           std::function<bool()> is_needed)
+                           std::function<bool()> is_needed, std::function<void()> handle_gap)
     : environment_(environment),
       path_(std::move(path)),
       is_needed_(std::move(is_needed)),
+      handle_gap_(std::move(handle_gap)),
       socket_(get_io_context(environment.runtime)),
       tasks_(environment.tasks) {}
 
@@ -77,6 +78,8 @@ ForkRecorder::ForkRecorder(const Environment& environment, std::filesystem::path
 ForkRecorder::~ForkRecorder() {
   if (!is_recording_) return;
   if (is_needed_()) {
+    // The owner of the callback is being destroyed.
+    handle_gap_ = nullptr;
     receive_events();
     set_subscription(false).IgnoreError();
   } else {
@@ -100,6 +103,7 @@ void ForkRecorder::resume_recording() {
     }
   }
   compact_records();
+  handle_gap_();
 }
 
 void ForkRecorder::start_recording() {
@@ -108,6 +112,7 @@ void ForkRecorder::start_recording() {
   if (status.ok()) status = set_subscription(true);
   is_recording_ = status.ok();
   has_failed_ = !status.ok();
+  start_time_ = get_boot_time();
   if (status.ok()) return;
   environment_.logger.warn("cannot record forks, so the orphaned jobs of a lost lock may not be refused: {}",
                            std::string(status.message()));
@@ -116,6 +121,14 @@ void ForkRecorder::start_recording() {
 std::shared_ptr<const ForkTable> ForkRecorder::update_table() {
   if (is_recording_) receive_events();
   return table_;
+}
+
+void ForkRecorder::add_missed_forks(std::vector<ForkRecord> records) {
+  const std::shared_ptr<const ForkTable> table = update_table();
+  std::erase_if(records, [&](const ForkRecord& record) {
+    return table->find_fork_time(record.child.id) >= record.child.time;
+  });
+  if (is_recording_) store_records(records);
 }
 
 Status ForkRecorder::open_socket() {
@@ -178,11 +191,13 @@ Task<> ForkRecorder::monitor_socket() {
 std::vector<ForkRecord> ForkRecorder::read_queued_forks() {
   const Duration suspended_duration = get_suspended_duration();
   std::vector<ForkRecord> records;
+  bool has_dropped_events = false;
   while (true) {
     std::array<char, kConnectorDataOffset + sizeof(proc_event)> message{};
     if (recv(socket_.native_handle(), message.data(), message.size(), 0) < 0) {
       if (errno != ENOBUFS) break;
       environment_.logger.warn("the process connector has dropped events, so some forks are not recorded");
+      has_dropped_events = true;
       gap_time_ = std::min(gap_time_, last_fork_time_);
       write_fork_records(file_, {make_gap_record(gap_time_)});
       continue;
@@ -196,11 +211,13 @@ std::vector<ForkRecord> ForkRecorder::read_queued_forks() {
     records.push_back({.child = {static_cast<uint64_t>(event.event_data.fork.child_tgid), time},
                        .ancestor = {static_cast<uint64_t>(event.event_data.fork.parent_tgid), time}});
   }
+  if (has_dropped_events && handle_gap_) handle_gap_();
   return records;
 }
 
-void ForkRecorder::receive_events() {
-  const std::vector<ForkRecord> records = read_queued_forks();
+void ForkRecorder::receive_events() { store_records(read_queued_forks()); }
+
+void ForkRecorder::store_records(const std::vector<ForkRecord>& records) {
   if (records.empty()) return;
   if (!is_needed_()) return stop_recording();
   for (const ForkRecord& record : records) table_->add_record(record);

@@ -14,7 +14,9 @@ namespace gyrefs::fuse {
 class ForkRecorder {
  public:
   // An empty `path` keeps no file. The recording stops at the first fork for which `is_needed` returns false.
-  ForkRecorder(const Environment& environment, std::filesystem::path path, std::function<bool()> is_needed);
+  // `handle_gap` is called when the recording continues after missed forks.
+  ForkRecorder(const Environment& environment, std::filesystem::path path, std::function<bool()> is_needed,
+               std::function<void()> handle_gap);
   ForkRecorder(const ForkRecorder&) = delete;
   ForkRecorder& operator=(const ForkRecorder&) = delete;
   ~ForkRecorder();
@@ -28,6 +30,10 @@ class ForkRecorder {
   // Returns the time since which a process without a record can descend from a lock holder, or
   // TimePoint::max() if no fork has been missed.
   TimePoint get_gap_time() const { return has_failed_ ? TimePoint::min() : gap_time_; }
+  // Returns true during a recording that has started after `time`.
+  bool has_started_after(TimePoint time) const { return is_recording_ && start_time_ > time; }
+  // Adds each of `records` whose child has none yet. ForkRecord::child.time is its start time in /proc.
+  void add_missed_forks(std::vector<ForkRecord> records);
 
  private:
   Status open_socket();
@@ -36,17 +42,20 @@ class ForkRecorder {
   Task<> monitor_socket();
   std::vector<ForkRecord> read_queued_forks();
   void receive_events();
+  void store_records(const std::vector<ForkRecord>& records);
   void compact_records();
 
   Environment environment_;
   const std::filesystem::path path_;
   const std::function<bool()> is_needed_;
+  std::function<void()> handle_gap_;
   std::shared_ptr<ForkTable> table_ = std::make_shared<ForkTable>();
   // An array of ForkRecord. It is created for the first fork.
   std::ofstream file_;
   size_t record_count_ = 0;
   // The value of record_count_ above which compact_records runs.
   size_t max_record_count_ = 0;
+  TimePoint start_time_;
   TimePoint last_fork_time_;
   TimePoint gap_time_ = TimePoint::max();
   bool is_recording_ = false;

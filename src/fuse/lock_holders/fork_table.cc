@@ -10,8 +10,16 @@ void ForkTable::add_record(const ForkRecord& record) {
 std::optional<TaskIdentity> ForkTable::find_ancestor(TaskIdentity process, TimePoint min_fork_time) const {
   const std::scoped_lock lock(mutex_);
   const ForkRecord* const record = find_record(process);
-  if (record == nullptr || record->child.time < min_fork_time) return std::nullopt;
+  if (record == nullptr || record->child.time < min_fork_time || record->ancestor.id == 0)
+    return std::nullopt;
   return record->ancestor;
+}
+
+std::optional<TimePoint> ForkTable::find_fork_time(uint64_t process_id) const {
+  const std::scoped_lock lock(mutex_);
+  const ForkRecord* const record = find_record({process_id, TimePoint::max()});
+  if (record == nullptr) return std::nullopt;
+  return record->child.time;
 }
 
 std::vector<ForkRecord> ForkTable::remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use) {
@@ -26,7 +34,7 @@ std::vector<ForkRecord> ForkTable::remove_exited_processes(absl::FunctionRef<boo
     while (const ForkRecord* const record = find_record(ancestor)) {
       const bool is_alive = live_records.contains(ancestor.id) && record == &records_.at(ancestor.id).back();
       // The second condition excludes a cycle.
-      if (is_alive || record->ancestor.time >= ancestor.time) break;
+      if (is_alive || record->ancestor.time >= ancestor.time || record->ancestor.id == 0) break;
       ancestor = record->ancestor;
     }
     result.push_back(records.front());

@@ -22,7 +22,7 @@ struct TaskIdentity {
 // ForkRecorder stores its bytes.
 struct ForkRecord {
   TaskIdentity child;
-  // Has forked `child`, or an ancestor of it that has exited, at ancestor.time.
+  // Has forked `child`, or an ancestor of it that has exited, at ancestor.time. The id is 0 if it is unknown.
   TaskIdentity ancestor;
 };
 
@@ -34,6 +34,8 @@ class ForkTable {
   // Returns the ForkRecord::ancestor of the last child that got process.id until process.time. Returns
   // nullopt if there is none, or if its fork precedes `min_fork_time`.
   std::optional<TaskIdentity> find_ancestor(TaskIdentity process, TimePoint min_fork_time) const;
+  // Returns ForkRecord::child.time of the last child that got `process_id`.
+  std::optional<TimePoint> find_fork_time(uint64_t process_id) const;
   // Removes the processes that have exited, and links their descendants to their ancestors. Returns the
   // remaining records, in an order for add_record. Must not overlap another change.
   std::vector<ForkRecord> remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use);

@@ -16,6 +16,9 @@
 namespace gyrefs::fuse {
 namespace {
 
+// Bounds a chain of parent ids that are reused during the traversal.
+constexpr size_t kMaxAncestorCount = 1024;
+
 // The unit of the start time in /proc/PID/stat.
 Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
 
@@ -33,6 +36,7 @@ class ProcessView {
     constexpr size_t kParentIndex = 1;
     constexpr size_t kGroupIndex = 2;
     constexpr size_t kSessionIndex = 3;
+    constexpr size_t kThreadCountIndex = 17;
     constexpr size_t kStartTimeIndex = 19;
     ProcessView process;
     process.thread_id_ = thread_id;
@@ -49,12 +53,14 @@ class ProcessView {
     process.start_time_ = TimePoint(get_tick_duration() * start_ticks);
     process.group_id_ = fields[kGroupIndex];
     process.session_id_ = fields[kSessionIndex];
+    process.is_zombie_ = (fields.front() == "Z" || fields.front() == "X") && fields[kThreadCountIndex] == "1";
     return process;
   }
 
   uint32_t get_id() const { return id_; }
   uint32_t get_parent_id() const { return parent_id_; }
   TimePoint get_start_time() const { return start_time_; }
+  bool is_zombie() const { return is_zombie_; }
 
   // Returns the process group, the session and the cgroups, which a child keeps after the exit of its parent.
   std::array<std::string, 3> read_memberships(const CallerThread& observer) const {
@@ -136,6 +142,7 @@ class ProcessView {
   uint32_t thread_id_ = 0;
   uint32_t parent_id_ = 0;
   TimePoint start_time_;
+  bool is_zombie_ = false;
   std::string group_id_;
   std::string session_id_;
   std::optional<std::set<uint64_t>> thread_ids_;
@@ -162,6 +169,9 @@ struct Ancestor {
   ProcessView process;
   // The descendant relies on the locks that `process` got until this time.
   TimePoint max_grant_time;
+  // When `process` forked the chain of the descendant. A child shares later locks on its inherited open file
+  // descriptions, so this bounds only the open of those.
+  TimePoint max_open_time;
   // Of the first known fork that has led to `process`, if no live process is known to have caused that.
   // TimePoint::max() if its own fork is not recorded.
   std::optional<TimePoint> unattributed_fork_time = std::nullopt;
@@ -179,8 +189,13 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
   uint64_t exited_id = 0;
   while (task) {
     Result<ProcessView> ancestor = ProcessView::read_process(observer, task->id);
-    if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task))
-      return Ancestor{*std::move(ancestor), task->time};
+    if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task)) {
+      // A zombie is an exited link in the chain of an orphan, whose fork counts instead.
+      const TimePoint own_fork_time = process.is_zombie()
+                                          ? TimePoint::max()
+                                          : forks.find_fork_time(process.get_id()).value_or(task->time);
+      return Ancestor{*std::move(ancestor), own_fork_time, task->time};
+    }
     fork_time = task->time;
     exited_id = task->id;
     // The earlier time excludes a cycle.
@@ -193,23 +208,23 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
 
 // Returns `caller`, its ancestors in /proc, and the original ancestors of each orphan among them.
 std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView caller, const ForkTable& forks) {
-  // Bounds a chain of parent ids that are reused during the traversal.
-  constexpr size_t kMaxAncestorCount = 1024;
-  std::vector<Ancestor> lineage{{std::move(caller), TimePoint::max()}};
-  const auto add_ancestor = [&](ProcessView process, TimePoint max_grant_time) {
+  std::vector<Ancestor> lineage{{std::move(caller), TimePoint::max(), TimePoint::max()}};
+  const auto add_ancestor = [&](Ancestor ancestor, size_t descendant_index) {
+    ancestor.max_grant_time = std::min(ancestor.max_grant_time, lineage[descendant_index].max_grant_time);
+    ancestor.max_open_time = std::min(ancestor.max_open_time, lineage[descendant_index].max_open_time);
     const bool is_listed = std::ranges::any_of(lineage, [&](const Ancestor& other) {
-      return other.process.get_id() == process.get_id() && other.max_grant_time >= max_grant_time;
+      return other.process.get_id() == ancestor.process.get_id() &&
+             other.max_grant_time >= ancestor.max_grant_time && other.max_open_time >= ancestor.max_open_time;
     });
-    if (!is_listed) lineage.push_back({std::move(process), max_grant_time});
+    if (!is_listed) lineage.push_back(std::move(ancestor));
   };
   for (size_t index = 0; index < lineage.size() && lineage.size() < kMaxAncestorCount; ++index) {
-    const TimePoint max_grant_time = lineage[index].max_grant_time;
     if (const uint32_t parent_id = lineage[index].process.get_parent_id(); parent_id != 0) {
       Result<ProcessView> parent = ProcessView::read_process(observer, parent_id);
-      if (parent.ok()) add_ancestor(*std::move(parent), max_grant_time);
+      if (parent.ok()) add_ancestor({*std::move(parent), TimePoint::max(), TimePoint::max()}, index);
     }
     if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index], forks))
-      add_ancestor(std::move(original->process), std::min(max_grant_time, original->max_grant_time));
+      add_ancestor(*std::move(original), index);
   }
   return lineage;
 }
@@ -281,7 +296,9 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
   DescriptorCopies copies;
   for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks)) {
     for (const LostLock& lock : locks.entries) {
-      if (lock.holder.locker.time > ancestor.max_grant_time) continue;
+      const LockHolder& holder = lock.holder;
+      const TimePoint min_fork_time = holder.is_process_lock != 0 ? holder.locker.time : holder.opener.time;
+      if (holder.locker.time > ancestor.max_grant_time || min_fork_time > ancestor.max_open_time) continue;
       if (is_lock_holder(ancestor.process, lock, locks.mount_device, copies)) return true;
     }
     const bool may_follow_gap =
@@ -289,6 +306,31 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
     if (may_follow_gap && may_be_orphan_of_holder(thread, ancestor, locks, copies)) return true;
   }
   return false;
+}
+
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener) {
+  Result<ProcessView> opener_process = ProcessView::read_process(locker, opener.id);
+  const uint32_t opener_id =
+      opener_process.ok() && opener_process->has_task(opener) ? opener_process->get_id() : 0;
+  const auto follows_open = [&](const Result<ProcessView>& process) {
+    return process.ok() && process->get_id() != opener_id &&
+           process->get_start_time() + get_tick_duration() > opener.time;
+  };
+  std::vector<ForkRecord> records;
+  TimePoint fork_time = TimePoint::max();
+  Result<ProcessView> process = ProcessView::read_process(locker, locker.get_id());
+  while (follows_open(process) && records.size() < kMaxAncestorCount) {
+    // The latest possible time. ForkTable requires that it precedes the fork of the child.
+    fork_time = std::min(process->get_start_time() + get_tick_duration(), fork_time - 1ns);
+    Result<ProcessView> parent = ProcessView::read_process(locker, process->get_parent_id());
+    // A parent from before the open is the opener, or has adopted an orphan of it.
+    const uint32_t ancestor_id =
+        follows_open(parent) || opener_id == 0 ? process->get_parent_id() : opener_id;
+    records.push_back(
+        {.child = {process->get_id(), process->get_start_time()}, .ancestor = {ancestor_id, fork_time}});
+    process = std::move(parent);
+  }
+  return records;
 }
 
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer) {

@@ -37,9 +37,13 @@ struct LostLocks {
 };
 
 // Returns true if the process of `thread`, or one of its ancestors, has one of `locks`. An ancestor that only
-// `forks` shows counts if it had the lock at the fork. After a gap in `forks`, so does a holder from which an
-// orphan may descend. Fails if /proc does not show `thread`. Blocks.
+// `forks` shows counts if it had the lock at its fork, or if the lock's open precedes that fork and the grant
+// precedes the fork of the orphan. After a gap in `forks`, so does a holder from which an orphan may descend.
+// Fails if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
+// Returns a record for the process of `locker` and for each of its ancestors that has started since
+// opener.time, and so may have inherited the descriptor of `opener`. Blocks.
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener);
 // Reads all processes in /proc. Blocks.
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
 // Returns false if no process of the machine has the lock of `holder`, which is on a dead mount. Blocks.

@@ -22,11 +22,25 @@ uint64_t parse_device_number(const std::string& text) {
   return makedev(major_number, minor_number);
 }
 
-// Only the user id distinguishes the callers outside the PID namespace. The signal 0 tests the two ids.
+// The signal 0 only tests the two ids.
+bool is_thread_of_process(uint64_t thread_id, uint64_t process_id) {
+  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM || errno == EACCES;
+}
+
+// Only the user id distinguishes the callers outside the PID namespace.
 bool is_from_locker(const Request& request, const LockHolder& holder) {
   if (request.header.pid == 0) return holder.locker.id == 0 && holder.user_id == request.header.uid;
-  return syscall(SYS_tgkill, holder.locker.id, request.header.pid, 0) == 0 || errno == EPERM ||
-         errno == EACCES;
+  return is_thread_of_process(request.header.pid, holder.locker.id);
+}
+
+// Returns a record without an ancestor for each process of `start_times` whose id has an older record.
+std::vector<ForkRecord> list_reused_ids(const ProcessStartTimes& start_times, const ForkTable& forks) {
+  std::vector<ForkRecord> records;
+  for (const auto& [process_id, start_time] : start_times) {
+    if (forks.find_fork_time(process_id).value_or(start_time) < start_time)
+      records.push_back({.child = {process_id, start_time}});
+  }
+  return records;
 }
 
 }  // namespace
@@ -50,7 +64,6 @@ LockHolderTable::LockHolderTable(const Environment& environment, const fs::Node&
     ++entry_counts_[kNoIncarnation];
   });
   forks_.resume_recording();
-  if (!owner_ids.empty()) tasks_.spawn(load_start_times());
   tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
 }
 
@@ -65,6 +78,20 @@ void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<L
   entries_[owner->id] = {holder, file_.add_holder(holder), owner->incarnation, owner->file_number, owner, {}};
   ++entry_counts_[owner->incarnation];
   forks_.start_recording();
+}
+
+Task<> LockHolderTable::record_locker_ancestors(const Request& request, const LockOwner& owner) {
+  const auto input = request.get_argument<fuse_lk_in>();
+  const OpenFileTable::OpenFile* const file = files_.find_file(input.fh);
+  if (file == nullptr || owner.scope == LockScope::kProcess || !forks_.has_started_after(file->opener.time) ||
+      is_thread_of_process(file->opener.id, input.lk.pid)) {
+    co_return;
+  }
+  const auto read_forks = [opener = file->opener](const CallerThread& thread) {
+    return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, opener));
+  };
+  Result<std::vector<ForkRecord>> records = co_await calls_.inspect_caller(request, read_forks);
+  if (records.ok()) forks_.add_missed_forks(*std::move(records));
 }
 
 void LockHolderTable::remove_holder(uint64_t owner_id) {
@@ -171,9 +198,11 @@ bool LockHolderTable::has_expired_handle(uint64_t file_number) const {
 }
 
 Task<> LockHolderTable::load_start_times() {
+  const TimePoint scan_time = get_boot_time();
   Result<ProcessStartTimes> start_times =
       co_await calls_.inspect_thread(geteuid(), getpid(), TimePoint::max(), read_process_start_times);
-  if (!start_times.ok() || !entry_counts_.contains(kNoIncarnation)) co_return;
+  if (!start_times.ok() || entries_.empty() || forks_.has_started_after(scan_time)) co_return;
+  forks_.add_missed_forks(list_reused_ids(*start_times, *forks_.update_table()));
   environment_.logger.info("read the start times of {} processes, to identify the orphans of lost locks",
                            start_times->size());
   start_times_ = std::make_shared<const ProcessStartTimes>(*std::move(start_times));

@@ -19,6 +19,9 @@ class LockHolderTable {
 
   // Precedes the reply that grants a lock to `owner`.
   void add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner);
+  // Follows add_holder. If the caller has inherited the locked description before the recording of forks
+  // started, reads those forks from /proc.
+  Task<> record_locker_ancestors(const Request& request, const LockOwner& owner);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // Fails with EIO if the caller of `request`, which changes or opens for writing, relies on a lost lock.
@@ -64,7 +67,8 @@ class LockHolderTable {
   // By LockOwner::id.
   std::map<uint64_t, Entry> entries_;
   std::map<Incarnation, size_t> entry_counts_;
-  ForkRecorder forks_{environment_, file_.get_fork_file_path(), [this] { return !entries_.empty(); }};
+  ForkRecorder forks_{environment_, file_.get_fork_file_path(), [this] { return !entries_.empty(); },
+                      [this] { tasks_.spawn(load_start_times()); }};
   std::shared_ptr<const ProcessStartTimes> start_times_;
   TaskGroup tasks_;
 };

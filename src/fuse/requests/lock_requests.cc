@@ -268,6 +268,7 @@ Task<Reply> LockRequests::set_lock(Request& request) {
     owner->locks.raise_mode(lock.range, lock.mode);
     if (lock.mode == token::TokenMode::kRead) owner->locks.lower_mode(lock.range, lock.mode);
     context_.lock_holders.add_holder(request, owner);
+    co_await context_.lock_holders.record_locker_ancestors(request, *owner);
   } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
     withdraw_grant(file, lock, *owner, removes_shared_lock);
   } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
