@@ -50,6 +50,8 @@ LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_des
 OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
 START_DAEMON_STATEMENT = "daemon = subprocess.Popen(command, stdout=sys.stderr)"
 DAEMONIZE_STATEMENT = "if os.fork(): os._exit(0)"
+# The field syscr counts the daemon's read calls.
+READ_COUNT_EXPRESSION = "int(open(f'/proc/{daemon.pid}/io').read().split()[5])"
 CHANGE_STATEMENTS = [
     "os.open(f'{root}/data', os.O_WRONLY)",
     "os.open(f'{root}/new', os.O_RDONLY | os.O_CREAT)",
@@ -335,25 +337,46 @@ def test_orphan_of_an_unrecorded_child_is_refused_after_each_restart(cluster):
         assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
 
 
+def lock_files_and_restart_daemon(container, holder, lock_count):
+    holder.run_statements(f"files = [open(f'{{root}}/{{index}}', 'w') for index in range({lock_count})]",
+                          "for file in files: fcntl.flock(file, fcntl.LOCK_EX)")
+    container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
+    wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+
+
 def test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock(cluster):
     lock_count = 500
     with (mount_in_container(cluster, "--mount-proc") as (container, start_program),
           start_program() as holder, start_program() as unrelated):
-        holder.run_statements(f"files = [open(f'{{root}}/{{index}}', 'w') for index in range({lock_count})]",
-                              "for file in files: fcntl.flock(file, fcntl.LOCK_EX)")
-        container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
-        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        lock_files_and_restart_daemon(container, holder, lock_count)
         unrelated.run_statements("job = start_orphan()")
-        # The field syscr counts the daemon's read calls. A periodic check of the holders adds to it.
-        count_expression = "int(open(f'/proc/{daemon.pid}/io').read().split()[5])"
 
+        # A periodic check of the holders adds to the count.
         def is_read_count_bounded():
-            container.run_statements(f"read_count = {count_expression}")
+            container.run_statements(f"read_count = {READ_COUNT_EXPRESSION}")
             unrelated.run_statements("create_in_orphan(job)")
             return container.get_error(
-                f"if {count_expression} - read_count >= 2 * {lock_count}: raise OSError(-1, '')") == 0
+                f"if {READ_COUNT_EXPRESSION} - read_count >= {2 * lock_count}: raise OSError(-1, '')") == 0
 
         wait_until(is_read_count_bounded)
+
+
+def test_search_for_an_exited_holder_is_not_repeated_for_each_lock(cluster):
+    lock_count, process_count = 200, 100
+    with mount_in_container(cluster, "--mount-proc") as (container, start_program):
+        container.run_statements(f"[subprocess.Popen(['sleep', 'infinity']) for _ in range({process_count})]")
+        with start_program() as holder:
+            lock_files_and_restart_daemon(container, holder, lock_count)
+            container.run_statements(
+                "import pathlib", f"read_count = {READ_COUNT_EXPRESSION}",
+                "[holder_file] = [path for path in pathlib.Path(f'/proc/{daemon.pid}/fd').iterdir() "
+                "if b'/holders-' in subprocess.run(['readlink', path], capture_output=True).stdout]")
+        wait_until(
+            lambda: container.get_error("if any(holder_file.read_bytes()): raise OSError(-1, '')") == 0)
+        # One search reads each process at least twice.
+        container.run_statements(
+            f"if {READ_COUNT_EXPRESSION} - read_count >= {2 * lock_count * process_count}: "
+            "raise OSError(-1, '')")
 
 
 @contextlib.contextmanager

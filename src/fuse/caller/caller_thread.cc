@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 #include <thread>
 #include <vector>
 
@@ -200,6 +201,11 @@ Result<std::string> CallerThread::read_system_call_file() const {
   if (descriptor < 0) return make_error(errno);
   descriptors[thread_id_] = descriptor;
   return read_proc_file(descriptor, 0);
+}
+
+// The signal 0 only tests the id.
+bool is_task_id_in_use(uint64_t id) {
+  return id != 0 && (kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH);
 }
 
 Result<bool> is_runnable(const CallerThread& thread) {

@@ -10,9 +10,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstring>
 
+#include "fuse/caller/caller_thread.h"
 #include "runtime/linux/clocks.h"
 
 namespace gyrefs::fuse {
@@ -229,8 +229,7 @@ void ForkRecorder::store_records(const std::vector<ForkRecord>& records) {
 void ForkRecorder::compact_records() {
   absl::flat_hash_set<uint64_t> exited_ids;
   for (const uint64_t id : table_->list_child_ids()) {
-    // The signal 0 only tests whether the process exists.
-    if (kill(static_cast<pid_t>(id), 0) != 0 && errno == ESRCH) exited_ids.insert(id);
+    if (!is_task_id_in_use(id)) exited_ids.insert(id);
   }
   // An inspection in progress may still need the record of an exited process.
   table_ = table_->copy_table();

@@ -6,7 +6,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <map>
 #include <set>
 
@@ -343,27 +342,33 @@ Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer)
   return start_times;
 }
 
-bool has_remaining_process(const CallerThread& observer, const LockHolder& holder) {
+LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders) {
   if (access(get_proc_directory().c_str(), F_OK) != 0) {
-    // The signal 0 only tests whether the process exists.
-    return std::ranges::any_of(std::array{holder.locker.id, holder.opener.id}, [](uint64_t id) {
-      return id != 0 && (kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH);
+    std::erase_if(holders, [](const auto& entry) {
+      return is_task_id_in_use(entry.second.locker.id) || is_task_id_in_use(entry.second.opener.id);
     });
+    return holders;
   }
   DescriptorCopies copies;
-  const auto is_holder = [&](uint32_t process_id) {
+  const auto remove_locks_of_process = [&](uint32_t process_id) {
+    if (holders.empty()) return;
     Result<ProcessView> process = ProcessView::read_process(observer, process_id);
-    return process.ok() && is_lock_holder(*process, {holder}, 0, copies);
+    if (!process.ok()) return;
+    std::erase_if(holders,
+                  [&](const auto& entry) { return is_lock_holder(*process, {entry.second}, 0, copies); });
   };
-  if (is_holder(holder.locker.id)) return true;
-  if (holder.is_process_lock != 0) return false;
-  if (is_holder(holder.opener.id)) return true;
+  std::set<uint64_t> known_ids;
+  for (const auto& [owner_id, holder] : holders) known_ids.insert({holder.locker.id, holder.opener.id});
+  std::ranges::for_each(known_ids, remove_locks_of_process);
+  const auto is_inheritable = [](const auto& entry) { return entry.second.is_process_lock == 0; };
   // One search can miss a descriptor that a parent passes to a new child before it exits.
-  for (int search_index = 0; search_index < 2; ++search_index) {
+  for (int search_index = 0; search_index < 2 && std::ranges::any_of(holders, is_inheritable);
+       ++search_index) {
     const Result<std::vector<int>> process_ids = list_numbered_entries(get_proc_directory());
-    if (!process_ids.ok() || std::ranges::any_of(*process_ids, is_holder)) return true;
+    if (!process_ids.ok()) return {};
+    std::ranges::for_each(*process_ids, remove_locks_of_process);
   }
-  return false;
+  return holders;
 }
 
 }  // namespace gyrefs::fuse

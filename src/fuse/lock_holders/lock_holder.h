@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "fuse/caller/caller_thread.h"
 #include "fuse/caller/descriptor_copies.h"
 #include "fuse/lock_holders/fork_table.h"
@@ -16,6 +18,9 @@ struct LockHolder {
   // 1 for a POSIX lock. Other locks belong to each process with a descriptor of their open file description.
   uint32_t is_process_lock = 0;
 };
+
+// By LockOwner::id.
+using LockHoldersByOwner = std::map<uint64_t, LockHolder>;
 
 struct LostLock {
   LockHolder holder;
@@ -46,7 +51,7 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
 std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener);
 // Reads all processes in /proc. Blocks.
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
-// Returns false if no process of the machine has the lock of `holder`, which is on a dead mount. Blocks.
-bool has_remaining_process(const CallerThread& observer, const LockHolder& holder);
+// Returns those of `holders`, which are on dead mounts, whose lock no process of the machine has. Blocks.
+LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders);
 
 }  // namespace gyrefs::fuse

@@ -211,14 +211,15 @@ Task<> LockHolderTable::load_start_times() {
 // No request reports the close of a descriptor on the mount of an earlier daemon.
 Task<> LockHolderTable::remove_ended_holders(std::vector<uint64_t> owner_ids) {
   while (!owner_ids.empty()) {
-    for (const uint64_t owner_id : owner_ids) {
-      const auto search = [holder = entries_.at(owner_id).holder](const CallerThread& observer) {
-        return Result<bool>(has_remaining_process(observer, holder));
-      };
-      const Result<bool> has_process =
-          co_await calls_.inspect_thread(geteuid(), getpid(), TimePoint::max(), search);
-      if (!has_process.value_or(true)) remove_holder(owner_id);
-    }
+    LockHoldersByOwner holders;
+    for (const uint64_t owner_id : owner_ids) holders[owner_id] = entries_.at(owner_id).holder;
+    const auto search = [holders](const CallerThread& observer) {
+      return Result<LockHoldersByOwner>(find_ended_holders(observer, holders));
+    };
+    const Result<LockHoldersByOwner> ended_holders =
+        co_await calls_.inspect_thread(geteuid(), getpid(), TimePoint::max(), search);
+    for (const auto& [owner_id, holder] : ended_holders.value_or(LockHoldersByOwner()))
+      remove_holder(owner_id);
     std::erase_if(owner_ids, [this](uint64_t owner_id) { return !entries_.contains(owner_id); });
     co_await environment_.runtime.sleep_for(kHolderSearchInterval);
   }
