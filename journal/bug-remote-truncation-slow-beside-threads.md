@@ -1,16 +1,21 @@
 # A remote truncation inspects a process once for each opening thread
 
-Open. Found by an independent test of 735029c, model-labelled. It affects only speed, so it has no test.
+Found by an independent test of 735029c, model-labelled.
 
 ## Symptom
 
 256 threads had one `O_WRONLY` descriptor of a file each. `ftruncate` on another node took 170 to 181 ms in 2 runs, against 3 ms if one thread opened all 256.
 It is a regression: an earlier unreleased build took 1.5 ms. The load average was near 200. The released commits were not run.
 
-## Cause, by reading
+## Cause
 
-`watch_size_for_ring_writer` caches its negative results in `unwatched_threads` by thread ids, although the threads of a process normally share a descriptor table.
+`watch_size_for_ring_writer` cached its negative results only by thread ids.
 
-## Fix left to try
+## Fix
 
-None was attempted. Cache the search of the descriptors by descriptor table. The process id alone is not a sufficient key, because a thread can call `unshare(CLONE_FILES)`.
+A process without an io_uring queue is inspected once for each truncation, and an exited thread not at all. `tgkill` with the signal 0 assigns a thread to its process without blocking.
+The first guess was that the key must be the descriptor table. But the inspection reads the mappings, which all threads of a process share. The cost is one more read of `/proc` for each process.
+
+## Test
+
+`test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor[many_threads]` in `tests/system/test_write_only_sizes.py` counts the daemon's read calls.

@@ -1,5 +1,6 @@
 """Calls that the kernel resolves against a cached size that is not kept current."""
 
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -231,7 +232,8 @@ def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, prog
     assert run_untraceable_program(cluster, program) == 0
 
 
-def test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor(cluster):
+@pytest.mark.parametrize("uses_threads", [False, True], ids=["one_thread", "many_threads"])
+def test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor(cluster, uses_threads):
     descriptor_count = 500
     path, other_path = cluster.get_paths("log")
 
@@ -247,7 +249,11 @@ def test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor(cluste
     path.write_bytes(bytes(1000))
     with contextlib.ExitStack() as stack:
         for _ in range(descriptor_count):
-            stack.enter_context(open_descriptor(path, os.O_WRONLY))
+            if uses_threads:
+                executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(1))
+                stack.callback(os.close, executor.submit(os.open, path, os.O_WRONLY).result())
+            else:
+                stack.enter_context(open_descriptor(path, os.O_WRONLY))
         assert min(map(count_reads_of_truncation, (900, 800, 700))) < descriptor_count
 
 

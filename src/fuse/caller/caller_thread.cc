@@ -9,6 +9,7 @@
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
@@ -206,6 +207,10 @@ Result<std::string> CallerThread::read_system_call_file() const {
 // The signal 0 only tests the id.
 bool is_task_id_in_use(uint64_t id) {
   return id != 0 && (kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH);
+}
+
+bool is_thread_of_process(uint64_t thread_id, uint64_t process_id) {
+  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM || errno == EACCES;
 }
 
 Result<bool> is_runnable(const CallerThread& thread) {

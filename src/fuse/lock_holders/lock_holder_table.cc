@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -20,11 +19,6 @@ uint64_t parse_device_number(const std::string& text) {
   if (!absl::SimpleAtoi(parts.first, &major_number) || !absl::SimpleAtoi(parts.second, &minor_number))
     return 0;
   return makedev(major_number, minor_number);
-}
-
-// The signal 0 only tests the two ids.
-bool is_thread_of_process(uint64_t thread_id, uint64_t process_id) {
-  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM || errno == EACCES;
 }
 
 // Only the user id distinguishes the callers outside the PID namespace.

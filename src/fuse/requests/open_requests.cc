@@ -56,31 +56,53 @@ Task<Result<uint64_t>> add_size_watcher(const HandlerContext& context, NodeRefer
   co_return attributes.size;
 }
 
-Result<bool> has_ring(const CallerThread& thread) {
+struct RingUse {
+  bool has_ring = false;
+  // 0 if the thread shows no mappings, as after its exit.
+  uint64_t process_id = 0;
+};
+
+Result<RingUse> read_ring_use(const CallerThread& thread) {
+  const uint64_t process_id =
+      find_labelled_number(thread.read_file("status").value_or(""), "Tgid:").value_or(0);
   ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, Direction::kWrite));
-  return rings.has_entries;
+  return RingUse{rings.has_entries, rings.is_kernel_thread ? 0 : process_id};
+}
+
+// The negative results of one truncation.
+struct UnwatchedTasks {
+  // For these, needs_size_watcher has returned false.
+  std::set<std::set<uint32_t>> thread_sets;
+  // These have no io_uring queue.
+  std::set<uint64_t> process_ids;
+};
+
+bool may_have_ring(uint32_t thread_id, const UnwatchedTasks& unwatched) {
+  if (is_thread_of_process(thread_id, thread_id)) return !unwatched.process_ids.contains(thread_id);
+  return is_task_id_in_use(thread_id) &&
+         std::ranges::none_of(unwatched.process_ids, std::bind_front(is_thread_of_process, thread_id));
 }
 
 // Returns true if a process of `thread_ids` is known to have an io_uring queue, and none to have an
 // RLIMIT_FSIZE, which the size marker would exceed.
 Task<bool> needs_size_watcher(const HandlerContext& context, uint32_t user_id, std::set<uint32_t> thread_ids,
-                              TimePoint deadline) {
+                              TimePoint deadline, UnwatchedTasks& unwatched) {
   thread_ids.erase(0);
   bool uses_ring = false;
   for (const uint32_t thread_id : thread_ids) {
     if (has_file_size_limit(thread_id) == true) co_return false;
-    const Result<bool> result =
-        co_await context.calls.inspect_thread(user_id, thread_id, deadline, &has_ring);
-    uses_ring |= result.value_or(false);
+    if (!may_have_ring(thread_id, unwatched)) continue;
+    const Result<RingUse> use =
+        co_await context.calls.inspect_thread(user_id, thread_id, deadline, &read_ring_use);
+    if (!use.ok()) continue;
+    uses_ring |= use->has_ring;
+    if (!use->has_ring) unwatched.process_ids.insert(use->process_id);
   }
   co_return uses_ring;
 }
 
-// The sets of thread ids for which needs_size_watcher has returned false during one truncation.
-using UnwatchedThreadSets = std::set<std::set<uint32_t>>;
-
 Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t number,
-                                        std::shared_ptr<UnwatchedThreadSets> unwatched_threads) {
+                                        std::shared_ptr<UnwatchedTasks> unwatched) {
   const OpenFileTable::OpenFile* const file = context.files.find_file(number);
   // A watcher gets the size marker, which a file with a pin does not tolerate.
   if (file == nullptr || file->claim == nullptr || file->is_executed || file->exact_size_pin != nullptr)
@@ -90,9 +112,10 @@ Task<Status> watch_size_for_ring_writer(const HandlerContext& context, uint64_t 
   const InodeId inode = node->attributes.inode;
   const TimePoint deadline = context.runtime.get_time() + context.config.operation_timeout;
   const std::set<uint32_t> thread_ids{static_cast<uint32_t>(file->opener.id), file->last_writer_thread_id};
-  if (unwatched_threads->contains(thread_ids)) co_return Status();
-  const bool needs_watcher = co_await needs_size_watcher(context, file->opener_user_id, thread_ids, deadline);
-  if (!needs_watcher) unwatched_threads->insert(thread_ids);
+  if (unwatched->thread_sets.contains(thread_ids)) co_return Status();
+  const bool needs_watcher =
+      co_await needs_size_watcher(context, file->opener_user_id, thread_ids, deadline, *unwatched);
+  if (!needs_watcher) unwatched->thread_sets.insert(thread_ids);
   if (!needs_watcher || context.files.find_file(number) == nullptr) co_return Status();
   if (!is_size_watched(context, number))
     CO_RETURN_IF_ERROR((co_await add_size_watcher(context, node, number, deadline)).status());
@@ -190,12 +213,11 @@ Task<Result<uint64_t>> watch_file_size(const HandlerContext& context, const Requ
 }
 
 Task<> watch_size_for_ring_writers(const HandlerContext& context, InodeId inode, TimePoint deadline) {
-  const auto unwatched_threads = std::make_shared<UnwatchedThreadSets>();
+  const auto unwatched = std::make_shared<UnwatchedTasks>();
   for (const uint64_t number : context.files.list_files(inode)) {
     if (context.tasks->is_cancelled()) break;
     const auto finished = std::make_shared<Event>();
-    context.tasks->spawn(
-        set_event_after(watch_size_for_ring_writer(context, number, unwatched_threads), finished));
+    context.tasks->spawn(set_event_after(watch_size_for_ring_writer(context, number, unwatched), finished));
     co_await finished->wait_until(deadline);
   }
 }
