@@ -13,7 +13,7 @@ import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
 from test_fork_records import MKDIR_STATEMENT, start_child_with_reused_id, wait_for_start_times
-from test_lock_owners import WAITER_PROGRAM, close_descriptor_of_waiter, is_byte_locked
+from test_lock_owners import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
                              mount_in_container, skip_without_process_connector, start_programs_in_one_group)
@@ -222,13 +222,11 @@ def test_locked_append_of_an_untraceable_child_survives_a_late_lease(cluster):
 
 
 @mark_known_issue("a withdrawal could remove the grant of the other request")
-def test_wait_through_a_closed_descriptor_leaves_no_lock_beside_a_second_wait(cluster):
-    second_program = WAITER_PROGRAM.replace("SEEK_SET, 0", "SEEK_SET, 50").replace("(first,", "(second,")
+def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_wait(cluster):
     with open_descriptor(cluster.mounts[1] / "file") as contender:
         fcntl.lockf(contender, fcntl.LOCK_EX, 1, 50)
         with close_descriptor_of_waiter(cluster, contender) as process:
-            process.run_statements("first_waiter = waiter", f"exec({second_program!r})")
-            for offset, thread_name in ((0, "first_waiter"), (50, "waiter")):
-                fcntl.lockf(contender, fcntl.LOCK_UN, 1, offset)
-                process.run_statements(f"{thread_name}.join()")
+            start_second_waiter(process, 0, 51)
+            fcntl.lockf(contender, fcntl.LOCK_UN, 1)
+            process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)

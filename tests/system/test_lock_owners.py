@@ -165,6 +165,54 @@ def test_granted_wait_through_a_closed_descriptor_leaves_no_lock(cluster, statem
         wait_until(lambda: not is_byte_locked(contender, 0))
 
 
+def start_second_waiter(process, start, length):
+    program = WAITER_PROGRAM.replace("0, 1, 0)", f"{start}, {length}, 0)").replace("(first,", "(second,")
+    process.run_statements("first_waiter = waiter", f"exec({program!r})")
+
+
+@pytest.mark.parametrize(("start", "is_granted"), [
+    (50, True), (0, True), pytest.param(0, False, marks=pytest.mark.sanitizer)],
+    ids=["disjoint", "overlapping_granted", "overlapping_interrupted"])
+def test_wait_through_a_closed_descriptor_leaves_only_the_lock_of_a_second_wait(cluster, start, is_granted):
+    with open_descriptor(cluster.mounts[1] / "file") as contender:
+        fcntl.lockf(contender, fcntl.LOCK_EX, 1, 50)
+        with close_descriptor_of_waiter(cluster, contender) as process:
+            start_second_waiter(process, start, 51 - start)
+            fcntl.lockf(contender, fcntl.LOCK_UN, 1)
+            process.run_statements("first_waiter.join()")
+            if start > 0:
+                wait_until(lambda: not is_byte_locked(contender, 0))
+            if is_granted:
+                fcntl.lockf(contender, fcntl.LOCK_UN)
+            else:
+                process.run_statements("signal.pthread_kill(waiter.ident, signal.SIGUSR1)")
+            process.run_statements("waiter.join()")
+            # A withdrawal is asynchronous.
+            time.sleep(0.5)
+            wait_until(lambda: is_byte_locked(contender, 0) == (is_granted and start == 0))
+            assert [is_byte_locked(contender, offset) for offset in (50, 100)] == [is_granted, True]
+
+
+@pytest.mark.parametrize("closed_name", ["first", "duplicate"])
+def test_close_that_overtakes_a_lock_request_fails_only_its_own_descriptor(make_cluster, closed_name):
+    cluster = make_cluster(nodes=2, lease_duration="60s")
+    with open_descriptor(cluster.mounts[1] / "file") as contender, Interpreter(cluster.mounts[0]) as process:
+        fcntl.lockf(contender, fcntl.LOCK_EX, 1)
+        process.run_statements("first = os.open(f'{root}/file', os.O_RDWR)", "duplicate = os.dup(first)")
+        cluster.pause("node-0")
+        try:
+            process.run_statements(f"exec({WAITER_PROGRAM.replace('time.sleep(2)', '')!r})",
+                                   f"closer = threading.Thread(target=os.close, args=[{closed_name}])",
+                                   "closer.start()", "time.sleep(0.1)")
+        finally:
+            cluster.resume("node-0")
+        process.run_statements("closer.join()")
+        fcntl.lockf(contender, fcntl.LOCK_UN)
+        expected_error = errno.EBADF if closed_name == "first" else 0
+        process.run_statements("waiter.join()", f"assert waiter.error == {expected_error}")
+        wait_until(lambda: is_byte_locked(contender, 0) == (expected_error == 0))
+
+
 def test_query_with_f_unlck_returns_only_locks_of_the_description(cluster):
     path, other_path = cluster.get_paths("file")
     with open_descriptor(path) as own, open_descriptor(other_path) as other:

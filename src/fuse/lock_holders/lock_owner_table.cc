@@ -5,9 +5,11 @@
 namespace gyrefs::fuse {
 namespace {
 
+constexpr size_t kMaxRecentCloseCount = 256;
+
 // A request in progress uses another file, and records that one when it ends.
 bool ends_with_file(const LockOwner& owner, uint64_t number) {
-  return owner.file_number == number && owner.request_count == 0;
+  return owner.file_number == number && owner.requested_ranges.empty();
 }
 
 }  // namespace
@@ -36,13 +38,20 @@ std::shared_ptr<LockOwner> LockOwnerTable::add_owner(const LockOwnerName& name, 
 }
 
 std::shared_ptr<LockOwner> LockOwnerTable::close_process_owner(const LockOwnerName& name) {
+  std::erase(recent_closes_, name);
+  if (recent_closes_.size() == kMaxRecentCloseCount) recent_closes_.erase(recent_closes_.begin());
+  recent_closes_.push_back(name);
   const auto entry = owners_.find(make_key(name, LockScope::kProcess));
   if (entry == owners_.end()) return nullptr;
   std::shared_ptr<LockOwner> owner = entry->second;
   owner->locks = {};
   ++owner->close_count;
-  if (owner->request_count == 0) owners_.erase(entry);
+  if (owner->requested_ranges.empty()) owners_.erase(entry);
   return owner;
+}
+
+bool LockOwnerTable::has_recent_close(const LockOwnerName& name) const {
+  return std::ranges::find(recent_closes_, name) != recent_closes_.end();
 }
 
 std::vector<LockOwner> LockOwnerTable::list_file_owners(uint64_t number) const {
@@ -55,6 +64,7 @@ std::vector<LockOwner> LockOwnerTable::list_file_owners(uint64_t number) const {
 
 std::vector<LockOwner> LockOwnerTable::remove_file(uint64_t number) {
   std::vector<LockOwner> file_owners = list_file_owners(number);
+  std::erase_if(recent_closes_, [number](const LockOwnerName& name) { return name.file_number == number; });
   std::erase_if(owners_, [number](const auto& entry) { return ends_with_file(*entry.second, number); });
   return file_owners;
 }

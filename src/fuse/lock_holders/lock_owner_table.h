@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <tuple>
@@ -23,8 +24,10 @@ struct LockOwner {
   LockScope scope{};
   // The file of the latest grant. Without one, or after the RELEASE of that file, that of a lock request.
   uint64_t file_number = 0;
-  // The lock requests in progress.
-  size_t request_count = 0;
+  // Of the lock requests in progress.
+  std::list<Range> requested_ranges;
+  // The parts of those on which a failed fcntl request may have been granted.
+  RangeSet deferred_withdrawals;
   // The FLUSH requests of its process.
   uint64_t close_count = 0;
   uint64_t grant_count = 0;
@@ -35,6 +38,8 @@ struct LockOwner {
 
 // What a request says about a lock owner.
 struct LockOwnerName {
+  bool operator==(const LockOwnerName&) const = default;
+
   // The incarnation of the file's handle. A file of an earlier one cannot release the locks of a later one.
   Incarnation incarnation = kNoIncarnation;
   token::LockFamily family{};
@@ -51,6 +56,8 @@ class LockOwnerTable {
   std::shared_ptr<LockOwner> add_owner(const LockOwnerName& name, LockScope scope, uint64_t id);
   // For a FLUSH. Returns the owner whose locks end, or null. An owner with a request in progress remains.
   std::shared_ptr<LockOwner> close_process_owner(const LockOwnerName& name);
+  // Returns true if one of the latest FLUSH requests was for the process and the file of `name`.
+  bool has_recent_close(const LockOwnerName& name) const;
   // Returns the owners whose locks end with the RELEASE of the file `number`.
   std::vector<LockOwner> list_file_owners(uint64_t number) const;
   // Returns and removes them.
@@ -66,6 +73,8 @@ class LockOwnerTable {
   static Key make_key(const LockOwnerName& name, LockScope scope);
 
   std::map<Key, std::shared_ptr<LockOwner>> owners_;
+  // Of the files without a RELEASE, oldest first. A FLUSH can overtake a lock request through its descriptor.
+  std::vector<LockOwnerName> recent_closes_;
 };
 
 }  // namespace gyrefs::fuse

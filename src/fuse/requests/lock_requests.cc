@@ -81,7 +81,13 @@ Task<bool> is_lock_descriptor_closed(const HandlerContext& context, const Reques
                                    const CallerThread& thread) -> Result<uint64_t> {
     ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
     if (call.number != SYS_fcntl) return make_error(ENOLCK);
-    return DescriptorCopies().get_file_number(thread.get_id(), static_cast<int>(call.arguments[0]), file);
+    const auto descriptor = static_cast<int>(call.arguments[0]);
+    Result<uint64_t> number = DescriptorCopies().get_file_number(thread.get_id(), descriptor, file);
+    if (!has_error(number, EBADF)) return number;
+    // Before Linux 6.9, the copy comes from the main thread, which has no descriptors after its exit.
+    const Result<FileIdentity> current_file =
+        get_file_identity(AT_FDCWD, thread.get_file_path("fd/" + std::to_string(descriptor)));
+    return make_error(current_file.ok() && *current_file == file ? ENOLCK : EBADF);
   };
   const Result<uint64_t> file_number = co_await context.calls.inspect_caller(request, get_file_number);
   co_return file_number.ok() ? *file_number != request.get_argument<fuse_lk_in>().fh
@@ -204,6 +210,14 @@ LockOwnerName make_owner_name(const Request& request, fs::FileHandle file) {
   return {file.incarnation, decode_lock(file.inode, input).family, input.owner, input.fh};
 }
 
+// Returns true if the descriptor of the POSIX lock `request` may have been closed before its registration.
+bool has_preceding_close(const HandlerContext& context, const Request& request, fs::FileHandle file,
+                         const LockOwner& owner) {
+  const LockOwnerTable* const owners = context.files.find_lock_owners(file.inode);
+  return owner.scope == LockScope::kProcess && owners != nullptr &&
+         owners->has_recent_close(make_owner_name(request, file));
+}
+
 }  // namespace
 
 Task<Reply> LockRequests::test_lock(const Request& request) {
@@ -249,15 +263,16 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   // The kernel cannot report the l_pid of -1 that such a lock has on a local disk.
   if (owner->scope == LockScope::kDescription && lock.family == token::LockFamily::kFcntl)
     lock.process_id = 0;
-  ++owner->request_count;
+  const auto requested_range = owner->requested_ranges.insert(owner->requested_ranges.end(), lock.range);
   const uint64_t close_count = owner->close_count;
   const uint64_t grant_count = owner->grant_count;
   Status status = co_await acquire_lock(request, file, lock, *owner);
-  if (status.ok() && owner->close_count != close_count) {
+  if (status.ok() &&
+      (owner->close_count != close_count || has_preceding_close(context_, request, file, *owner))) {
     const bool is_closed = co_await is_lock_descriptor_closed(context_, request);
     if (is_closed) status = make_error(EBADF);
   }
-  --owner->request_count;
+  owner->requested_ranges.erase(requested_range);
   // The RELEASE of the file of a failed request must leave the locks that another file has got.
   if (status.ok() || context_.files.find_file(owner->file_number) == nullptr) owner->file_number = input.fh;
   // The upgrade of a flock lock first removes it. A lock that another call has got since then remains.
@@ -268,7 +283,6 @@ Task<Reply> LockRequests::set_lock(Request& request) {
     owner->locks.raise_mode(lock.range, lock.mode);
     if (lock.mode == token::TokenMode::kRead) owner->locks.lower_mode(lock.range, lock.mode);
     context_.lock_holders.add_holder(request, owner);
-    co_await context_.lock_holders.record_locker_ancestors(request, *owner);
   } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
     withdraw_grant(file, lock, *owner, removes_shared_lock);
   } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
@@ -278,6 +292,8 @@ Task<Reply> LockRequests::set_lock(Request& request) {
       !owner->locks.get_ranges(lock.mode).contains(lock.range)) {
     record_unlock(*owner, kWholeRange);
   }
+  withdraw_deferred_grants(file, lock, *owner);
+  if (status.ok()) co_await context_.lock_holders.record_locker_ancestors(request, *owner);
   co_return make_empty_reply(status);
 }
 
@@ -287,10 +303,17 @@ std::shared_ptr<LockOwner> LockRequests::find_owner(const Request& request, fs::
 }
 
 // A request that fails may have been granted without a lease to confirm that. The releases precede the
-// owner's next request. They would also remove a grant for another request that is in progress.
-void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner,
+// owner's next request. They would also remove a grant for another request that is in progress, so they omit
+// its range.
+void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, LockOwner& owner,
                                   bool removes_shared_lock) {
-  if (owner.request_count > 0) return;
+  RangeSet ranges;
+  for (const Range range : owner.locks.get_ranges(lock.mode).get_gaps(lock.range)) ranges.insert(range);
+  for (const Range requested_range : owner.requested_ranges) {
+    if (lock.family == token::LockFamily::kFlock) return;
+    for (const Range part : ranges.get_ranges(requested_range)) owner.deferred_withdrawals.insert(part);
+    ranges.erase(requested_range);
+  }
   const auto lower_mode = [&](Range range, token::TokenMode mode) {
     token::FileLock release = lock;
     release.range = range;
@@ -299,10 +322,18 @@ void LockRequests::withdraw_grant(fs::FileHandle file, token::FileLock lock, con
         context_.node.call(TimePoint::max(), &fs::FileSystem::set_lock, file, release, nullptr)));
   };
   const RangeSet& readable = owner.locks.get_ranges(token::TokenMode::kRead);
-  for (const Range range : owner.locks.get_ranges(lock.mode).get_gaps(lock.range)) {
+  for (const Range range : ranges.get_ranges()) {
     for (const Range part : readable.get_ranges(range))
       lower_mode(part, removes_shared_lock ? token::TokenMode::kNone : token::TokenMode::kRead);
     for (const Range part : readable.get_gaps(range)) lower_mode(part, token::TokenMode::kNone);
+  }
+}
+
+void LockRequests::withdraw_deferred_grants(fs::FileHandle file, token::FileLock lock, LockOwner& owner) {
+  lock.mode = token::TokenMode::kWrite;
+  for (const Range range : std::exchange(owner.deferred_withdrawals, {}).get_ranges()) {
+    lock.range = range;
+    withdraw_grant(file, lock, owner, false);
   }
 }
 

@@ -31,8 +31,9 @@ class LockRequests {
 
  private:
   std::shared_ptr<LockOwner> find_owner(const Request& request, fs::FileHandle file) const;
-  void withdraw_grant(fs::FileHandle file, token::FileLock lock, const LockOwner& owner,
-                      bool removes_shared_lock);
+  void withdraw_grant(fs::FileHandle file, token::FileLock lock, LockOwner& owner, bool removes_shared_lock);
+  // For the end of the request for `lock`.
+  void withdraw_deferred_grants(fs::FileHandle file, token::FileLock lock, LockOwner& owner);
   void record_unlock(LockOwner& owner, Range range);
   Task<Status> acquire_lock(Request& request, fs::FileHandle file, token::FileLock lock, LockOwner& owner);
   // Gives up with EINTR after an interrupt, which also starts the timeout of `request`.
