@@ -18,27 +18,30 @@ the locker's id is that of `flock(1)`. In the variant, `get_origin_start_time` e
 ## Fix
 
 - For a `flock` or OFD lock, the holder's fork is compared with the open, and the orphan's own fork with the grant. Comparing only the open would also refuse a job that was detached between the two.
-- The recording starts at the first grant, so the subshell usually had no record. If the open precedes the recording and the locker is not the opener, the request now adds records for the caller's ancestors since the open.
+- The recording starts at the first grant, so the subshell usually had no record. If the open precedes the recording, the request now adds records for the caller's ancestors and the opener's descendants since the open.
   An ancestor that is already an orphan is linked to the opener. These records survive a restart, which fixes the variant: its chain no longer ends at an unrecorded process.
 - A zombie does not bound the time of the grant. The first version overlooked that `/proc` shows an exited locker until its subreaper has waited for it.
+- The time of such a record is at most the start of the recording. The first version used the end of the 10 ms tick. By reading, that can follow the job's fork, and a compaction then cuts the chain.
+  `test_job_of_a_short_lived_locker_changes_nothing_after_a_compaction` did not show that on the loaded machine.
 
 ## Cost
 
-`flock 9` in a shell needs one inspection if the mount had no other lock at the open. A lock by the opener needs none.
+A `flock` or OFD lock needs one inspection if the recording has started since its open. That reads each unrecorded descendant of the opener from after the open.
 A process that the holder has forked since the open counts even if it has closed the descriptor, as it does while it is the holder's child. So does a locker from after the open that got its descriptor through a socket.
 
 ## Left
 
-A child that was forked before the recording, and is neither the locker nor its ancestor, still has no record. Its job is not refused after its exit.
+A process that has inherited the descriptor before the recording, and is neither the locker nor its ancestor, gets no record if it is already an orphan, or the child of another thread. Its job is not refused after its exit.
 
 | Option | Verdict |
 |---|---|
 | The parent id in the connector's exit event | Measured with 500 subshells of `bash`: 3 events had the parent id 0. It would only narrow the bug, and double the events that a paused daemon must queue. |
 | Read all processes at the first grant | Exact, but such a scan took [0.1 to 0.6 s](bug-orphan-without-fork-record.md), and each `flock` on a mount without other locks would wait for it. |
-| Read the opener's `children` files at that grant | Not built. It misses a child that is already an orphan, and its cost for each such `flock` grows with the opener's threads and children. |
+| Read the `children` file of every thread | Not built. It still misses an orphan, and each such `flock` would read one file for each thread. |
 
-`test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing` is the expected failure.
+The expected failures are `test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing` and `test_job_of_an_unrecorded_child_of_another_thread_changes_nothing`.
 
 ## Tests
 
-`test_job_of_an_exited_locker_changes_nothing`, whose four cases failed without the fix, and `test_orphan_from_between_the_open_and_the_grant_is_not_refused` in `tests/system/test_fork_records.py`
+`test_job_of_an_exited_locker_changes_nothing`, whose four cases failed without the fix, `test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing`
+and `test_orphan_from_between_the_open_and_the_grant_is_not_refused` in `tests/system/test_fork_records.py`

@@ -53,7 +53,7 @@ An independent test of the change, model-labelled, found four deterministic bugs
 | A lazily unmounted daemon exits after its successor's first lock | At the next restart, an orphan wrote without the lock. | It unlinked the lock file of the successor's standby, which then exited. |
 
 These are worse than the bug, which needs a fork while the daemon is down, so the process was removed. The supervisor cannot record instead, because its exit is a part of a stop.
-Only the gap time in the record file remains, without which a second restart forgot the first. By reading, a lazily unmounted daemon can still unlink its successor's record file.
+Only the gap time in the record file remains, without which a second restart forgot the first. The removal of a successor's record file was [fixed later](bug-old-daemon-removes-fork-records.md).
 
 ## Left
 

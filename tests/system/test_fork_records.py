@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, wait_until
+from harness import MIB, make_command, wait_until
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, NETLINK_CONNECTOR, OPEN_STATEMENT,
                              Interpreter, drop_locks_of_first_node, skip_without_process_connector)
 
@@ -18,6 +18,20 @@ SYS_PIDFD_GETFD = 438
 SO_RCVBUFFORCE = 33
 MKDIR_STATEMENT = "os.mkdir(f'{root}/directory')"
 FLOCK_COMMAND_STATEMENT = "subprocess.run(['flock', str(lock)], pass_fds=[lock], check=True)"
+REPARENT_STATEMENTS = ["parent_id = os.getpid()", DAEMONIZE_STATEMENT,
+                       "while os.getppid() == parent_id: os.sched_yield()"]
+# The subshell can start its job within one clock tick of its own start. The forks cause a compaction.
+SHORT_LOCKER_SCRIPT = """
+exec 8<&0 9>"$0/lock"
+(flock 9; (read line <&8; touch "$0/new"; echo $?; kill $$) 9>&- &)
+for index in $(seq 1200); do (:); done
+echo locked; exec sleep 300
+"""
+# After one line of input, starts a job for `create_in_orphan` without the descriptor $1, and exits.
+LATE_ORPHAN_SCRIPT = """
+lock=$1; exec 8<&0; read line
+(read line <&8; LC_ALL=C touch "$0/new" 2>&1 && echo) {lock}>&- &
+"""
 # After `continue_in_child`, descendants evaluate the statements of an Interpreter. The parent keeps its
 # descriptors until they have exited. `fork_with_id` replaces the wait for a wraparound of the process ids.
 FORK_PROGRAM = """
@@ -77,14 +91,63 @@ def test_job_of_an_exited_locker_changes_nothing(cluster, fault, lock_statement,
             wait_for_start_times(cluster)
         if variant == "orphaned":
             # The locker remains a zombie, because this process has adopted it.
-            program.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT,
-                                   "while os.getppid() == parent_id: os.sched_yield()")
+            program.run_statements(*REPARENT_STATEMENTS)
         else:
             continue_in_orphan(program)
         program.get_error("os.close(lock)")
         if variant != "late_job":
             drop_locks_of_first_node(cluster, fault)
         assert program.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+def test_job_of_a_short_lived_locker_changes_nothing_after_a_compaction(cluster):
+    with subprocess.Popen(["sh", "-c", SHORT_LOCKER_SCRIPT, cluster.mounts[0]], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == "locked\n"
+        drop_locks_of_first_node(cluster, "termination")
+        assert shell.communicate("\n")[0] == "1\n"
+
+
+def assert_job_of_an_earlier_child_is_refused(cluster, holder):
+    holder.run_statements(f"script = {LATE_ORPHAN_SCRIPT!r}",
+                          "child = subprocess.Popen(['bash', '-c', script, root, str(lock)], text=True, "
+                          "pass_fds=[lock], stdin=subprocess.PIPE, stdout=subprocess.PIPE)",
+                          LOCK_STATEMENTS["flock"], "print(file=child.stdin, flush=True)", "child.wait()")
+    drop_locks_of_first_node(cluster, "expulsion")
+    assert holder.get_error("create_in_orphan(child)") == errno.EIO
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/thread-self/children"), reason="needs CONFIG_PROC_CHILDREN")
+def test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT)
+        assert_job_of_an_earlier_child_is_refused(cluster, holder)
+
+
+def test_exit_of_a_lazily_unmounted_daemon_leaves_the_records_of_its_successor(cluster):
+    root = cluster.directory / "remounted"
+    root.mkdir()
+    (cluster.mounts[1] / "lock").touch()
+    with contextlib.ExitStack() as stack:
+        def start_daemon():
+            daemon = stack.enter_context(subprocess.Popen(make_command("mount", cluster.config_path, root)))
+            stack.callback(daemon.terminate)
+            wait_until((root / "lock").exists)
+            return daemon
+
+        first_daemon = start_daemon()
+        with Interpreter(root) as former_holder, Interpreter(root) as holder:
+            former_holder.run_statements("lock = open(f'{root}/other', 'w')", LOCK_STATEMENTS["posix"],
+                                         "os.system('true')")
+            subprocess.run(["umount", "--lazy", root], check=True)
+            second_daemon = start_daemon()
+            holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], "job = start_orphan()")
+            former_holder.get_error("lock.close()")
+            for daemon in (first_daemon, second_daemon):
+                daemon.terminate()
+                daemon.wait(60)
+            start_daemon()
+            assert holder.get_error("create_in_orphan(job)") == errno.EIO
 
 
 def test_orphan_from_between_the_open_and_the_grant_is_not_refused(cluster):

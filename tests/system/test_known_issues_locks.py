@@ -12,7 +12,9 @@ from pathlib import Path
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_fork_records import MKDIR_STATEMENT, start_child_with_reused_id, wait_for_start_times
+from test_fork_records import (FORK_PROGRAM, MKDIR_STATEMENT, REPARENT_STATEMENTS,
+                               assert_job_of_an_earlier_child_is_refused, continue_in_orphan,
+                               start_child_with_reused_id, wait_for_start_times)
 from test_lock_owners import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
@@ -31,11 +33,6 @@ os.write(second, bytes(1000))
 assert lock_range(first, 10, os.fstat(first).st_size) == 0
 """
 WITHOUT_TRACING = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-# After one line of input, starts a job for `create_in_orphan` without the descriptor $1, and exits.
-LATE_ORPHAN_SCRIPT = """
-lock=$1; exec 8<&0; read line
-(read line <&8; LC_ALL=C touch "$0/new" 2>&1 && echo) {lock}>&- &
-"""
 # Forks and exits when the next daemon has replaced `record_file`.
 EARLY_EXIT_PROGRAM = """
 import time
@@ -132,15 +129,26 @@ def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
 
 
-@mark_known_issue("the child was forked before the recording, and is no ancestor of the locker")
-def test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing(cluster):
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements(OPEN_STATEMENT, f"script = {LATE_ORPHAN_SCRIPT!r}",
-                              "child = subprocess.Popen(['bash', '-c', script, root, str(lock)], text=True, "
-                              "pass_fds=[lock], stdin=subprocess.PIPE, stdout=subprocess.PIPE)",
-                              LOCK_STATEMENTS["flock"], "print(file=child.stdin, flush=True)", "child.wait()")
+@mark_known_issue("neither a record nor /proc links the process to the opener")
+def test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as program:
+        program.run_statements(OPEN_STATEMENT, f"exec({FORK_PROGRAM!r})", "holder_id = os.getpid()",
+                               "grant_pipe = os.pipe()",
+                               f"signal.signal(signal.SIGUSR1, lambda *_: [{LOCK_STATEMENTS['flock']}, "
+                               "os.write(grant_pipe[1], b'1')])", "continue_in_child(os.fork())")
+        continue_in_orphan(program)
+        program.run_statements("os.kill(holder_id, signal.SIGUSR1)", "os.read(grant_pipe[0], 1)",
+                               "os.close(lock)", *REPARENT_STATEMENTS)
         drop_locks_of_first_node(cluster, "expulsion")
-        assert holder.get_error("create_in_orphan(child)") == errno.EIO
+        assert program.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+@mark_known_issue("only the children of the opening thread are read")
+def test_job_of_an_unrecorded_child_of_another_thread_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements("import concurrent.futures as futures", "pool = futures.ThreadPoolExecutor(1)",
+                              f"pool.submit(exec, {OPEN_STATEMENT!r}, globals()).result()")
+        assert_job_of_an_earlier_child_is_refused(cluster, holder)
 
 
 @mark_known_issue("only the start time of a live process shows that its id has been reused")

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <linux/cn_proc.h>
 #include <linux/connector.h>
 #include <linux/filter.h>
@@ -81,6 +82,7 @@ ForkRecorder::~ForkRecorder() {
     // The owner of the callback is being destroyed.
     handle_gap_ = nullptr;
     receive_events();
+    if (is_file_missing()) compact_records();
     set_subscription(false).IgnoreError();
   } else {
     stop_recording();
@@ -176,8 +178,18 @@ void ForkRecorder::stop_recording() {
   table_ = std::make_shared<ForkTable>();
   record_count_ = max_record_count_ = 0;
   gap_time_ = TimePoint::max();
+  if (is_file_current()) unlink(path_.c_str());
   file_.close();
-  unlink(path_.c_str());
+}
+
+// A lazily unmounted daemon shares path_ with its successor.
+bool ForkRecorder::is_file_current() const {
+  const Result<FileIdentity> identity = get_file_identity(AT_FDCWD, path_);
+  return file_.is_open() && identity.ok() && *identity == file_identity_;
+}
+
+bool ForkRecorder::is_file_missing() const {
+  return file_.is_open() && file_.good() && access(path_.c_str(), F_OK) != 0;
 }
 
 Task<> ForkRecorder::monitor_socket() {
@@ -222,7 +234,7 @@ void ForkRecorder::store_records(const std::vector<ForkRecord>& records) {
   if (!is_needed_()) return stop_recording();
   for (const ForkRecord& record : records) table_->add_record(record);
   record_count_ += records.size();
-  if (record_count_ > max_record_count_) return compact_records();
+  if (record_count_ > max_record_count_ || is_file_missing()) return compact_records();
   write_fork_records(file_, records);
 }
 
@@ -245,6 +257,7 @@ void ForkRecorder::compact_records() {
   if (path_.empty()) return;
   const std::string temporary_path = path_.string() + ".new";
   file_ = std::ofstream(temporary_path, std::ios::binary);
+  file_identity_ = get_file_identity(AT_FDCWD, temporary_path).value_or(FileIdentity());
   write_fork_records(file_, records);
   if (gap_time_ != TimePoint::max()) write_fork_records(file_, {make_gap_record(gap_time_)});
   if (file_.fail() || rename(temporary_path.c_str(), path_.c_str()) != 0) unlink(temporary_path.c_str());

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "fuse/caller/descriptor_copies.h"
 #include "fuse/lock_holders/fork_table.h"
 #include "runtime/environment.h"
 #include "runtime/linux/event_loop.h"
@@ -30,6 +31,7 @@ class ForkRecorder {
   // Returns the time since which a process without a record can descend from a lock holder, or
   // TimePoint::max() if no fork has been missed.
   TimePoint get_gap_time() const { return has_failed_ ? TimePoint::min() : gap_time_; }
+  TimePoint get_start_time() const { return start_time_; }
   // Returns true during a recording that has started after `time`.
   bool has_started_after(TimePoint time) const { return is_recording_ && start_time_ > time; }
   // Adds each of `records` whose child has none yet. ForkRecord::child.time is its start time in /proc.
@@ -43,6 +45,8 @@ class ForkRecorder {
   std::vector<ForkRecord> read_queued_forks();
   void receive_events();
   void store_records(const std::vector<ForkRecord>& records);
+  bool is_file_current() const;
+  bool is_file_missing() const;
   void compact_records();
 
   Environment environment_;
@@ -52,6 +56,7 @@ class ForkRecorder {
   std::shared_ptr<ForkTable> table_ = std::make_shared<ForkTable>();
   // An array of ForkRecord. It is created for the first fork.
   std::ofstream file_;
+  FileIdentity file_identity_;
   size_t record_count_ = 0;
   // The value of record_count_ above which compact_records runs.
   size_t max_record_count_ = 0;

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <set>
+#include <sstream>
 
 #include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/proc_directory.h"
@@ -24,6 +25,16 @@ Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
 Result<std::string> read_thread_file(const CallerThread& observer, uint32_t thread_id,
                                      std::string_view name) {
   return observer.get_other_thread(thread_id, IdNamespace::kDaemon).read_file(name);
+}
+
+// Returns the children of the thread `thread_id`, newest first. Needs CONFIG_PROC_CHILDREN.
+std::vector<uint32_t> list_child_processes(const CallerThread& observer, uint32_t thread_id) {
+  std::istringstream text(
+      read_thread_file(observer, thread_id, absl::StrCat("task/", thread_id, "/children")).value_or(""));
+  std::vector<uint32_t> child_ids;
+  for (uint32_t child_id = 0; text >> child_id;) child_ids.push_back(child_id);
+  std::ranges::reverse(child_ids);
+  return child_ids;
 }
 
 // What /proc shows of one process.
@@ -307,7 +318,8 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
   return false;
 }
 
-std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener) {
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener,
+                                              const ForkTable& forks, TimePoint recording_time) {
   Result<ProcessView> opener_process = ProcessView::read_process(locker, opener.id);
   const uint32_t opener_id =
       opener_process.ok() && opener_process->has_task(opener) ? opener_process->get_id() : 0;
@@ -316,19 +328,35 @@ std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskId
            process->get_start_time() + get_tick_duration() > opener.time;
   };
   std::vector<ForkRecord> records;
-  TimePoint fork_time = TimePoint::max();
+  const auto add_record = [&](const ProcessView& child, uint64_t ancestor_id) {
+    const TimePoint max_fork_time = std::min(child.get_start_time() + get_tick_duration(), recording_time);
+    records.push_back(
+        {.child = {child.get_id(), child.get_start_time()}, .ancestor = {ancestor_id, max_fork_time}});
+  };
   Result<ProcessView> process = ProcessView::read_process(locker, locker.get_id());
-  while (follows_open(process) && records.size() < kMaxAncestorCount) {
-    // The latest possible time. ForkTable requires that it precedes the fork of the child.
-    fork_time = std::min(process->get_start_time() + get_tick_duration(), fork_time - 1ns);
+  std::set<uint32_t> visited_ids;
+  while (follows_open(process) && visited_ids.insert(process->get_id()).second) {
     Result<ProcessView> parent = ProcessView::read_process(locker, process->get_parent_id());
     // A parent from before the open is the opener, or has adopted an orphan of it.
-    const uint32_t ancestor_id =
-        follows_open(parent) || opener_id == 0 ? process->get_parent_id() : opener_id;
-    records.push_back(
-        {.child = {process->get_id(), process->get_start_time()}, .ancestor = {ancestor_id, fork_time}});
+    add_record(*process, follows_open(parent) || opener_id == 0 ? process->get_parent_id() : opener_id);
     process = std::move(parent);
   }
+  std::ranges::reverse(records);
+  const auto add_children = [&](uint32_t thread_id, uint64_t process_id) {
+    for (const uint32_t child_id : list_child_processes(locker, thread_id)) {
+      if (forks.find_fork_time(child_id) || !visited_ids.insert(child_id).second) continue;
+      const Result<ProcessView> child = ProcessView::read_process(locker, child_id);
+      if (!child.ok()) continue;
+      if (!follows_open(child)) break;
+      add_record(*child, process_id);
+    }
+  };
+  if (opener_id != 0) add_children(opener.id, opener_id);
+  for (size_t index = 0; index < std::min(records.size(), kMaxAncestorCount); ++index)
+    add_children(records[index].child.id, records[index].child.id);
+  // ForkTable requires that the fork of a process precedes those of its children.
+  for (size_t index = 0; index < records.size(); ++index)
+    records[index].ancestor.time -= Duration(records.size() - index);
   return records;
 }
 

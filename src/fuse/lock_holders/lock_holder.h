@@ -46,9 +46,11 @@ struct LostLocks {
 // precedes the fork of the orphan. After a gap in `forks`, so does a holder from which an orphan may descend.
 // Fails if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
-// Returns a record for the process of `locker` and for each of its ancestors that has started since
-// opener.time, and so may have inherited the descriptor of `opener`. Blocks.
-std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener);
+// Returns a record for each process that has started since opener.time, and so may have inherited the
+// descriptor of `opener`: the process of `locker`, its ancestors, and those descendants of them and of
+// `opener` that `forks` lacks. Each ForkRecord::ancestor precedes `recording_time`. Blocks.
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener,
+                                              const ForkTable& forks, TimePoint recording_time);
 // Reads all processes in /proc. Blocks.
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
 // Returns those of `holders`, which are on dead mounts, whose lock no process of the machine has. Blocks.

@@ -74,15 +74,16 @@ void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<L
   forks_.start_recording();
 }
 
-Task<> LockHolderTable::record_locker_ancestors(const Request& request, const LockOwner& owner) {
+Task<> LockHolderTable::record_forks_since_open(const Request& request, const LockOwner& owner) {
   const auto input = request.get_argument<fuse_lk_in>();
   const OpenFileTable::OpenFile* const file = files_.find_file(input.fh);
-  if (file == nullptr || owner.scope == LockScope::kProcess || !forks_.has_started_after(file->opener.time) ||
-      is_thread_of_process(file->opener.id, input.lk.pid)) {
+  if (file == nullptr || owner.scope == LockScope::kProcess || !forks_.has_started_after(file->opener.time))
     co_return;
-  }
-  const auto read_forks = [opener = file->opener](const CallerThread& thread) {
-    return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, opener));
+  // Such a lock is usually a POSIX lock, which no child shares.
+  if (owner.scope == LockScope::kUnknown && is_thread_of_process(file->opener.id, input.lk.pid)) co_return;
+  const auto read_forks = [opener = file->opener, forks = forks_.update_table(),
+                           recording_time = forks_.get_start_time()](const CallerThread& thread) {
+    return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, opener, *forks, recording_time));
   };
   Result<std::vector<ForkRecord>> records = co_await calls_.inspect_caller(request, read_forks);
   if (records.ok()) forks_.add_missed_forks(*std::move(records));

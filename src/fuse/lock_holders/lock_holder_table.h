@@ -19,9 +19,9 @@ class LockHolderTable {
 
   // Precedes the reply that grants a lock to `owner`.
   void add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner);
-  // Follows add_holder. If the caller has inherited the locked description before the recording of forks
-  // started, reads those forks from /proc.
-  Task<> record_locker_ancestors(const Request& request, const LockOwner& owner);
+  // Follows add_holder. If the open of the locked description precedes the recording of forks, reads the
+  // forks since that open from /proc.
+  Task<> record_forks_since_open(const Request& request, const LockOwner& owner);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // Fails with EIO if the caller of `request`, which changes or opens for writing, relies on a lost lock.

@@ -293,7 +293,7 @@ Task<Reply> LockRequests::set_lock(Request& request) {
     record_unlock(*owner, kWholeRange);
   }
   withdraw_deferred_grants(file, lock, *owner);
-  if (status.ok()) co_await context_.lock_holders.record_locker_ancestors(request, *owner);
+  if (status.ok()) co_await context_.lock_holders.record_forks_since_open(request, *owner);
   co_return make_empty_reply(status);
 }
 
