@@ -17,16 +17,28 @@ One thread waited in `F_SETLKW` through descriptor A. Another closed A, and lock
 
 Failing each request whose description was closed during the wait would need no inspection. But the close of a duplicate sends the same FLUSH, and that wait must succeed.
 
+## The second fix
+
+An independent test of the first fix, model-labelled, found that the lock stayed if another thread of the process waited for a lock on the file, even beyond the description's last close. That leak was older than the fix.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A second wait | `withdraw_grant` did nothing beside another request of the owner, whose grant it could remove, and nothing repeated it. | It omits only the ranges of those requests. At their end, it releases the parts that the application has not been granted. |
+| The close precedes the registration of the request | The FLUSH found no owner whose closes it could count. | Each inode remembers the last 256 pairs of process and description with a FLUSH and no RELEASE. A POSIX lock of such a pair checks its descriptor. |
+
+The cost is an inspection for each POSIX lock of a process that has closed a duplicate of that descriptor. Before Linux 6.9, `pidfd_getfd` uses the main thread, which may have exited, so `/proc` now confirms its EBADF. No such kernel was run.
+A wrong guess was that a FLUSH after the reply leaks the lock too. That FLUSH releases all locks of the process.
+
 ## Left
 
-The lock still leaks, until the process closes another descriptor of the file or the description is released, if the caller is untraceable. So it does if the close precedes the registration of the request,
-or its FLUSH follows the reply. No inspection can exclude the last case, because the kernel checks the descriptor after the reply. The leak gives no second holder.
-`test_untraceable_wait_through_a_closed_descriptor_leaves_no_lock` is the expected failure.
+Neither leak gives a second holder.
 
-An independent test of the fix, model-labelled, found that the lock also stays while another thread of the process waits for a lock on the file, even beyond the description's last close. That leak is older than the fix.
-`withdraw_grant` does nothing beside another request of the owner, whose grant it could remove, and nothing repeats it. A deferred withdrawal was not attempted for lack of time to test it: an error there would give two holders.
-`test_wait_through_a_closed_descriptor_leaves_no_lock_beside_a_second_wait` is the expected failure.
+- The lock of an untraceable caller stays until the process closes another descriptor of the file, or the description is released. Its requests equal those after the close of a duplicate, so no fix is possible.
+  `test_untraceable_wait_through_a_closed_descriptor_leaves_no_lock` is the expected failure.
+- The part that overlaps a second wait stays until that wait ends. Releasing it at once and repeating the second request was rejected without a build: that request may have downgraded other bytes already,
+  and a failed repetition would tell its caller that it still has the write lock. `test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_wait` is the expected failure.
 
 ## Tests
 
-`test_interrupted_wait_through_a_closed_descriptor_leaves_other_locks` and `test_granted_wait_through_a_closed_descriptor_leaves_no_lock` in `tests/system/test_lock_owners.py`
+`test_interrupted_wait_through_a_closed_descriptor_leaves_other_locks`, `test_granted_wait_through_a_closed_descriptor_leaves_no_lock`,
+`test_wait_through_a_closed_descriptor_leaves_only_the_lock_of_a_second_wait` and `test_close_that_overtakes_a_lock_request_fails_only_its_own_descriptor` in `tests/system/test_lock_owners.py`
