@@ -27,6 +27,7 @@ the locker's id is that of `flock(1)`. In the variant, `get_origin_start_time` e
 ## Cost
 
 A `flock` or OFD lock needs one inspection if the recording has started since its open. That reads each unrecorded descendant of the opener from after the open.
+Without descendants, the median of such a `flock` rose from 0.21 and 0.41 ms to 0.56 and 0.46 ms, in two runs on a loaded machine.
 A process that the holder has forked since the open counts even if it has closed the descriptor, as it does while it is the holder's child. So does a locker from after the open that got its descriptor through a socket.
 
 ## Left

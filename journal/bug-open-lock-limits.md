@@ -25,7 +25,19 @@ The position no longer stays too high after a remote truncation: see [stale size
 old size was near an `RLIMIT_FSIZE`. Both precede any request. A size watch for writers with a limit [was undone](bug-limited-appender-killed-by-marker.md). Only the same announcements would fix both.
 
 A build in which every write-only file watched its size passed `test_write_only_descriptor_locks_the_last_record_of_another_node`. It also killed the appenders of both cases of
-`test_append_under_a_file_size_limit_survives_a_late_lease`, so it was dropped. A watch without a marker was not tried. It would announce each append of a shared log to every writer's node.
+`test_append_under_a_file_size_limit_survives_a_late_lease`, so it was dropped.
+
+A second build watched without a marker. It opened each file with `OpenMode::kReadable` and no `read_node`, synchronized the size at the open, and did not test `reader_count` in `update_minimum_size` and `synchronize_readers`.
+It passed that test, `test_first_lock_of_an_untraceable_child_omits_the_bytes_before_the_end`, `test_write_only_sizes.py` and `test_fuse_append_position.py`. The false ENOLCK of an untraceable child remained.
+
+| Appends to one log, in two runs on a loaded machine | Without the watch | With it |
+|---|---|---|
+| 4 nodes with 300 records each, in seconds | 0.68, 2.04 | 2.78, 3.74 |
+| 16 nodes with 200 records each, in seconds | 1.67, 0.59 | 2.04, 0.64 |
+| The same, in CPU seconds of the daemons | 2.98, 1.78 | 4.38, 2.72 |
+
+It was not merged. Each commit of a shared log would wait for the kernel of every appender's node, and only the marker releases it from a slow one. That was not measured with 700 nodes,
+and the handling of late leases assumes that each watcher counts in `reader_count`. So this is a possible fix of both `SEEK_END` bugs, whose effect under faults and at scale is unknown.
 
 ## `l_pid`
 

@@ -22,6 +22,7 @@ Two holders are worse than that error, so both open cases were fixed later. A th
 | Concurrent first locks | For 4 s after the correction, each thread fails once. | The same error for those threads |
 
 Left: a first lock from `SEEK_END` to infinity, at a cached size of 0, locks the whole file. That excludes too much, and gives no second holder. Its request equals the commonest lock of all, which cannot be refused.
+A watch of every write-only file corrected it in an experiment, but [was not merged](bug-open-lock-limits.md).
 By reading, the race also remains if a local extension at the true end finishes between the kernel's use of the size and the request. A refusal after each local extension would fail programs on a single node.
 
 Tests: `test_untraceable_child_does_not_unlock_at_a_stale_end` and `test_lock_range_of_an_untraceable_child_starts_at_the_true_end`, whose two races failed in 2 and 3 of 4 runs without the fix.
