@@ -24,3 +24,12 @@ With the limit on calls, the seed passes. The check was not changed, because tha
 The only change of the system that shortens the operation is an earlier ENOSPC. It was not made: the write is within the free space of `df`, and succeeds if the link is repaired during the wait.
 
 Test: `known_issue_seed_14100841` in `tests/simulation/CMakeLists.txt`, which is skipped on a violation, and passes otherwise.
+
+## Later seeds
+
+These are all failures of 10,000 further seeds before the fixes, and of 2,400 on 870d9fe. Each fails both before and after the fixes.
+
+| Seed | Cause |
+|---|---|
+| 15600277 `--wide-stripes`, 17300459 `--fill-metadata` | That of the open seed. The longest call takes 35.4 s, and both pass with the limit on calls. |
+| 15600375 `--wide-stripes` | An error of the fault injector, which was not changed. A 13th disk changes the shape from 7 + 3 to 4 + 2. `lose_tolerated_disks` still assumes three parity shards, and destroys three failure groups with `fault_tolerance = 2`. One region has shards on all three, and reads stall. |
