@@ -2,6 +2,7 @@
 
 #include "base/guard.h"
 #include "cluster/peer_monitor.h"
+#include "cluster/report_arbiter.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::cluster {
@@ -97,7 +98,10 @@ void AdmissionControl::record_expulsions(const ClusterView& next_view) {
     History& history = histories_[{member.name, member.address.host}];
     history.last_failed = std::max(history.last_failed, incarnation);
     history.expulsion_time = environment_.runtime.get_time();
-    extend_history(history, get_rejoin_delay(history.failure_count + 1));
+    // The next incarnation stays a member during the detection of its own stall.
+    const Duration detection_time =
+        lease.expulsion_reason.ends_with(kStallReasonSuffix) ? get_max_stall_duration(timing_) : 0s;
+    extend_history(history, get_rejoin_delay(history.failure_count + 1) + detection_time);
   }
 }
 

@@ -41,10 +41,13 @@ void ReportArbiter::report_stalled(Incarnation reporter, Incarnation peer) {
       environment_.runtime.get_time() < last_impairment_time_ + timing_.base_period) {
     return;
   }
-  // A member reports itself if it cannot reach the disks.
+  // A member reports itself if it cannot reach the disks, which neither a recovery nor its kernel explains.
+  const bool is_isolated_node = reporter == peer && leases_.get_members().at(peer).role == MemberRole::kNode;
+  if (!is_isolated_node && environment_.runtime.get_time() < last_recovery_time_ + timing_.base_period)
+    return;
   if (reporter != peer && kernel_wait_times_.contains(peer) && GYREFS_GUARD(kernel_wait)) return;
   environment_.count_event("probe_expel_stalled_member");
-  expel_(peer, fmt::format("{} reports that it blocks other members", view_.describe_member(reporter)));
+  expel_(peer, fmt::format("{}{}", view_.describe_member(reporter), kStallReasonSuffix));
 }
 
 void ReportArbiter::record_kernel_wait(Incarnation member) {
@@ -64,8 +67,8 @@ void ReportArbiter::record_cluster_health() {
   });
   if (!is_recovering) recovery_start_time_ = now;
   // A recovery that takes much longer than usual may itself be waiting for the stalled member.
-  const bool is_recent_recovery = is_recovering && now < recovery_start_time_ + 2 * timing_.base_period;
-  if (is_recent_recovery || leases_.get_disks().count_impaired_groups() > environment_.config.fault_tolerance)
+  if (is_recovering && now < recovery_start_time_ + 2 * timing_.base_period) last_recovery_time_ = now;
+  if (leases_.get_disks().count_impaired_groups() > environment_.config.fault_tolerance)
     last_impairment_time_ = now;
 }
 

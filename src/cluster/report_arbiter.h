@@ -9,6 +9,9 @@
 
 namespace gyrefs::cluster {
 
+// The end of the expulsion reason after report_stalled.
+constexpr std::string_view kStallReasonSuffix = " reports that it blocks other members";
+
 // Decides, during one term, which members to expel after reports about members that still renew their leases.
 class ReportArbiter {
  public:
@@ -21,7 +24,7 @@ class ReportArbiter {
   // Probes both ends of the link from other members, and expels the end with fewer working links.
   void report_unreachable(Incarnation reporter, Incarnation peer);
   // Expels `peer`, unless the cluster was impaired during the last lease period, or `peer` has waited for its
-  // kernel during the last watcher_timeout.
+  // kernel during the last watcher_timeout. A recovery is no impairment for a node that reports itself.
   void report_stalled(Incarnation reporter, Incarnation peer);
   void record_kernel_wait(Incarnation member);
   // Writes wait for a disk with a high latency, which can stall any member.
@@ -46,6 +49,8 @@ class ReportArbiter {
   TimePoint last_impairment_time_;
   // The last time at which no member was being recovered.
   TimePoint recovery_start_time_;
+  // The last time at which a recovery was in its first two base periods.
+  TimePoint last_recovery_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

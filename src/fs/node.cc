@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "base/timeouts.h"
 #include "cluster/cluster_admin.h"
+#include "fs/disk_link_wait.h"
 #include "fs/node_instance.h"
 #include "runtime/backoff.h"
 
@@ -88,6 +89,7 @@ Task<> Node::shut_down() {
 
 Task<> Node::run_incarnations() {
   while (!is_shut_down_) {
+    std::vector<DiskId> blocking_disks;
     {
       TaskGroup tasks(&tasks_);
       const Environment environment = environment_.with_tasks(tasks);
@@ -106,6 +108,7 @@ Task<> Node::run_incarnations() {
       co_await membership->wait_until_expelled();
       if (is_shut_down_) co_await environment.runtime.sleep_until(TimePoint::max());
       environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
+      blocking_disks = instance->get_blocking_disks();
       const auto is_dirty = [](const InodeReference& inode) { return !inode->dirty.is_empty(); };
       if (GYREFS_GUARD(expelled_write_replay) &&
           std::ranges::any_of(instance->get_inodes().get_all(), is_dirty)) {
@@ -115,6 +118,8 @@ Task<> Node::run_incarnations() {
     }
     environment_.count_event("expulsion_count");
     if (listener_ != nullptr) listener_->end_incarnation();
+    if (role_ == cluster::MemberRole::kNode)
+      co_await wait_for_disk_links(environment_, std::move(blocking_disks));
   }
 }
 

@@ -53,6 +53,8 @@ class ExtentStore {
   // Returns verified bytes, from the cache, the data shards, or by reconstruction. Waits while too many disks
   // are unreachable. Fails with kExtentFreed if the extent has been freed, and with EIO if it is lost.
   Task<Result<BufferList>> read(Extent extent);
+  // Returns an event that is set when any read of this node next lacks shards, and has to wait for disks.
+  std::shared_ptr<Event> get_next_read_stall() const;
   // Starts reading `extent` into the cache, unless too much is in flight already.
   void prefetch(Extent extent);
   // Starts fetching the layouts that reads of `extents` will need.

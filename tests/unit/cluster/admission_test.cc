@@ -87,6 +87,16 @@ TEST_P(AdmissionTest, RunningNodeThatIsExpelledAgainWaits) {
   }
 }
 
+TEST_P(AdmissionTest, DetectionOfAStallDoesNotCountAsStableMembership) {
+  for (const auto& [run_time, delay] : {std::pair(70s, 0s), {70s, 10s}, {70s, 20s}, {150s, 0s}}) {
+    checker_.run_for(run_time);
+    const Incarnation previous = node_.get_incarnation();
+    cluster_.get_node(1).get_membership().report_stalled(previous);
+    measure_time_to_fence(previous);
+    EXPECT_LT(std::chrono::abs(measure_time_to_join(previous) - delay), 1s);
+  }
+}
+
 TEST_P(AdmissionTest, UnmountsAreNotFailures) {
   for (int count = 0; count < 4; ++count) {
     const Incarnation previous = node_.get_incarnation();

@@ -1,4 +1,4 @@
-"""Promises that fail if a node loses only its links to block servers. See the known issues in the README."""
+"""A node loses only its links to block servers."""
 
 import contextlib
 import os
@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
-import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from namespace_cluster import NamespaceCluster
 
@@ -70,7 +69,6 @@ def count_manager_messages(cluster, text):
     return sum(logs[name].count(text) for name in cluster.get_names("manager"))
 
 
-@pytest.mark.xfail(reason="any remote wait of a token holder resets the check for its stall", strict=False)
 def test_reader_without_disk_links_fails_no_remote_write(make_cluster):
     cluster = make_cluster(cluster_type=NamespaceCluster, nodes=2, disk_size="64MiB")
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(6) as executor:
@@ -97,7 +95,6 @@ def test_reader_without_disk_links_fails_no_remote_write(make_cluster):
     assert results == [2 * MIB, 2 * MIB]
 
 
-@pytest.mark.xfail(reason="the recovery of a node waits for its next incarnation", strict=False)
 def test_rejoin_without_disk_links_fails_no_remote_call(make_cluster):
     # operation_timeout exceeds get_max_stall_duration, which is 30.7 s.
     cluster = make_cluster(cluster_type=NamespaceCluster, disk_size="64MiB", operation_timeout="32s")
@@ -117,8 +114,7 @@ def test_rejoin_without_disk_links_fails_no_remote_call(make_cluster):
     assert errors == []
 
 
-@pytest.mark.xfail(reason="the failure history of the node expires before its next expulsion", strict=False)
-def test_second_expulsion_for_a_stalled_revoke_delays_the_join(make_cluster):
+def test_reader_without_links_to_data_only_disks_stalls_no_revoke(make_cluster):
     cluster = make_cluster(cluster_type=ClusterWithDataOnlyDisks, nodes=2, block_servers=8, disk_size="64MiB")
 
     def call_after_random_delay(function, *arguments):
@@ -139,3 +135,4 @@ def test_second_expulsion_for_a_stalled_revoke_delays_the_join(make_cluster):
     expulsion_count = count_manager_messages(cluster, "expelled node-0")
     delayed_join_count = count_manager_messages(cluster, "times in a row")
     assert delayed_join_count >= expulsion_count - 1
+    assert count_manager_messages(cluster, "has not completed a token revoke") == 0
