@@ -1,6 +1,6 @@
 # A reader without links to the block servers blocks remote writers
 
-Open. An independent partition test, model-labelled, found it in 4 of 4 runs, and in caab361 too. No data was wrong.
+An independent partition test, model-labelled, found it in 4 of 4 runs, and in caab361 too. No data was wrong.
 
 A node only reads two files that another overwrites, and loses its links to 3 or all of 6 block servers. Calls of the healthy nodes on those ranges then give EIO after 55 s: all 16 in a partition of 233 s.
 Nobody is expelled, and `status` reports a healthy cluster.
@@ -13,9 +13,16 @@ Nobody is expelled, and `status` reports a healthy cluster.
 
 Without the second reads, the node is expelled and the writes succeed after 22 s, which isolates the third cause.
 
-## Fix left to try
+## Fix
 
-No fix was attempted, for lack of time. End a pinned read attempt when its disks are unreachable, and release the pin before the retry. A read beside continuous overwrites must still finish.
-Alternatively, answer `kStillWaiting` only if the operation that holds the pin waits for another node. A dependency that this misses would expel a healthy node.
+The pin only lets a read finish beside continuous overwrites, so it can end at any time. `ExtentReader` now signals an attempt that lacks shards. `FileReader` then releases the pin, and takes none for its next attempt.
+Such an attempt does not count toward the limit of 100, so the loop checks the deadline of the call. In the original case, nobody is expelled, the healthy nodes do not wait, and the reads finish after the partition.
 
-The expected failure is `test_reader_without_disk_links_fails_no_remote_write`.
+| Rejected without a trial | Reason |
+|---|---|
+| A timeout for the pin | A reader with a slow link would starve beside a fast writer. A timeout that doubles would reach the 20 s of a stalled revoke. |
+| `kStillWaiting` only if the holder of the pin waits | A dependency that this misses expels a healthy node, and the writer would still stall for 22 s. So the third cause is unchanged. |
+
+Cost: a partition that begins during a pinned attempt delays a writer for 3.2 s. The signal is for the whole node, so while many reads wait for disks, the read of another, continuously overwritten range can time out.
+
+Tests: `test_reader_without_disk_links_fails_no_remote_write`, and `ReadThatWaitsForDisksDelaysNoWriter`, whose write took 22 s without the fix.
