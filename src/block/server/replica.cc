@@ -10,6 +10,11 @@ namespace {
 constexpr int kTermShift = 48;
 constexpr int kBootCountShift = 24;
 
+// A record of another term is of another disk.
+bool is_record_of_term(const proto::BootRecord& record, uint32_t term) {
+  return record.boot_number() != 0 && record.boot_number() >> kTermShift == term;
+}
+
 uint32_t get_wall_seconds(Runtime& runtime) {
   return static_cast<uint32_t>(Duration(runtime.get_wall_time()) / 1s);
 }
@@ -76,10 +81,17 @@ void Replica::assign_role(const PlacementGroup& group, std::optional<DiskId> dis
     state_.set_role(proto::ReplicaState::MEMBER);
     return start_boot();
   }
-  if (!has_entries && !slot) return;
+  if (!has_entries && !slot) return state_.set_set_count(set_count);
 
   store_.discard_set(replica_set_);
+  const proto::ReplicaState previous = state_;
   reset_state();
+  // These records may be the only proof that a peer was rolled back.
+  if (!previous.peer_records().empty()) {
+    *state_.mutable_peer_records() = previous.peer_records();
+    state_.set_cluster_id(previous.cluster_id());
+    state_.set_slot(previous.slot());
+  }
   salvage_ = Salvage::kUnneeded;
   if (slot) {
     state_.set_role(becomes_learner ? proto::ReplicaState::LEARNER : proto::ReplicaState::MEMBER);
@@ -107,6 +119,11 @@ void Replica::split(std::span<Replica* const> parts, uint32_t set_count) {
 void Replica::store_state() { store_.write_local(get_state_key(replica_set_), state_.SerializeAsString()); }
 
 bool Replica::is_retired() const { return get_boot_number() >> kTermShift > state_.term(); }
+
+bool Replica::has_current_peer_record(size_t slot) const {
+  if (std::cmp_greater_equal(slot, state_.peer_records_size())) return false;
+  return is_record_of_term(state_.peer_records(slot), group_.slots[slot].term);
+}
 
 void Replica::end_run() {
   ++run_number_;
@@ -220,14 +237,18 @@ void Replica::acknowledge_loss() {
   request_synchronization();
 }
 
+void Replica::clear_peer_records() {
+  state_.clear_peer_records();
+  store_state();
+}
+
 bool Replica::detect_rollback(const proto::ReplicaState& peer) {
   if (!is_member() || !claims_completeness(state_) ||
       std::cmp_greater_equal(get_own_slot(), peer.peer_records_size()))
     return false;
   const proto::BootRecord& record = peer.peer_records(get_own_slot());
-  // A record of another term is of another disk.
-  if (record.boot_number() == 0 || record.boot_number() >> kTermShift != state_.term() ||
-      !lacks_boot_record(state_, record) || !GYREFS_GUARD(rollback_detection))
+  if (!is_record_of_term(record, state_.term()) || !lacks_boot_record(state_, record) ||
+      !GYREFS_GUARD(rollback_detection))
     return false;
   environment_.count_event("probe_rollback_detected");
   environment_.logger.warn(

@@ -68,6 +68,9 @@ class Replica {
   // Learns the cluster id, boot numbers and losses from a peer. Fails with EXDEV if it belongs to another
   // cluster. If the peer proves a rollback of this replica, makes the replica incomplete and starts a boot.
   Status merge_peer_state(const proto::ReplicaState& peer);
+  // True if the state has a boot record of the disk that is now in `slot`.
+  bool has_current_peer_record(size_t slot) const;
+  void clear_peer_records();
   // Raises the purge round, and purges the tombstones that expire.
   void raise_purge_round(uint64_t purge_round);
   // Drops all entries, which may include some whose tombstones the peers have purged.

@@ -65,6 +65,9 @@ Task<> Synchronizer::run_boots() {
     TaskGroup boot(environment_.runtime);
     if (replica_.is_member()) boot.spawn(run_boot());
     if (replica_.is_learner()) boot.spawn(run_learner());
+    if (replica_.get_state().role() == proto::ReplicaState::DROPPED &&
+        !replica_.get_state().peer_records().empty())
+      boot.spawn(deliver_peer_records());
     while (is_boot_current()) co_await replica_.get_condition().wait();
   }
 }
@@ -110,6 +113,24 @@ Task<> Synchronizer::run_learner() {
       replica_.finish_copy();
       break;
     }
+    co_await backoff.wait_for_retry();
+  }
+}
+
+Task<> Synchronizer::deliver_peer_records() {
+  TaskGroup deliveries(environment_.runtime);
+  for (size_t slot = 0; slot < replica_.get_group().slots.size(); ++slot)
+    deliveries.spawn(deliver_peer_record(slot));
+  co_await deliveries.join();
+  co_await store_.wait_for_space();
+  if (is_boot_current()) replica_.clear_peer_records();
+}
+
+Task<> Synchronizer::deliver_peer_record(size_t slot) {
+  Backoff backoff(environment_.runtime, kSlowRetry);
+  while (replica_.has_current_peer_record(slot)) {
+    const Result<PeerReport> report = co_await send_state(slot);
+    if (report.ok() || has_error(report, EXDEV)) co_return;
     co_await backoff.wait_for_retry();
   }
 }
@@ -348,7 +369,7 @@ Task<Result<Reply>> Synchronizer::call_peer(size_t slot, const Request& request,
   return rpc_.call<Reply>(peer, request, {.lane = lane, .timeout = kMaxDiskLatency});
 }
 
-Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t slot) {
+Task<Result<Synchronizer::PeerReport>> Synchronizer::send_state(size_t slot) {
   proto::CompareReplicaRequest request;
   request.set_replica_set(replica_.get_set());
   *request.mutable_state() = replica_.get_state();
@@ -359,7 +380,11 @@ Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t sl
   request.set_server_address(server.address.to_string());
   // The peer would take the loss of this state in a crash for a rollback.
   co_await store_.flush();
-  Result<PeerReport> report = co_await call_peer<PeerReport>(slot, request, Lane::kControl);
+  co_return co_await call_peer<PeerReport>(slot, request, Lane::kControl);
+}
+
+Task<Result<Synchronizer::PeerReport>> Synchronizer::compare_with_peer(size_t slot) {
+  Result<PeerReport> report = co_await send_state(slot);
   is_peer_foreign_[slot] = has_error(report, EXDEV);
   if (std::count(is_peer_foreign_.begin(), is_peer_foreign_.end(), true) > std::ssize(is_peer_foreign_) / 2) {
     disk_.set_failure(report.status());

@@ -27,6 +27,9 @@ class Synchronizer {
   bool is_boot_current() const { return replica_.get_run_number() == run_number_; }
   // Merges the members again and again, until the switch.
   Task<> run_learner();
+  // Sends the peer records of a dropped replica to the members, and clears them once all have answered.
+  Task<> deliver_peer_records();
+  Task<> deliver_peer_record(size_t slot);
 
   Task<> catch_up();
   Task<> catch_up_from_peer(size_t slot);
@@ -46,6 +49,7 @@ class Synchronizer {
   // Returns true if the replicas are equal and have nothing to purge.
   Task<bool> run_anti_entropy_round();
 
+  Task<Result<PeerReport>> send_state(size_t slot);
   Task<Result<PeerReport>> compare_with_peer(size_t slot);
   bool is_rolled_back(const PeerReport& report) const;
   Task<Status> merge_entries(size_t slot, const PeerReport& report);
