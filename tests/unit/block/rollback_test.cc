@@ -203,6 +203,20 @@ TEST_F(RollbackTest, RebuiltPredecessorOfAReplacementPreventsAMajority) {
   expect_stall_until_current_server_starts();
 }
 
+// Server 1 has no record of the forgotten boot, so the boot of the zeroed disk is its only proof.
+TEST_F(RollbackTest, SnapshotAfterAnIncompleteReplacementPreventsAMajority) {
+  get_process(1).crash();
+  take_snapshot();
+  restart_server(0);
+  write_value("new value");
+  get_process(2).crash();
+  cluster_.restart_with_snapshot(0, {});
+  get_process(1).restart();
+  simulator_.run_for(kRoundDuration);
+  cluster_.restart_with_snapshot(0, snapshot_);
+  expect_stall_until_current_server_starts();
+}
+
 TEST(BootHistoryTest, LaterBootOfAReplacedDiskProvesNoRollback) {
   proto::ReplicaState replacement;
   proto::BootRecord& first_boot = *replacement.add_boot_history();
