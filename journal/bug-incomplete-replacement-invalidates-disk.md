@@ -7,7 +7,15 @@ With the absent disk zeroed too, the cluster mounted and falsely reported lost m
 Cause, by reading: `store_peer_record` stores the boot of an incomplete replica, and `lacks_boot_record` takes it as proof of a later state, although that boot never served.
 The record is deliberate: the replacement can [finish and serve](bug-rebuilt-predecessor-undetected.md) before the peer gets another one. Without it, old files were served.
 
-No fix was attempted, for lack of time. Left to try: mark such a record as provisional, and let the replacement serve only after its peers have stored a final one.
-Each peer then counts only a final record as proof. A peer that stops between the two must not bring the old files back.
+## A failed attempt
+
+We made the record provisional: peers ignored the boot of an incomplete replica. At the end of its catch-up, the replica marked its record as final, and compared with its peers again before it served.
+In the simulator, the current disk then served, and the 15 earlier cases of `RollbackTest` passed.
+
+But a new case, `SnapshotAfterAnIncompleteReplacementPreventsAMajority`, read an old value. There a disk dies, its zeroed replacement waits for the absent current disk, and the operator then restores a snapshot
+that was taken while the running peer was down. The boot of the zeroed disk is that peer's only evidence.
+
+The two running disks are the same in both cases: one is a consistent earlier state of its server, and the other has seen the zeroed disk and no later state. Only the absent disk differs.
+So any rule that serves in the first case serves old files in the second, and widens the known issue of an undetected rollback. We removed the change, because a stall is better than a wrong answer, and kept the new test.
 
 Test: `test_current_disk_serves_after_an_incomplete_catch_up_of_a_zeroed_disk`, an expected failure. It passes without the zeroed disk.
