@@ -81,7 +81,7 @@ void Replica::assign_role(const PlacementGroup& group, std::optional<DiskId> dis
     state_.set_role(proto::ReplicaState::MEMBER);
     return start_boot();
   }
-  if (!has_entries && !slot) return state_.set_set_count(set_count);
+  if (!has_entries && !slot) return;
 
   store_.discard_set(replica_set_);
   const proto::ReplicaState previous = state_;

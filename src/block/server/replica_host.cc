@@ -68,7 +68,9 @@ void ReplicaHost::assign_replicas() {
   const uint32_t set_count = placement_.get_set_count(table_);
   for (auto& [replica_set, replica] : replicas_) {
     const uint32_t previous_count = replica.get_state().set_count();
-    if (previous_count >= set_count || replica.get_state().role() == proto::ReplicaState::DROPPED) continue;
+    const bool is_unused = replica.get_state().role() == proto::ReplicaState::DROPPED &&
+                           replica.get_state().peer_records().empty();
+    if (previous_count >= set_count || is_unused) continue;
     std::vector<Replica*> parts;
     for (ReplicaSetId part = replica_set + previous_count; part < set_count; part += previous_count)
       parts.push_back(&get_replica(part));

@@ -1,4 +1,6 @@
 // Moves and splits of placement groups, in a whole cluster whose managers keep the initial configuration.
+#include <gtest/gtest-spi.h>
+
 #include "block/client/disk_table_fetch.h"
 #include "block/placement.h"
 #include "cluster/cluster_record.h"
@@ -363,6 +365,59 @@ TEST_F(EvacuationTest, ZeroedSourceEndsTheWaitWithAReport) {
   simulator_.run_for(30s);
   expect_files();
   EXPECT_GT(simulator_.get_counter_total("probe_metadata_loss"), 0);
+}
+
+// Disk 0 is rolled back, and serves with the outdated disk 1. Only the stopped disk 2 has the proof.
+class MovedRollbackTest : public PlacementGroupTest {
+ protected:
+  void SetUp() override {
+    start_cluster(1, 3);
+    servers_[1]->crash();
+    const SimulatedDisk::Snapshot snapshot = disks_[0]->take_snapshot();
+    restart_cluster({0, 2});
+    expect_files();
+    nodes_.back().shut_down();
+    for (const DiskId disk : {0, 2}) servers_[disk]->crash(CrashKind::kPowerLoss);
+    disks_[0]->restore_snapshot(snapshot);
+    restart_cluster({0, 1});
+    start_node();
+    add_disk();
+    const auto has_moved = [&] {
+      return get_table().count_replicas(2) == 0 && get_table().count_replicas(3) > 0 && !is_moving();
+    };
+    ASSERT_TRUE(simulator_.run_until(has_moved, 5min));
+    ASSERT_FALSE(wait_for_loss_report());
+  }
+
+  bool wait_for_loss_report() {
+    return simulator_.run_until([&] { return simulator_.get_counter_total("probe_metadata_loss") > 0; }, 20s);
+  }
+};
+
+TEST_F(MovedRollbackTest, DroppedReplicaDeliversItsProofAfterARestart) {
+  simulator_.get_network().partition(servers_[0]->get_host(), servers_[2]->get_host());
+  servers_[2]->restart();
+  ASSERT_FALSE(wait_for_loss_report());
+  servers_[2]->crash();
+  simulator_.get_network().heal_all();
+  servers_[2]->restart();
+  EXPECT_TRUE(wait_for_loss_report());
+}
+
+TEST_F(MovedRollbackTest, ReplicaThatMovesBackKeepsItsProof) {
+  simulator_.get_network().partition(servers_[0]->get_host(), servers_[2]->get_host());
+  servers_[2]->restart();
+  ASSERT_OK(remove_disk(3));
+  simulator_.get_network().heal_all();
+  EXPECT_TRUE(wait_for_loss_report());
+}
+
+// An open bug: the boot history of disk 0 is dropped with its replicas.
+TEST_F(MovedRollbackTest, RollbackOfARemovedDiskIsReported) {
+  add_disk();
+  ASSERT_OK(remove_disk(0));
+  servers_[2]->restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_loss_report()), "wait_for_loss_report");
 }
 
 TEST_F(PlacementGroupTest, DiskWhoseReplicasHaveNoTargetCannotBecomeDataOnly) {
