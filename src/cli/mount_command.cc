@@ -43,7 +43,7 @@ Result<Address> select_listen_address(const MountOptions& options, const Config&
     ASSIGN_OR_RETURN(const std::string host, find_local_host(config));
     return Address{host, 0};
   }
-  return parse_address(options.listen_address, /*requires_port=*/false);
+  return parse_advertised_address(options.listen_address, /*requires_port=*/false);
 }
 
 Task<> warn_while_joining(Environment environment) {

@@ -35,11 +35,9 @@ void TableReader::read_boolean(std::string_view key, bool& output) {
 void TableReader::read_address(std::string_view key, Address& output) {
   const toml::node* node = find_value(key, {Type::string}, R"(a string such as "10.0.0.1:7100")");
   if (node == nullptr) return;
-  const Result<Address> address = parse_address(node->ref<std::string>());
+  const Result<Address> address = parse_advertised_address(node->ref<std::string>());
   if (!address.ok()) return reject(key, std::string(address.status().message()));
   output = *address;
-  if (output.host == "0.0.0.0" || output.host == "::")
-    reject(key, "other processes cannot connect to a wildcard address");
 }
 
 void TableReader::read_size(std::string_view key, uint64_t& output, Bounds<uint64_t> bounds) {

@@ -73,4 +73,12 @@ Result<Address> parse_address(std::string_view text, bool requires_port) {
       EINVAL, fmt::format(R"("{}" is not an address; expected HOST:PORT with a port from 1 to 65535)", text));
 }
 
+Result<Address> parse_advertised_address(std::string_view text, bool requires_port) {
+  ASSIGN_OR_RETURN(Address address, parse_address(text, requires_port));
+  if (address.host == "0.0.0.0" || address.host == "::")
+    return make_error(EINVAL,
+                      fmt::format("other processes cannot connect to a wildcard address such as {}", text));
+  return address;
+}
+
 }  // namespace gyrefs::cli

@@ -17,5 +17,7 @@ Result<Duration> parse_duration(std::string_view text);
 
 // Accepts HOST:PORT, with an IPv6 address in brackets. Unless `requires_port`, the port may be 0 or absent.
 Result<Address> parse_address(std::string_view text, bool requires_port = true);
+// The same for an address that other processes connect to, so it refuses a wildcard.
+Result<Address> parse_advertised_address(std::string_view text, bool requires_port = true);
 
 }  // namespace gyrefs::cli

@@ -20,6 +20,7 @@ class ClusterManager::Implementation {
     service_.add_method(this, &Implementation::handle_join);
     service_.add_method(this, &Implementation::handle_renewal);
     service_.add_method(this, &Implementation::handle_disk_renewal);
+    service_.add_method(this, &Implementation::handle_waiting_node_fetch);
     add_method<proto::ReportWaitingNodesRequest, proto::ReportWaitingNodesReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
     add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
@@ -90,6 +91,13 @@ class ClusterManager::Implementation {
                                                                rpc::CallContext& context) {
     record_waiting_node(request.disk().name());
     return forward_to_term<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>(request, context);
+  }
+
+  Task<Result<proto::FetchWaitingNodesReply>> handle_waiting_node_fetch(
+      const proto::FetchWaitingNodesRequest&, rpc::CallContext&) {
+    proto::FetchWaitingNodesReply reply;
+    *reply.mutable_report() = waiting_nodes_.make_report();
+    co_return reply;
   }
 
   // Only a manager that campaigns could take the role over.

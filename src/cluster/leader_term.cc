@@ -101,6 +101,27 @@ void LeaderTerm::start_serving() {
   environment_.count_event("leader_term_count");
   tasks_.spawn(run_timer());
   tasks_.spawn(group_mover_.run_moves());
+  for (const ManagerConfig& manager : environment_.config.managers) {
+    if (manager.name != candidate_.name) tasks_.spawn(poll_waiting_nodes(manager));
+  }
+}
+
+Task<> LeaderTerm::poll_waiting_nodes(const ManagerConfig& manager) {
+  const Duration timeout = get_isolation_timeout(timing_);
+  const auto is_renewing_member = [&](const auto& entry) {
+    const auto& [incarnation, member] = entry;
+    return member.role == MemberRole::kManager && member.name == manager.name &&
+           leases_.is_renewing(incarnation);
+  };
+  const proto::FetchWaitingNodesRequest request;
+  const rpc::Peer peer{manager.address};
+  while (true) {
+    co_await environment_.runtime.sleep_for(timeout / 10);
+    if (serving_duration_ < timeout || std::ranges::any_of(view_.members, is_renewing_member)) continue;
+    const auto reply =
+        co_await candidate_.rpc.call<proto::FetchWaitingNodesReply>(peer, request, {.timeout = timeout / 2});
+    if (reply.ok()) std::ignore = co_await handle(reply->report());
+  }
 }
 
 Task<> LeaderTerm::run_timer() {

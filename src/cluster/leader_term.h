@@ -61,6 +61,8 @@ class LeaderTerm final : private ViewPolicy {
 
   bool needs_leader_member(const ClusterView& view) const;
   Task<> run_timer();
+  // Fetches the report of `manager` while it does not renew, because it may be unable to connect and send it.
+  Task<> poll_waiting_nodes(const ManagerConfig& manager);
   // Like ViewCommitter::commit_change. Has no effect unless `table` was copied from the current one.
   Task<bool> commit_disk_table(DiskTable table);
 

@@ -1,6 +1,7 @@
 #include "cluster/vote_client.h"
 
 #include "block/disk_peer.h"
+#include "cluster/settings_check.h"
 
 namespace gyrefs::cluster {
 
@@ -36,6 +37,8 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
   request.set_action(action);
   request.set_candidate(candidate_);
   request.set_sequence(++sequence_);
+  for (const ManagerConfig& manager : environment_.config.managers)
+    request.add_managers(describe_manager(manager));
   Round round;
   TaskGroup group(runtime);
   const DiskTable& table = disks != nullptr ? *disks : environment_.disk_directory.get_table();

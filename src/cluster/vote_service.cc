@@ -1,11 +1,13 @@
 #include "cluster/vote_service.h"
 
 #include "base/timeouts.h"
+#include "cluster/settings_check.h"
 
 namespace gyrefs::cluster {
 
 VoteService::VoteService(const Environment& environment, rpc::RpcServer& server)
     : runtime_(environment.runtime),
+      config_(environment.config),
       vote_duration_(add_drift_margin(LeaseTiming(environment.config).leader.duration)),
       uncertainty_end_(runtime_.get_time() +
                        (GYREFS_GUARD(vote_uncertainty) ? vote_duration_ : Duration::zero())),
@@ -15,6 +17,12 @@ VoteService::VoteService(const Environment& environment, rpc::RpcServer& server)
 
 Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::LeaderVoteRequest& request,
                                                               rpc::CallContext&) {
+  // The manager of a restored copy of the disks finds this server in its stored disk table.
+  if (std::ranges::none_of(config_.managers, [&](const ManagerConfig& manager) {
+        return std::ranges::count(request.managers(), describe_manager(manager)) > 0;
+      })) {
+    co_return make_error(EINVAL, "the configuration files of the candidate and the voter share no manager");
+  }
   const TimePoint now = runtime_.get_time();
   const bool is_holder = request.candidate() == holder_;
   const bool is_available = is_holder || now >= vote_end_;

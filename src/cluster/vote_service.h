@@ -17,6 +17,7 @@ class VoteService {
                                                    rpc::CallContext&);
 
   Runtime& runtime_;
+  const Config& config_;
   const Duration vote_duration_;
   const TimePoint uncertainty_end_;
   CandidateId holder_ = kNoCandidate;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "cluster/leader_client.h"
+#include "proto/cluster.pb.h"
 
 namespace gyrefs::cluster {
 
@@ -17,6 +18,8 @@ class WaitingNodeReporter {
   explicit WaitingNodeReporter(const Environment& environment);
 
   void record_request(const SenderId& sender);
+  // Returns the senders that have been waiting for get_isolation_timeout.
+  proto::ReportWaitingNodesRequest make_report() const;
 
  private:
   struct Requests {

@@ -1,6 +1,7 @@
 #include "fsck/replica_set_watcher.h"
 
 #include "base/timeouts.h"
+#include "block/client/disk_table_fetch.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/damage_reporting.h"
 #include "fsck/checker.h"
@@ -10,14 +11,19 @@
 namespace gyrefs::fsck {
 namespace {
 
-// The replies are indexed like Config::block_servers, because the disk table may be unavailable.
+// Uses both the configuration, which may be outdated, and the disk table, which may be unavailable.
 template <typename Reply, typename Request>
 Task<std::vector<Result<Reply>>> call_block_servers(const Environment& environment, rpc::RpcClient& rpc,
                                                     const Request& request) {
+  std::set<Address> addresses;
+  for (const BlockServerConfig& server : environment.config.block_servers) addresses.insert(server.address);
+  for (const DiskEntry& entry : environment.disk_directory.get_table().entries) {
+    if (entry.has_address()) addresses.insert(entry.address);
+  }
   std::vector<Task<Result<Reply>>> calls;
-  calls.reserve(environment.config.block_servers.size());
-  for (const BlockServerConfig& server : environment.config.block_servers) {
-    calls.push_back(rpc.call<Reply>(rpc::Peer{server.address}, request,
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) {
+    calls.push_back(rpc.call<Reply>(rpc::Peer{address}, request,
                                     {.timeout = LeaseTiming(environment.config).base_period}));
   }
   return collect_all(environment.runtime, std::move(calls));
@@ -48,6 +54,7 @@ Task<Status> watch_replica_sets(Environment environment, const RepairLog* repair
   const TimePoint departure_deadline =
       environment.runtime.get_time() + get_departure_timeout(environment.config);
   for (;; co_await environment.runtime.sleep_for(LeaseTiming(environment.config).base_period / 10)) {
+    co_await block::fetch_disk_table(environment, rpc, environment.runtime.get_random_number());
     const auto replies =
         co_await call_block_servers<proto::BlockServerStatusReply>(environment, rpc, status_request);
     if (std::ranges::none_of(replies, [](const auto& reply) { return reply.ok() && reply->needs_salvage(); }))

@@ -6,6 +6,7 @@ import json
 import os
 import random
 import re
+import shutil
 import struct
 import subprocess
 import time
@@ -16,6 +17,7 @@ from fault_support import SHORT_LEASE
 from file_layout import list_regions, read_sectors, write_full_stripes
 from harness import (KIB, MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until,
                      zero_file)
+from test_disk_management import add_server
 
 pytestmark = pytest.mark.sanitizer
 
@@ -233,6 +235,21 @@ def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
     (cluster.mounts[0] / "new").write_bytes(CONTENTS)
     assert (cluster.mounts[1] / "new").read_bytes() == CONTENTS
     assert "metadata may be lost" in " ".join(get_report(cluster)["problems"])
+
+
+def test_repair_merges_the_replicas_on_disks_that_its_configuration_lacks(cluster):
+    old_config_path = shutil.copy(cluster.config_path, cluster.config_path.with_name("old.toml"))
+    for index in range(3):
+        add_server(cluster, f"added-{index}", group=f"added-{index}", key="added")
+    for index in range(100):
+        (cluster.mounts[0] / str(index)).write_bytes(b"damaged")
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode > 1, updates_checksum=False)
+    for name in [server["name"] for server in cluster.load_config()["block_server"]] + ["manager-0"]:
+        cluster.start(name)
+    wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]))
+    subprocess.run(make_command("fsck", old_config_path, "--repair"), check=True, timeout=90)
+    wait_until(lambda: "every replica" not in " ".join(get_report(cluster)["problems"]))
 
 
 @contextlib.contextmanager

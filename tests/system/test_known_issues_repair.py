@@ -1,4 +1,4 @@
-"""Promises that a repair does not keep while a node is mounted. See the known issues in the README."""
+"""Promises that fsck does not keep. See the known issues in the README."""
 
 import contextlib
 import os
@@ -7,8 +7,9 @@ import subprocess
 import time
 
 import pytest
-from harness import MIB, make_command, open_descriptor, wait_until
+from harness import MIB, make_command, open_descriptor, wait_until, zero_file
 from test_damage import DATA_OFFSET, SECTOR_SIZE, get_report
+from test_disk_format import FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256, extract_archive
 
 
 def capture_output(*arguments, timeout):
@@ -58,3 +59,12 @@ def test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted(clus
     corrupt_all_replicas(cluster)
     cluster.restart("manager-0")
     assert "Merging" not in capture_output("fsck", cluster.config_path, "--repair", timeout=30)
+
+
+@pytest.mark.xfail(reason="the zeroed disk is full before it has all its shards", strict=False)
+def test_zeroed_disk_of_a_full_cluster_of_format_1_is_rebuilt(cluster):
+    extract_archive(cluster, FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256)
+    zero_file(cluster.directory / "disk/block-server-1.img")
+    cluster.up(nodes=1, address_generation=1)
+    cluster.terminate("node-0")
+    assert "bytes of data: clean" in capture_output("fsck", cluster.config_path, timeout=30)
