@@ -6,4 +6,4 @@ It stalled without a message, or reported a clean file system while `status` sti
 The watcher of the replica sets called only the block servers of the file, because no leader may be there to supply the disk table. It now fetches that table from the block servers,
 as a manager does, and calls the servers of both.
 
-Test: `test_repair_merges_the_replicas_on_disks_that_its_configuration_lacks`.
+Test: `test_repair_merges_the_replicas_on_disks_that_its_configuration_lacks`. It failed in 2 of 3 runs without the fix, because the placement varies.

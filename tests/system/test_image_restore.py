@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import subprocess
 
 from fault_support import SHORT_LEASE
 from harness import MIB, make_command, wait_until
