@@ -29,8 +29,9 @@ inline void advance_write_sequence(proto::SenderState& state, uint64_t sequence)
 // Refuses a request whose sender was expelled while it waited. Its state may be gone, and its recovery must
 // not be overtaken.
 inline Status check_sender(const NodeContext& context, Incarnation sender) {
-  return context.is_active(sender) ? Status()
-                                   : make_error(ClusterError::kUnreachable, "the sender is expelled");
+  return !GYREFS_GUARD(expelled_sender) || context.is_active(sender)
+             ? Status()
+             : make_error(ClusterError::kUnreachable, "the sender is expelled");
 }
 
 }  // namespace gyrefs::fs

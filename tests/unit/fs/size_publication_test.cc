@@ -338,7 +338,9 @@ TEST_F(SizePublicationTest, ReplyThatARecallHasOvertakenGrantsNothing) {
   watcher_.get_process().resume();
   ASSERT_OK(wait_for_result(write));
   const Attributes before = wait_for_result(stat).value();
+  const uint64_t report_count = get_count("size_report_count");
   first_writer_.write(inode_, 0, "a");
+  EXPECT_EQ(get_count("size_report_count"), report_count + 1);
   EXPECT_GT(get_attributes(metanode_).modification_time, before.modification_time);
 }
 

@@ -53,14 +53,12 @@ TEST(RebuildTest, NeedsOnlyEnoughFreeSectors) {
   EXPECT_EQ(cluster.get_status().disks(0).used_bytes(), 0);
 }
 
-TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
+void verify_distributed_rebuild(DiskId disk) {
   SpaceCluster cluster({.disk_count = 12});
   const std::vector<StoredData> writes = write_regions(cluster, 24, kMiB);
   Metrics& leader_metrics = cluster.get_fixture().find_leader()->get_process().get_metrics();
   const uint64_t read_bytes = leader_metrics.get_counter("disk_read_bytes");
-  // The disk itself executes the first eight steps, so it needs at least the mean number of regions.
-  DiskId disk = 0;
-  while (count_regions_on(cluster, {disk}) < writes.size() / 2) ++disk;
+  const size_t region_count = count_regions_on(cluster, {disk});
   const uint64_t used_bytes = cluster.get_status().disks(disk).used_bytes();
   cluster.replace_disk(disk);
   cluster.get_simulator().run_for(5s);
@@ -69,8 +67,16 @@ TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
   EXPECT_LT(leader_metrics.get_counter("disk_read_bytes") - read_bytes, used_bytes / 10);
   // The invalid sector itself and four others for each.
   EXPECT_EQ(cluster.get_count("served_read_bytes"), 5 * used_bytes);
-  EXPECT_GE(count_servers_with_counter(cluster, 12, "copy_step_count"), 4);
+  // The disk itself executes the first eight steps, and another server each further one.
+  EXPECT_GE(count_servers_with_counter(cluster, 12, "copy_step_count") + 7, region_count);
   cluster.expect_consistent(writes);
+}
+
+TEST(RebuildTest, ManyBlockServersCopyAndTheLeaderDoesNot) {
+  for (DiskId disk = 0; disk < 12; ++disk) {
+    SCOPED_TRACE(disk);
+    verify_distributed_rebuild(disk);
+  }
 }
 
 TEST(RebuildTest, ReadsFromMostDisksOfTheCluster) {
