@@ -14,3 +14,10 @@ The third case remains because a new id would give each hard link its own pipe, 
 
 Without the fix, `test_one_of_equal_renames_by_threads_without_an_id_succeeds` failed in 1 of 1 runs for a FIFO, but only in 1 of 6 for a directory. The script of the find then passed 3,385 rounds with a directory and 1,894 with a FIFO.
 `test_one_of_equal_renames_of_a_fifo_with_a_hard_link_succeeds` is the expected failure.
+
+## A reliable test for the directory
+
+A stopped agent and a remote rename that times out leave `may_have_moved` set. We first raced a delayed local rename against a remote one in that state. Without the fix, both succeeded in only 2 of 8 rounds,
+and in 0 of 16 when we also paused the daemon between the lookups.
+
+`test_thread_without_an_id_gets_different_node_ids_for_the_names_of_a_rename` therefore makes the two lookups in separate calls, and compares their file handles. It failed in 3 of 3 runs without the fix.

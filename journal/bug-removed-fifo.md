@@ -27,5 +27,10 @@ It would need a notice of each removal to each node that has looked the inode up
 After a local removal, the kernel forgets an unused inode at once. So the removing node now opens a FIFO before it removes the last link, and closes it at FORGET. That costs at most one token request.
 `test_locally_removed_fifo_can_be_changed` shows it.
 
-The same pin made `opendir` and `getxattr` work in a locally removed working directory. But two tests, one of them a fault test, detect the deletion of a directory by that ESTALE, and timed out. Their replacement
-needs an independent check, so directories were left out. For regular files, the pin would add a token request to `unlink`, and an outdated entry of another name would keep their space. It was not tried.
+The same pin now covers a directory that `rmdir` removes or `rename` replaces, so `opendir`, `getxattr` and `chmod` work in a locally removed working directory. Each such call opens the directory first.
+`test_locally_removed_working_directory_exists_until_its_last_reference_ends` fails without it.
+
+Two tests had detected the deletion of a directory by that ESTALE on the removing node. Their `O_PATH` descriptor is now on another node, and nothing else has changed. They pass with and without the pin:
+`test_removed_directory_has_link_count_zero_on_every_node_that_has_it_open` and the directory case of `test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion`.
+
+For regular files, the pin would add a token request to `unlink`, and an outdated entry of another name would keep their space. It was not tried.

@@ -90,4 +90,5 @@ By reading, a thread without an id still detaches a mount if it is preempted bet
 ## Tests
 
 `test_mount_follows_a_rename_during_lookups_of_the_old_name` and the tests of exchanges and cycles in `tests/system/test_nested_mounts.py` fail without the fix. `test_lookup_during_a_rename_ignores_unrelated_mounts` fails with `7af040a`.
-It had also asserted that no search runs. `test_lookups_during_a_rename_share_a_search_for_mounts` now bounds their number. The open bugs are in `tests/system/test_known_issues_entries.py`.
+It had also asserted that no search runs. It now requires none without a concurrent lookup, and at most one for each rename with such lookups.
+Zero is impossible there: no request reports a mount, so only a search shows that ENOENT detaches none. The open bugs are in `tests/system/test_known_issues_entries.py`.

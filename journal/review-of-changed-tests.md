@@ -50,3 +50,17 @@ Independent testers of the fixes gave these verdicts by reading, also model-labe
 | `RegistersInPagesAreLinearizable` (`9447e87`) | It adds seeds until its rare path has run. | The old test was fragile, not wrong. As strict for linearizability, **weaker** for coverage: one hit in 60 seeds, for 12. Restored: the coverage is checked after the 12 seeds again, of which 2 and 11 now corrupt a live batch. |
 | `test_lookup_during_a_rename_ignores_unrelated_mounts` (`d12574d`) | It no longer requires zero mount searches, which the fix needs. | **Weaker.** Another test bounds their number. |
 | `test_mapped_file_changes.py`, `test_stalled_write_delays_no_read_of_another_file` | They accepted timeouts of a retained pin. | Weaker; restored in `4f1fd47` |
+
+## Later changes to the weaker tests
+
+A developer went through the rows above that were still weaker.
+
+| Test | Now |
+|---|---|
+| Guard `crossing_recall` | Restored. Its test requires that the next write sends a report, and fails without the guard. |
+| Guard `expelled_sender` | Restored. `ConfirmedAppendOfAnExpelledSenderIsRefused` fails without it. |
+| `ManyBlockServersCopyAndTheLeaderDoesNot` | Replaces each of the 12 disks, and requires another server for each region after the eighth. That gives 3 to 7 servers. Disk 0 has 10 regions, so it needs 3, where it needed 4. |
+| `test_lookup_during_a_rename_ignores_unrelated_mounts` | Requires no search for 100 renames without a concurrent lookup, at most one for each rename with one, and no retained entry. One run had 88. The former zero [contradicts the fix](bug-rename-detaches-mounts.md#tests). |
+| `test_statfs_reports_usable_bytes`, `RecoversTheSpaceOfFreedPagesRepeatedly` | Unchanged. The former bounds contradict the padding that `df` deducts and the smaller regions, which are [recorded costs](space-ledger.md). |
+| `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval`, `WriteThatTimesOutBeforeItsReportArrivesHasNoEffect` | Unchanged. They asserted mechanisms that were removed. The two that remain assert exact values. |
+| `test_partly_failed_write_stores_a_prefix` | Unchanged. Without the offset defect, the kernel decides whether it repeats the request. |

@@ -11,9 +11,11 @@ import time
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import (find_agent_launcher_of, list_agents_of, make_command, mount_in_pid_namespace,
-                     open_descriptor, run_concurrently, wait_until)
+from harness import (find_agent_launcher_of, list_agents_of, list_children, make_command,
+                     mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until)
+from node_id_modes import stop_agents
 from system_calls import RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_error, rename_with_flags
+from test_file_handles import get_handle
 
 pytestmark = pytest.mark.sanitizer
 
@@ -249,6 +251,16 @@ def test_entry_follows_a_rename_while_a_thread_without_an_id_polls_the_new_name(
             assert get_cached_path(descriptor) == str(local / target / "output")
 
 
+def test_entry_of_a_thread_without_an_id_follows_the_second_rename_of_a_created_directory(cluster, tmp_path):
+    remote = cluster.mounts[0]
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        (local / "created").mkdir()
+        (remote / "created").rename(remote / "running")
+        with open_descriptor(local / "running", os.O_PATH) as descriptor:
+            (remote / "running").rename(remote / "finished")
+            assert get_cached_path(descriptor) == str(local / "finished")
+
+
 def verify_equal_renames_are_exclusive(local, remote):
     """Renames the entry "0" to "1" and back for 20 s, each time by three concurrent calls."""
     def rename_entry(root, source, target):
@@ -279,6 +291,45 @@ def test_one_of_equal_renames_by_threads_without_an_id_succeeds(cluster, tmp_pat
     create_entry(cluster.mounts[0] / "0")
     with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
         verify_equal_renames_are_exclusive(local, cluster.mounts[0])
+
+
+def commit_rename(source, target):
+    """Repeats the rename until it has taken effect. A timeout of its notice releases the move permit."""
+    def is_committed():
+        try:
+            os.rename(source, target)
+        except OSError as error:
+            assert error.errno in (errno.EIO, errno.ENOENT)
+            return error.errno == errno.ENOENT
+        return True
+
+    wait_until(is_committed)
+
+
+def test_thread_without_an_id_gets_different_node_ids_for_the_names_of_a_rename(make_cluster, tmp_path):
+    """With one node id, an equal rename whose lookups enclose the remote one would succeed too."""
+    cluster = make_cluster(nodes=1, operation_timeout="3s", lease_duration="20s")
+    [remote] = cluster.mounts
+    (remote / "created").mkdir()
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          open_descriptor(local / "created", os.O_PATH)):
+        # Starts the agent.
+        commit_rename(remote / "created", remote / "renamed")
+        [launcher_pid] = list_children(os.getpid(), "unshare")
+        [daemon_pid] = list_children(launcher_pid, "")
+        for first, second, third in ("abc", "def"):
+            (remote / first).mkdir()
+            with open_descriptor(local / first, os.O_PATH) as descriptor:
+                with stop_agents(daemon_pid):
+                    commit_rename(remote / first, remote / second)
+                    assert not (local / first).exists()
+                wait_until(lambda: get_cached_path(descriptor) == str(local / second))
+                # After that failed lookup, the daemon repeats the update 200 ms after the agent's reply.
+                time.sleep(0.05)
+                with stop_agents(daemon_pid):
+                    source_handle = get_handle(local / second).raw
+                    commit_rename(remote / second, remote / third)
+                    assert get_handle(local / third).raw != source_handle
 
 
 def test_concurrent_moves_by_threads_without_an_id_do_not_deadlock(cluster, tmp_path):

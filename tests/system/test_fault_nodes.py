@@ -46,14 +46,14 @@ def test_writes_without_fsync_survive_their_writer(cluster, metanode_index):
     assert paths[1].read_bytes() == contents
 
 
-@pytest.mark.parametrize("create, remove", [(os.mknod, os.unlink), (os.mkdir, os.rmdir)],
-                         ids=["file", "directory"])
-def test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion(cluster, create, remove):
+@pytest.mark.parametrize("create, remove, observer_index",
+                         [(os.mknod, os.unlink, 1), (os.mkdir, os.rmdir, 2)], ids=["file", "directory"])
+def test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion(cluster, create, remove, observer_index):
     paths = cluster.get_paths("entry")
     create(paths[1])
-    # An O_PATH descriptor does not keep the inode alive, so it shows the deletion.
+    # An O_PATH descriptor on node `observer_index` does not keep the inode alive, so it shows the deletion.
     with (open_on_failing_node(paths[0], os.O_RDONLY) as descriptor,
-          open_descriptor(paths[1], os.O_PATH) as observer):
+          open_descriptor(paths[observer_index], os.O_PATH) as observer):
         remove(paths[1])
         cluster.pause("node-0")
         wait_until(lambda: is_stale(observer))

@@ -4,18 +4,16 @@ import contextlib
 import errno
 import functools
 import os
-import random
-import subprocess
-import time
 
-from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
 from system_calls import RENAME_EXCHANGE, rename_with_flags
 from test_authorization import verify_group_member_is_not_refused
 from test_directory_moves import get_cached_path, verify_equal_renames_are_exclusive
 from test_known_issues_locks import is_successful, mark_known_issue
 from test_nested_mounts import (MOUNTED_DATA, bind_file, bind_file_in_unused_namespace,  # noqa: F401
                                 collect_lookup_errors, mount_in_chroot, mount_tmpfs, read_in_namespace,
-                                rename_repeatedly, verify_lookups_during_renames)
+                                rename_repeatedly, verify_lookups_during_renames,
+                                verify_mount_follows_exchanges)
 
 
 @mark_known_issue("the kernel drops the entry after a failed lookup, until the agent adds it again")
@@ -112,21 +110,8 @@ def test_lookup_during_a_rename_ignores_a_chroot_in_another_directory(make_clust
         verify_lookups_during_renames(local, cluster.mounts[0], "chroot-scratch")
 
 
-@mark_known_issue("the node table and the kernel can disagree about the exchanged entries")
-def test_mount_follows_concurrent_local_and_remote_exchanges(make_cluster):
-    local, remote = make_cluster(nodes=2).mounts
-    for name in "abc":
-        (local / name).mkdir()
-
-    def exchange_directories(root):
-        deadline = time.monotonic() + 20
-        while time.monotonic() < deadline and len(list_mount_points(local)) == 2:
-            with contextlib.suppress(OSError):
-                rename_with_flags(*(root / name for name in random.sample("abc", 2)), RENAME_EXCHANGE)
-
-    with mount_tmpfs(local / "a/scratch"):
-        run_concurrently([functools.partial(exchange_directories, root) for root in (local, remote)],
-                         background=[functools.partial(os.path.exists, local / name) for name in "abc"])
-        mount_count = len(list_mount_points(local))
-        subprocess.run(["umount", *(local / name / "scratch" for name in "bc")], stderr=subprocess.DEVNULL)
-    assert mount_count == 2
+@mark_known_issue("the daemon cannot wait until a thread without an id has applied the reply to its rename")
+def test_mount_follows_concurrent_exchanges_from_outside_the_pid_namespace(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        verify_mount_follows_exchanges(local, cluster.mounts[0], ["a", "first/b", "second/c"])

@@ -1,5 +1,6 @@
 """Listings, removed inodes and extended attributes behave as on a local disk."""
 
+import contextlib
 import errno
 import itertools
 import os
@@ -7,8 +8,8 @@ import stat
 import time
 
 import pytest
-from harness import mount_in_pid_namespace, open_descriptor
-from system_calls import expect_error
+from harness import mount_in_pid_namespace, open_descriptor, wait_until
+from system_calls import expect_error, is_stale
 
 # Three times the delay between the removal of an inode that no node has open and its deletion.
 DELETION_SECONDS = 1.5
@@ -66,6 +67,40 @@ def test_removed_directory_has_no_link(cluster, remover_index):
         time.sleep(DELETION_SECONDS)
         assert os.stat(".", dir_fd=descriptor).st_nlink == 0
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), cluster.mounts[0].stat())
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["rmdir", "rename"])
+def test_locally_removed_working_directory_exists_until_its_last_reference_ends(cluster, is_replaced):
+    local, remote = cluster.get_paths("directory")
+    replacement = local.with_name("replacement")
+    local.mkdir()
+    replacement.mkdir()
+    os.setxattr(local, "user.name", b"value")
+    with open_descriptor(remote, os.O_PATH) as observer:
+        with contextlib.chdir(local):
+            if is_replaced:
+                replacement.rename(local)
+            else:
+                local.rmdir()
+            time.sleep(DELETION_SECONDS)
+            assert (os.listdir("."), os.getxattr(".", "user.name")) == ([], b"value")
+            os.chmod(".", 0o710)
+            status = os.stat(".")
+            assert (status.st_mode, status.st_nlink) == (stat.S_IFDIR | 0o710, 0)
+            with expect_error(errno.ENOENT):
+                os.mkdir("child")
+        wait_until(lambda: is_stale(observer))
+
+
+def test_failed_rmdir_does_not_keep_its_directory_open(cluster):
+    local, remote = cluster.get_paths("directory")
+    (local / "child").mkdir(parents=True)
+    with open_descriptor(local, os.O_PATH) as observer:
+        with expect_error(errno.ENOTEMPTY):
+            local.rmdir()
+        (remote / "child").rmdir()
+        remote.rmdir()
+        wait_until(lambda: is_stale(observer))
 
 
 def test_locally_removed_fifo_can_be_changed(cluster):

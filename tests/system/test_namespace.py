@@ -193,8 +193,9 @@ def test_removed_directory_has_link_count_zero_on_every_node_that_has_it_open(cl
         with open_descriptor(paths[0], os.O_RDONLY) as first, \
                 open_descriptor(paths[1], os.O_RDONLY) as second:
             paths[0].rmdir()
-            # The deletion of a later orphan shows that the first one is past its grace period.
-            with open_descriptor(unopened_paths[0], os.O_PATH) as unopened:
+            # The deletion of a later orphan shows that the first one is past its grace period. Only on the
+            # removing node does an O_PATH descriptor keep a directory alive.
+            with open_descriptor(unopened_paths[2], os.O_PATH) as unopened:
                 unopened_paths[0].rmdir()
                 wait_until(lambda: is_stale(unopened))
             os.fchmod(second, 0o700)

@@ -6,6 +6,7 @@ import fcntl
 import functools
 import itertools
 import os
+import random
 import subprocess
 import sys
 import time
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 from delayed_processes import run_process
 from fault_support import SHORT_LEASE
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, UNPRIVILEGED_ID, drop_privileges,
                           rename_with_flags)
 from test_directory_moves import restart_without_capabilities
@@ -23,6 +24,7 @@ from test_directory_moves import restart_without_capabilities
 pytestmark = pytest.mark.sanitizer
 
 MOUNTED_DATA = b"mounted"
+RENAME_COUNT = 100
 NS_MNT_GET_PREV = 0x8010B70C
 # Long enough for a call to send the request that a paused node stalls.
 REQUEST_DELAY = 0.5
@@ -173,7 +175,7 @@ def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_clus
 def verify_lookups_during_renames(local, remote, name):
     """A lookup of `name` on `local` gives no other error than ENOENT while `remote` renames it."""
     def rename_directories():
-        for index in range(100):
+        for index in range(RENAME_COUNT):
             (remote / name).mkdir()
             time.sleep(0.005)
             (remote / name).rename(remote / f"step-{index}")
@@ -182,9 +184,20 @@ def verify_lookups_during_renames(local, remote, name):
 
 
 def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file):
-    local, remote = make_cluster(nodes=2).mounts
+    cluster = make_cluster(nodes=2)
+    local, remote = cluster.mounts
     with bind_file(local / "unrelated/staging"):
+        for index in range(RENAME_COUNT):
+            (remote / "staging").mkdir()
+            assert (local / "staging").exists()
+            (remote / "staging").rename(remote / f"sequential-{index}")
+            assert not (local / "staging").exists()
+        assert cluster.get_stats(0).get("mount_search_count", 0) == 0
         verify_lookups_during_renames(local, remote, "staging")
+    statistics = cluster.get_stats(0)
+    # Only a search shows that the failure of a concurrent lookup detaches no mount.
+    assert statistics.get("mount_search_count", 0) <= RENAME_COUNT
+    assert statistics.get("retained_mount_entry_count", 0) == 0
 
 
 @contextlib.contextmanager
@@ -308,6 +321,36 @@ def test_mounts_follow_a_remote_exchange_of_their_mount_points(make_cluster):
     with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
         rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
         assert [(local / name / "file").read_text() for name in ("first", "second")] == ["second", "first"]
+
+
+def verify_mount_follows_exchanges(local, remote, names):
+    """Both nodes exchange random pairs of the new directories `names`. "a" contains a mount on `local`."""
+    paths = [local / name for name in names]
+
+    def exchange_directories(root):
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline and len(list_mount_points(local)) == 2:
+            try:
+                rename_with_flags(*(root / name for name in random.sample(names, 2)), RENAME_EXCHANGE)
+            except OSError as error:
+                assert error.errno in (errno.ENOMEM, errno.ESTALE)
+
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            path.mkdir(parents=True)
+            stack.enter_context(open_descriptor(path, os.O_PATH))
+        stack.enter_context(mount_tmpfs(local / "a/scratch"))
+        stack.callback(subprocess.run, ["umount", *(path / "scratch" for path in paths)],
+                       stderr=subprocess.DEVNULL)
+        run_concurrently([functools.partial(exchange_directories, root) for root in (local, remote)],
+                         background=[functools.partial(os.path.exists, path) for path in paths])
+        assert len(list_mount_points(local)) == 2
+
+
+@pytest.mark.parametrize("names", [["a", "b", "c"], ["a", "b", "parent/c"]],
+                         ids=["one_parent", "two_parents"])
+def test_mount_follows_concurrent_local_and_remote_exchanges(make_cluster, names):
+    verify_mount_follows_exchanges(*make_cluster(nodes=2).mounts, names)
 
 
 def test_mounts_follow_a_cycle_of_renames_during_an_expulsion(make_cluster, bind_file):

@@ -22,6 +22,10 @@ Reply make_lookup_reply(KernelNode& node) {
   return make_reply(encode_entry(node.id, node.get_attributes()));
 }
 
+Location make_temporary_location(NodeId parent, const KernelNode& directory) {
+  return {parent, absl::StrCat(".gyrefs-move-", directory.id)};
+}
+
 }  // namespace
 
 DirectoryTracker::DirectoryTracker(const Environment& environment, fs::Node& node, NodeTable& nodes,
@@ -249,7 +253,10 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
     co_return make_error(ClusterError::kConflict);
   switch (get_error_number(status)) {
     case 0:
-      co_return node == nullptr ? status : co_await confirm_location(*node, target);
+      if (node == nullptr) co_return status;
+      // The agent has found another inode at `target`, or the directory has returned to `source`.
+      if (!nodes_.is_latest_location(*node, target)) break;
+      co_return co_await confirm_location(*node, target);
     case EBADF:
     case ELOOP:
       // The kernel lacks the new parent, or has it below the directory.
@@ -257,13 +264,9 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
       break;
     case ESTALE:
       // A lookup moves an entry only if the kernel's rename locks are free. A rename call waits for them.
-      if (node == nullptr) break;
-      environment_.count_event("probe_directory_moved_by_rename");
-      move_ = {.node = node, .target = target};
-      (co_await agent_.run_command(AgentOperation::kRename, make_agent_entry(node->location),
-                                   make_agent_entry(target)))
-          .IgnoreError();
-      move_.reset();
+      if (node != nullptr && node->location.parent != target.parent &&
+          nodes_.is_latest_location(*node, target))
+        co_await rename_entry(node, target);
       break;
     case ENOMEM:
       co_await vacate_location(node, target);
@@ -281,6 +284,29 @@ Task<Status> DirectoryTracker::try_to_update_entry(InodeId inode, std::vector<st
   co_return make_error(ClusterError::kConflict);
 }
 
+Task<> DirectoryTracker::rename_entry(NodeReference node, Location target) {
+  environment_.count_event("probe_directory_moved_by_rename");
+  // The lookup of the source would drop the entry of the directory that has got this name.
+  if (!nodes_.list_other_directories(node->location, node->attributes.inode).empty())
+    nodes_.set_location(*node, make_temporary_location(node->location.parent, *node));
+  move_ = {.node = node, .target = target, .source = node->location};
+  (co_await agent_.run_command(AgentOperation::kRename, make_agent_entry(node->location),
+                               make_agent_entry(target)))
+      .IgnoreError();
+  move_.reset();
+}
+
+bool DirectoryTracker::is_outdated_rename(const Move& move) const {
+  const InodeId inode = move.node->attributes.inode;
+  // An unfinished move leads to the target from another parent, and away from it within its parent.
+  const auto has_got_target = [&](const NodeReference& directory) {
+    return directory->location.parent != move.target.parent ||
+           !nodes_.has_unfinished_move(*directory, move.target);
+  };
+  return move.node->location != move.source || !nodes_.list_other_directories(move.source, inode).empty() ||
+         std::ranges::any_of(nodes_.list_other_directories(move.target, inode), has_got_target);
+}
+
 Task<> DirectoryTracker::vacate_location(NodeReference node, Location target) {
   NodeReference other_node;
   for (const std::shared_ptr<DirectoryMove>& move : nodes_.get_moves()) {
@@ -294,16 +320,16 @@ Task<> DirectoryTracker::vacate_location(NodeReference node, Location target) {
   // The kernel exchanges no mount points, and the renames that an expelled node has missed can form any
   // cycle.
   environment_.count_event("probe_directory_moved_to_temporary_name");
-  const Location location{target.parent, absl::StrCat(".gyrefs-move-", other_node->id)};
+  const Location location = make_temporary_location(target.parent, *other_node);
   temporary_move_ = {.node = other_node, .target = location};
   const bool has_moved =
       (co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(location))).ok();
   temporary_move_.reset();
-  if (has_moved) nodes_.finish_moves(*other_node);
+  if (has_moved && other_node->location == location) nodes_.finish_moves(*other_node);
   tasks_.spawn(update_entry(other_node->attributes.inode, {}));
 }
 
-// Fails unless `other_node` has got the name of `node`, and the kernel has its entry there afterwards.
+// Fails unless `other_node` has got the name of `node`, and its entry moves there or is renamed again.
 Task<Status> DirectoryTracker::exchange_entries(NodeReference node, NodeReference other_node,
                                                 Location target) {
   const Location source = node->location;
@@ -317,11 +343,12 @@ Task<Status> DirectoryTracker::exchange_entries(NodeReference node, NodeReferenc
       AgentOperation::kExchange, make_agent_entry(source), make_agent_entry(target));
   move_.reset();
   if (result.ok()) {
-    nodes_.finish_moves(*node);
+    if (node->location == target) nodes_.finish_moves(*node);
   } else {
     // This lookup drops the entry of `node`, unless that has a mount too.
     CO_RETURN_IF_ERROR(co_await agent_.run_command(AgentOperation::kStat, make_agent_entry(source)));
   }
+  if (!nodes_.is_latest_location(*other_node, source)) co_return Status();
   nodes_.set_location(*other_node, source);
   nodes_.finish_moves(*other_node);
   co_return Status();
@@ -397,8 +424,10 @@ std::optional<Reply> DirectoryTracker::answer_move_request(const Request& reques
   }
   if (request.header.opcode != FUSE_LOOKUP || !move_) return std::nullopt;
   const Location location{request.header.nodeid, request.get_string()};
-  if (location != move_->node->location && location != move_->target && uses_paths_) return std::nullopt;
-  return location == move_->node->location ? make_lookup_reply(*move_->node) : make_error(ENOENT);
+  if (location != move_->source && location != move_->target && uses_paths_) return std::nullopt;
+  // The kernel drops no entry after this error.
+  if (is_outdated_rename(*move_)) return make_error(ENOMEM);
+  return location == move_->source ? make_lookup_reply(*move_->node) : make_error(ENOENT);
 }
 
 std::optional<Reply> DirectoryTracker::answer_exchange_request(const Request& request) {

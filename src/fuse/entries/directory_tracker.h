@@ -65,8 +65,9 @@ class DirectoryTracker {
   struct Move {
     NodeReference node;
     Location target;
-    // For an exchange: the directory at `target`, and the location of `node`.
+    // For an exchange: the directory at `target`.
     NodeReference other_node;
+    // The location of `node` at the start of the call.
     Location source;
   };
 
@@ -86,6 +87,11 @@ class DirectoryTracker {
   Task<> repeat_update(InodeId inode);
   // Fails with kConflict if it must be repeated.
   Task<Status> try_to_update_entry(InodeId inode, std::vector<std::string> names);
+  // Moves the entry of `node` to `target` with a rename call of the agent.
+  Task<> rename_entry(NodeReference node, Location target);
+  // Returns true if a later rename has moved move.node, or has given one of the two names to another
+  // directory.
+  bool is_outdated_rename(const Move& move) const;
   // Moves the entry of another renamed directory, which has a mount, away from the `target` of `node`.
   Task<> vacate_location(NodeReference node, Location target);
   Task<Status> exchange_entries(NodeReference node, NodeReference other_node, Location target);

@@ -271,7 +271,8 @@ bool EntryTracker::separate_foreign_lookup(const Request& request, const fs::Att
   }
   const NodeId parent = current->location.parent;
   // The agent moves only the current id, and the working directories with it.
-  if (S_ISDIR(attributes.mode) && (parent == FUSE_ROOT_ID || is_live_directory(nodes_.find_node(parent)))) {
+  if (S_ISDIR(attributes.mode) && !current->has_only_creation_reply &&
+      (parent == FUSE_ROOT_ID || is_live_directory(nodes_.find_node(parent)))) {
     if (request.node->is_superseded) return true;
     // The agent has looked up the new name, so a private id could drop the moved entry. During a rename,
     // the kernel moves no entry to another parent for a lookup.
@@ -294,6 +295,7 @@ NodeReference EntryTracker::add_lookup(const Request& request, const fs::Attribu
   const bool needs_private_id = separate_foreign_lookup(request, attributes) || selection.needs_private_id;
   NodeReference node = needs_private_id ? nodes_.add_private_lookup(attributes, location)
                                         : nodes_.add_lookup(attributes, location);
+  node->has_only_creation_reply = false;
   if (node->may_have_moved && !request.is_from_agent) {
     environment_.count_event("probe_lookup_of_moving_directory");
     request.thread->retry.record_moved_directory(
@@ -319,6 +321,7 @@ Task<Status> EntryTracker::retain_file(const Request& request, InodeId inode) {
 Task<Reply> EntryTracker::add_created_entry(const Request& request, fs::Attributes attributes,
                                             std::string name) {
   const NodeReference node = nodes_.add_lookup(attributes, {request.header.nodeid, std::move(name)});
+  node->has_only_creation_reply = node->lookup_count == 1;
   co_return co_await cache_.make_entry_reply(request, node, attributes.link_count);
 }
 
@@ -344,9 +347,10 @@ Task<Status> EntryTracker::run_removal(const Request& request, Location location
   const CompletedLookup& lookup = request.thread->last_lookup;
   const NodeReference node = lookup.location == location ? nodes_.find_node(lookup.result) : nullptr;
   if (node == nullptr) co_return co_await change;
-  // The kernel does not report the open of a FIFO.
+  // The kernel reports neither a working directory nor the open of a FIFO.
   Result<fs::FileHandle> handle = make_error(EBADF);
-  if (S_ISFIFO(node->attributes.mode) && node->attributes.link_count == 1) {
+  if (S_ISDIR(node->attributes.mode) ||
+      (S_ISFIFO(node->attributes.mode) && node->attributes.link_count == 1)) {
     handle = co_await node_.call(request.deadline, &fs::FileSystem::open, node->attributes.inode,
                                  fs::OpenMode::kUnreadable);
   }
@@ -407,13 +411,13 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
                         target_directory, target_name, mode, std::move(caller));
     });
   };
-  // The directories that the kernel moves, with their lookup counts.
-  std::vector<std::pair<NodeReference, uint64_t>> moved_directories;
+  // The directories that the kernel moves, with their lookup counts and new locations.
+  std::vector<std::tuple<NodeReference, uint64_t, Location>> moved_directories;
   for (const Location& location : {source, target}) {
     const NodeReference node = nodes_.find_entry(location);
     if (node != nullptr && S_ISDIR(node->attributes.mode) &&
         (location == source || mode == fs::RenameMode::kExchange)) {
-      moved_directories.emplace_back(node, node->lookup_count);
+      moved_directories.emplace_back(node, node->lookup_count, location == source ? target : source);
     }
   }
   Task<Status> change = renames_.run_change(request, {source, target}, attempt_rename);
@@ -422,7 +426,7 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
   // A change that times out may have taken effect, but the kernel then moves no entry.
   if (has_error(status, EIO)) {
     for (const auto& entry : moved_directories)
-      directories_.start_update(entry.first->attributes.inode, {target_name, source_name});
+      directories_.start_update(std::get<NodeReference>(entry)->attributes.inode, {target_name, source_name});
   }
   if (!status.ok()) co_return status;
   // The kernel adds the entries of its lookups again, even if the names have referred to other directories.
@@ -436,7 +440,9 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
     if (node->is_removed) directories_.start_update(node->attributes.inode, {location.name});
   }
   nodes_.move_entry(source, target, mode == fs::RenameMode::kExchange);
-  for (const auto& [directory, lookup_count] : moved_directories) {
+  for (const auto& [directory, lookup_count, new_location] : moved_directories) {
+    // A lookup since the commit may have recorded the exchange already, which move_entry has then reversed.
+    if (mode == fs::RenameMode::kExchange) nodes_.set_location(*directory, new_location);
     directories_.invalidate_lookups(directory->attributes.inode);
     // The thread of a failed lookup may drop the entry after the kernel has moved it.
     if (directory->entry_lookups != nullptr && directory->entry_lookups->has_failure)

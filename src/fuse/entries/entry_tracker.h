@@ -90,7 +90,7 @@ class EntryTracker {
   Authorizer authorizer_{environment_, node_, nodes_, calls_};
   DirectoryTracker directories_;
   RenameSerializer renames_{environment_, node_, nodes_, calls_};
-  // Keeps each FIFO that this node has removed alive until its FORGET.
+  // Keeps each directory and FIFO that this node has removed alive until its FORGET.
   absl::flat_hash_map<NodeId, fs::FileHandle> removed_inodes_;
   TaskGroup tasks_{environment_.tasks};
 };

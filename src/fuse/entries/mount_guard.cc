@@ -85,7 +85,10 @@ void MountGuard::add_path_nodes(const std::string& path, Search& search) const {
       const Location& location = locations.emplace_back(Location{parent, std::string(name)});
       if (const NodeReference node = nodes_.find_entry(location)) ids.insert(node->id);
       for (const std::shared_ptr<DirectoryMove>& move : nodes_.get_moves()) {
-        if (move->end_sequence > search.start_sequence && move->location == location) ids.insert(move->id);
+        const bool is_overlapping =
+            move->has_unapplied_rename ||
+            std::max(move->end_sequence, move->applied_sequence) > search.start_sequence;
+        if (is_overlapping && move->location == location) ids.insert(move->id);
       }
     }
     search.node_ids.insert(ids.begin(), ids.end());
@@ -151,7 +154,7 @@ Task<Status> MountGuard::verify_lookup(const Request& request, NodeReference cac
 
 Task<> MountGuard::begin_path_step(const Request& request) {
   Runtime& runtime = environment_.runtime;
-  const uint64_t sequence = nodes_.advance_sequence();
+  uint64_t sequence = nodes_.advance_sequence();
   const bool has_thread_id = request.header.pid != 0;
   std::vector<std::shared_ptr<DirectoryMove>> moves;
   std::ranges::copy_if(nodes_.get_moves(), std::back_inserter(moves), [&](const auto& move) {
@@ -161,10 +164,15 @@ Task<> MountGuard::begin_path_step(const Request& request) {
   for (const std::shared_ptr<DirectoryMove>& move : moves) {
     const NodeReference directory = nodes_.find_node(move->id);
     if (move->has_unapplied_rename && directory != nullptr) {
-      co_await run_with_timeout(runtime, kMoveGracePeriod,
-                                cache_.wait_for_unapplied_replies(*directory, SizeEffect::kReplace));
+      const std::optional<bool> result = co_await run_with_timeout(
+          runtime, kMoveGracePeriod, cache_.wait_for_unapplied_replies(*directory, SizeEffect::kReplace));
+      // After a timeout, the thread of `request` can still find the entry at move->location.
+      if (!result.has_value()) {
+        sequence = std::min(sequence, move->end_sequence - 1);
+        continue;
+      }
     }
-    move->has_unapplied_rename = false;
+    if (std::exchange(move->has_unapplied_rename, false)) move->applied_sequence = nodes_.advance_sequence();
     if (has_thread_id) continue;
     if (move->has_concurrent_lookup && co_await may_have_mount(request, *move)) {
       move->grace_end_time = std::min(move->grace_end_time, runtime.get_time() + kMoveGracePeriod);
