@@ -53,4 +53,5 @@ directories, but a paused metanode of the second stalls the path resolution befo
 
 ## inotify
 
-FUSE reports no watch, and no notification raises an event, so remote changes cannot be reported. Local events were also missed once a file had got a new node id. It now [keeps its id](bug-detached-mounts.md) unless the agent fails.
+FUSE reports no watch, and no notification raises an event, so the daemon reports no remote change. The agent could raise one by repeating the call without effect, as it does for a renamed directory.
+That needs a notice of each change to each node that caches the inode, and was not tried. Local events were also missed once a file had got a new node id. It now [keeps its id](bug-detached-mounts.md) unless the agent fails.

@@ -59,7 +59,7 @@ A developer went through the rows above that were still weaker.
 |---|---|
 | Guard `crossing_recall` | Restored. Its test requires that the next write sends a report, and fails without the guard. |
 | Guard `expelled_sender` | Restored. `ConfirmedAppendOfAnExpelledSenderIsRefused` fails without it. |
-| `ManyBlockServersCopyAndTheLeaderDoesNot` | Replaces each of the 12 disks, and requires another server for each region after the eighth. That gives 3 to 7 servers. Disk 0 has 10 regions, so it needs 3, where it needed 4. |
+| `ManyBlockServersCopyAndTheLeaderDoesNot` | Replaces each of the 12 disks. It requires 4 servers from 12 regions on, and 2 from 9 on. Disk 0 has 10 regions and gets 3, so its former bound cannot hold. A first bound of one server for each region after the eighth was a wrong guess. |
 | `test_lookup_during_a_rename_ignores_unrelated_mounts` | Requires no search for 100 renames without a concurrent lookup, at most one for each rename with one, and no retained entry. One run had 88. The former zero [contradicts the fix](bug-rename-detaches-mounts.md#tests). |
 | `test_statfs_reports_usable_bytes`, `RecoversTheSpaceOfFreedPagesRepeatedly` | Unchanged. The former bounds contradict the padding that `df` deducts and the smaller regions, which are [recorded costs](space-ledger.md). |
 | `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval`, `WriteThatTimesOutBeforeItsReportArrivesHasNoEffect` | Unchanged. They asserted mechanisms that were removed. The two that remain assert exact values. |

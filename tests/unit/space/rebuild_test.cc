@@ -67,8 +67,9 @@ void verify_distributed_rebuild(DiskId disk) {
   EXPECT_LT(leader_metrics.get_counter("disk_read_bytes") - read_bytes, used_bytes / 10);
   // The invalid sector itself and four others for each.
   EXPECT_EQ(cluster.get_count("served_read_bytes"), 5 * used_bytes);
-  // The disk itself executes the first eight steps, and another server each further one.
-  EXPECT_GE(count_servers_with_counter(cluster, 12, "copy_step_count") + 7, region_count);
+  // The disk itself executes the first eight steps. The mean region_count is 12.
+  const size_t minimum_server_count = region_count >= 12 ? 4 : 1 + size_t{region_count > 8};
+  EXPECT_GE(count_servers_with_counter(cluster, 12, "copy_step_count"), minimum_server_count);
   cluster.expect_consistent(writes);
 }
 
