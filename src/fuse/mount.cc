@@ -104,8 +104,9 @@ class Mount::Session : public fs::KernelCacheListener {
   Task<> finish_remote_truncation(InodeId inode, TimePoint deadline) override {
     co_await watch_size_for_ring_writers(context_, inode, deadline);
     co_await cache_.correct_size_between_writes(inode, deadline);
-    Runtime& runtime = environment_.runtime;
-    co_await run_with_timeout(runtime, deadline - runtime.get_time(), refresh_appender_sizes(inode));
+    // A GETATTR can wait for a SETATTR, which may wait for the truncating node. Its reply replaces the size.
+    co_await ignore_status(run_until_first(environment_.runtime, cache_.wait_for_setattr(inode, deadline),
+                                           refresh_appender_sizes(inode)));
   }
   Task<> suspend_size(InodeId inode) override { return cache_.suspend_size(inode); }
   Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) override {

@@ -93,6 +93,11 @@ class KernelCache {
   // Precedes a truncation, fallocate or copy_file_range. See CachedSize::may_be_unstable.
   void mark_size_unstable(KernelNode& node) { node.size.may_be_unstable = true; }
   bool may_have_excessive_size(const KernelNode& node) const { return node.size.may_be_too_high(); }
+  // Precedes the reply to a GETATTR without a handle. During a truncation, some kernels return their cached
+  // size instead of that of the reply. With `is_open`, a truncation can start without an earlier request.
+  Task<Status> prepare_stat_reply(NodeReference node, bool is_open, TimePoint deadline);
+  // Succeeds once an id of `inode` has a pending SETATTR, or at `deadline`.
+  Task<Status> wait_for_setattr(InodeId inode, TimePoint deadline);
   // Returns a lower bound of the kernel's size.
   uint64_t get_minimum_size(const KernelNode& node) const { return node.size.get_stable_lower_bound(); }
   void record_writer_opening_size(KernelNode& node, uint64_t size) const {
@@ -231,6 +236,7 @@ class KernelCache {
   Task<bool> is_zeroed_by_truncation(KernelNode& node, Range range);
   Task<> watch_delayed_write(NodeReference node, fuse_in_header header);
   void finish_delayed_write(const NodeReference& node, uint64_t unique);
+  Task<bool> wait_for_truncation(NodeReference node);
   Task<> run_queued_correction(NodeReference node);
   Task<> check_delayed_writes(NodeReference node, uint64_t end);
   Task<> watch_page_zeroing(InodeId inode, fuse_in_header header, std::shared_ptr<fs::PageZeroing> zeroing,

@@ -114,6 +114,36 @@ Task<> KernelCache::check_delayed_writes(NodeReference node, uint64_t end) {
   }
 }
 
+Task<Status> KernelCache::prepare_stat_reply(NodeReference node, bool is_open, TimePoint deadline) {
+  if (node->reader_count == 0 && (is_open || node->pending_change_count > 0) &&
+      !node->size.has_reached(node->size.get_size(), node->unapplied_replies.empty()))
+    CO_RETURN_IF_ERROR(co_await synchronize_or_defer_size(node, deadline));
+  if (!node->size.may_be_unstable) co_return Status();
+  Runtime& runtime = environment_.runtime;
+  if (co_await run_with_timeout(runtime, deadline - runtime.get_time(), wait_for_truncation(node)))
+    co_return Status();
+  co_return make_error(EIO, "the wait for a truncation on this node timed out");
+}
+
+// During a truncation, only its own reply lowers the cached size. That reply needs update_mutex.
+Task<bool> KernelCache::wait_for_truncation(NodeReference node) {
+  while (node->pending_change_count > 0 && needs_lower_size(*node))
+    co_await environment_.runtime.sleep_for(kBlockedCorrectionDelay);
+  const auto is_setattr_reply = [](const UnappliedReply& reply) {
+    return reply.header.opcode == FUSE_SETATTR && reply.effect == SizeEffect::kReplace;
+  };
+  if (std::ranges::none_of(node->unapplied_replies, is_setattr_reply)) co_return true;
+  co_return co_await wait_for_unapplied_replies(*node, SizeEffect::kReplace);
+}
+
+Task<Status> KernelCache::wait_for_setattr(InodeId inode, TimePoint deadline) {
+  const auto has_setattr = [](const NodeReference& node) { return node->pending_change_count > 0; };
+  while (environment_.runtime.get_time() < deadline &&
+         std::ranges::none_of(nodes_.get_nodes(inode), has_setattr))
+    co_await environment_.runtime.sleep_for(kBlockedCorrectionDelay);
+  co_return Status();
+}
+
 uint64_t KernelCache::begin_getattr_reply(const Request& request, uint64_t size) {
   KernelNode& node = *request.node;
   if (request.is_from_agent && node.size.foreign_reply) node.size.foreign_reply->tag.reset();
@@ -146,6 +176,11 @@ Task<Result<fs::Attributes>> KernelCache::prepare_setattr_reply(const Request& r
   if (node.reader_count > 0 && node.size.foreign_reply &&
       node.size.foreign_reply->size < node.size.get_size())
     CO_RETURN_IF_ERROR(co_await record_applied_foreign_reply(request.node, request.deadline));
+  // The notification of a raise by prepare_stat_reply must not follow the reply to a truncation.
+  if (node.reader_count == 0 && node.size.may_be_unstable && !node.update_mutex.is_idle()) {
+    const auto skip_correction = []() -> Task<bool> { co_return true; };
+    CO_RETURN_IF_ERROR((co_await run_correction(request.node, request.deadline, skip_correction())).status());
+  }
   CO_ASSIGN_OR_RETURN(attributes, co_await prepare_size_reply(request.node, request.deadline));
   begin_unconditional_reply(request, node, attributes.size);
   // The kernel holds the inode lock, so no earlier write can still raise the size.
