@@ -13,7 +13,7 @@ import pytest
 import test_timeouts
 from harness import KIB, MIB, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
-from system_calls import (IORING_OP_NOP, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
+from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
                           submit_io_uring)
 from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
                                 check_overwrites_with_reused_entries, make_read, make_write)
@@ -45,6 +45,20 @@ def test_untraceable_write_obeys_rwf_noappend(untraceable_paths):
     with open_descriptor(local, os.O_WRONLY | os.O_APPEND) as descriptor:
         assert is_successful(os.pwritev, descriptor, [b"b"], 2, RWF_NOAPPEND)
     assert remote.read_bytes() == b"aaba"
+
+
+@mark_known_issue("an untraceable write at a recent cached size may be an append, so it gets EINTR")
+def test_concurrent_untraceable_writes_of_one_header_succeed(cluster):
+    for name in ("node-0", "node-1"):
+        cluster.restart_without_tracing(name)
+    for file_index in range(100):
+        local, remote = cluster.get_paths(str(file_index))
+        with open_descriptor(local) as local_descriptor, open_descriptor(remote) as remote_descriptor:
+            # os.pwrite would repeat the call after EINTR.
+            writes = [functools.partial(LIBC.pwrite, descriptor, b"header", ctypes.c_size_t(6),
+                                        ctypes.c_long(0))
+                      for descriptor in (local_descriptor, remote_descriptor)]
+            assert run_concurrently(writes) == [6, 6]
 
 
 @mark_known_issue("a write with RWF_NOAPPEND at a stale cached size equals an append")
