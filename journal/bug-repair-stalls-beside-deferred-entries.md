@@ -5,6 +5,7 @@ Found by an independent storage test, model-labelled. A small disk was [full and
 
 Cause, by reading: a replica with deferred entries refuses `LIST`, because the listing would omit them. `try_list_keys` then waits for a majority without a deadline.
 
-No fix was attempted, for lack of time. Left to try: merge the keys of the deferred entries into the listing. Failing that, fsck should exit with an error that names the disks.
+We added the keys of the deferred entries to each page of a listing. The repair still had not ended after 50 s, so that was not merged. The likely cause, not confirmed: it reads every inode,
+each read first stores its deferred entry, and the log cannot hold them all. Left to try: an error that names the disks.
 
 Test: `test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data`, an expected failure.
