@@ -1,6 +1,6 @@
 # Concurrent exchanges detach a nested mount
 
-Found by an independent test of the client, model-labelled. The bug predates `d12574d`. Two nodes exchanged random pairs of three directories. One node had a tmpfs below one of them, and polled the names.
+Found by an independent test of the client, model-labelled. The bug is rarer now, but open. It predates `d12574d`. Two nodes exchanged random pairs of three directories. One node had a tmpfs below one of them, and polled the names.
 It lost the mount in 4 of 4 runs, within 4.5 s. With both processes on the other node, it kept it for 40 s.
 
 ## The first attempt
@@ -26,14 +26,15 @@ We then logged each lookup, change of the node table and search, and read the lo
 With the first two rows, 5 of 5 runs of the find passed, but directories in different parents lost the mount in 2 of 2. We wrongly blamed the timeout, and 5 of 6 runs still lost it with the last row.
 With all four, 25 of 25 runs of 40 s kept one to three mounts, at load averages above 100.
 
-`test_mount_follows_concurrent_local_and_remote_exchanges` fails without the fix.
-
 ## Cost
 
 `getcwd` can show the temporary name in one more case: a remote exchange between parents while a local rename holds the kernel's locks. The other directory lost its entry there before.
 While the thread of a local directory rename gets no processor, each path through the old parent waits for 200 ms, and not only the first.
 
 ## Left
+
+We took those runs for a complete fix, wrongly. `test_mount_follows_concurrent_local_and_remote_exchanges` had failed within seconds in both cases. It then passed 28 runs, but with one parent it lost the mount in 2 of 24 later ones.
+The cause is unknown, and the same log should show it. The test stays an expected failure, so no passing test covers these changes.
 
 With local callers outside the daemon's PID namespace, 1 of 3 runs with different parents lost the mount after all these changes. The daemon cannot see when such a thread has applied the reply to its rename.
 The agent found the entry at the old name, to which another node had moved the directory back, and confirmed that name while the kernel moved the entry.

@@ -21,3 +21,8 @@ A stopped agent and a remote rename that times out leave `may_have_moved` set. W
 and in 0 of 16 when we also paused the daemon between the lookups.
 
 `test_thread_without_an_id_gets_different_node_ids_for_the_names_of_a_rename` therefore makes the two lookups in separate calls, and compares their file handles. It failed in 3 of 3 runs without the fix.
+
+## A trial for the third case
+
+We later built that check: if the FIFO's last name was gone, the lookup of a new one failed once with ESTALE. The expected failure passed in 3 of 3 runs.
+But `mkfifo` of the new name then gave ESTALE for EEXIST without any race, because the kernel does not repeat that lookup. It was not merged.

@@ -87,6 +87,13 @@ It would also delay every path through the parent at each rename.
 
 By reading, a thread without an id still detaches a mount if it is preempted between finding the entry and sending its LOOKUP: for over 200 ms, or across the whole rename if no other lookup meets that.
 
+### Two later trials
+
+| Trial | Result |
+|---|---|
+| ENOMEM for each racing lookup of a thread without an id | The mount in an invisible namespace followed. But directories without a mount gave ENOMEM, which fails `test_lookup_during_a_rename_ignores_a_chroot_in_another_file_system`. Dropped. |
+| After EBUSY, the agent repeats the exchange in a private mount namespace, from which it has detached GyreFS | `test_exchanged_mount_point_has_no_temporary_name` passed in 3 of 3 runs. It needs `CAP_SYS_ADMIN`, and leaves the other causes of a temporary name. Not merged, only because no time was left to test it further. |
+
 ## Tests
 
 `test_mount_follows_a_rename_during_lookups_of_the_old_name` and the tests of exchanges and cycles in `tests/system/test_nested_mounts.py` fail without the fix. `test_lookup_during_a_rename_ignores_unrelated_mounts` fails with `7af040a`.

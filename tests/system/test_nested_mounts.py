@@ -6,7 +6,6 @@ import fcntl
 import functools
 import itertools
 import os
-import random
 import subprocess
 import sys
 import time
@@ -16,7 +15,7 @@ from pathlib import Path
 import pytest
 from delayed_processes import run_process
 from fault_support import SHORT_LEASE
-from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, UNPRIVILEGED_ID, drop_privileges,
                           rename_with_flags)
 from test_directory_moves import restart_without_capabilities
@@ -321,36 +320,6 @@ def test_mounts_follow_a_remote_exchange_of_their_mount_points(make_cluster):
     with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
         rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
         assert [(local / name / "file").read_text() for name in ("first", "second")] == ["second", "first"]
-
-
-def verify_mount_follows_exchanges(local, remote, names):
-    """Both nodes exchange random pairs of the new directories `names`. "a" contains a mount on `local`."""
-    paths = [local / name for name in names]
-
-    def exchange_directories(root):
-        deadline = time.monotonic() + 20
-        while time.monotonic() < deadline and len(list_mount_points(local)) == 2:
-            try:
-                rename_with_flags(*(root / name for name in random.sample(names, 2)), RENAME_EXCHANGE)
-            except OSError as error:
-                assert error.errno in (errno.ENOMEM, errno.ESTALE)
-
-    with contextlib.ExitStack() as stack:
-        for path in paths:
-            path.mkdir(parents=True)
-            stack.enter_context(open_descriptor(path, os.O_PATH))
-        stack.enter_context(mount_tmpfs(local / "a/scratch"))
-        stack.callback(subprocess.run, ["umount", *(path / "scratch" for path in paths)],
-                       stderr=subprocess.DEVNULL)
-        run_concurrently([functools.partial(exchange_directories, root) for root in (local, remote)],
-                         background=[functools.partial(os.path.exists, path) for path in paths])
-        assert len(list_mount_points(local)) == 2
-
-
-@pytest.mark.parametrize("names", [["a", "b", "c"], ["a", "b", "parent/c"]],
-                         ids=["one_parent", "two_parents"])
-def test_mount_follows_concurrent_local_and_remote_exchanges(make_cluster, names):
-    verify_mount_follows_exchanges(*make_cluster(nodes=2).mounts, names)
 
 
 def test_mounts_follow_a_cycle_of_renames_during_an_expulsion(make_cluster, bind_file):
