@@ -17,7 +17,12 @@ LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
   const TimePoint now = environment_.runtime.get_time();
   disk_leases_.resize(disks_.get_states().size(), {.end = now + add_drift_margin(timing_.disk.duration)});
   for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
-    if (view.disks[disk].is_up()) missing_disks_.insert(disk);
+    const DiskState& state = view.disks[disk];
+    if (state.is_up()) missing_disks_.insert(disk);
+    // No term renews the lease of a removed disk.
+    if (state.is_long_outage && state.health == DiskHealth::kDown &&
+        view.disk_table.entries.at(disk).phase == DiskPhase::kRemoved)
+      disk_leases_[disk].end = TimePoint::min();
   }
   for (const auto& [incarnation, member] : view.members) {
     if (member.state == MemberState::kActive) add_member(incarnation, view, 0);

@@ -109,6 +109,18 @@ TEST_P(DiskTableTest, AddedDiskServesUntilItsRemoval) {
   EXPECT_EQ(fetch_view().disk_table.find_disk(entry.name), kDiskCount + 1);
 }
 
+TEST_P(DiskTableTest, RemovedDiskDoesNotDelayTheFencingOfALeader) {
+  const DiskEntry entry = make_added_entry();
+  ASSERT_EQ(request_change(Change::ADD, entry), "");
+  start_server(entry, kDiskCount);
+  ASSERT_EQ(request_change(Change::DRAIN, entry), "");
+  ASSERT_EQ(request_change(Change::REMOVE, entry, fetch_view().epoch), "");
+  checker_.run_for(30s);
+  const Incarnation leader = get_leader().get_incarnation();
+  get_leader().get_process().crash();
+  EXPECT_LT(measure_time_to_fence(leader), LeaseTiming(simulator_.get_config()).disk.duration);
+}
+
 TEST_P(DiskTableTest, RemovalIgnoresAnObservationFromAnEarlierDrain) {
   const DiskEntry entry = make_added_entry();
   ASSERT_EQ(request_change(Change::ADD, entry), "");
