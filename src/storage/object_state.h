@@ -13,6 +13,7 @@ class ObjectState {
 
   ObjectId get_id() const { return id_; }
   bool exists() const { return exists_; }
+  uint32_t get_loss_count() const { return loss_count_; }
   bool is_removed() const { return is_removed_; }
   const std::string& get_header() const { return header_; }
   Tree& get_tree() { return tree_; }

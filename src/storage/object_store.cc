@@ -107,6 +107,7 @@ Object::~Object() = default;
 
 ObjectId Object::get_id() const { return state_->get_id(); }
 bool Object::exists() const { return state_->exists(); }
+uint32_t Object::get_loss_count() const { return state_->get_loss_count(); }
 const std::string& Object::get_header() const { return state_->get_header(); }
 Task<Mutex::Permit> Object::lock() { return mutex_.acquire(); }
 

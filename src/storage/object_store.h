@@ -49,6 +49,8 @@ class Object {
   ObjectId get_id() const;
   // False before the first set_header, and after Transaction::remove.
   bool exists() const;
+  // Returns the loss count of the replica set of the root block, as of its last read.
+  uint32_t get_loss_count() const;
   const std::string& get_header() const;
 
   Task<Mutex::Permit> lock();

@@ -331,6 +331,33 @@ TEST_F(PlacementGroupTest, ReplacedServerThatStartsAgainDoesNotDisableItsReplace
   EXPECT_EQ(simulator_.get_counter_total("probe_metadata_loss"), 0);
 }
 
+TEST_F(PlacementGroupTest, FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable) {
+  start_cluster(1, 6);
+  const std::string contents(4 * kMiB, 'a');
+  const InodeId inode = nodes_.back().create_file("large");
+  nodes_.back().write(inode, 0, contents);
+  const PlacementGroup group =
+      get_table().groups[block::get_replica_set(block::KeySpace::kObject, kRegionTableObject, 6)];
+  nodes_.back().shut_down();
+  simulator_.run_for(30s);
+  // The first iteration swaps in zeroed disks, and the second the original ones.
+  std::map<DiskId, SimulatedDisk::Snapshot> snapshots;
+  for (int swap_count = 0; swap_count < 2; ++swap_count) {
+    for (SimulatedProcess* process : cluster_->managers) process->crash();
+    for (SimulatedProcess* process : servers_) process->crash();
+    simulator_.run_for(1s);
+    for (const ReplicaSlot& slot : group.slots) {
+      SimulatedDisk& disk = *disks_[slot.disk];
+      disk.restore_snapshot(std::exchange(snapshots[slot.disk], disk.take_snapshot()));
+    }
+    for (SimulatedProcess* process : servers_) process->restart();
+    for (SimulatedProcess* process : cluster_->managers) process->restart();
+    simulator_.run_for(30s);
+  }
+  start_node();
+  EXPECT_TRUE(nodes_.back().read_file(inode) == contents);
+}
+
 // One disk is wiped while its intact neighbor is down for so long that the replicas of that one move.
 class EvacuationTest : public PlacementGroupTest {
  protected:
