@@ -130,6 +130,9 @@ Result<toml::table> parse_toml_file(const std::filesystem::path& path) {
     return make_error(error_number,
                       fmt::format("cannot read {}: {}", path.string(), std::strerror(error_number)));
   }
+  // The parser seeks, and would take a pipe for an empty file.
+  if (stream.tellg() < 0)
+    return make_error(ESPIPE, fmt::format("cannot read {}: it must be a regular file", path.string()));
   try {
     return toml::parse(stream, path.string());
   } catch (const toml::parse_error& error) {

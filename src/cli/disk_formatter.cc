@@ -91,6 +91,13 @@ class DiskFormatter {
     if (disks_.contains(disk_id)) return {};
     const BlockServerConfig& server = config_.block_servers[disk_id];
     const std::filesystem::path path = std::filesystem::weakly_canonical(server.disk_path);
+    if (std::ranges::count(created_paths_, path) > 0) {
+      return make_error(
+          EINVAL,
+          fmt::format(
+              "{} is the disk of several block servers; run `gyrefs format CONFIG NAME` on the host of each",
+              server.disk_path));
+    }
     RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
     if (std::filesystem::is_regular_file(path)) std::filesystem::remove(path);
     RETURN_IF_ERROR(create_disk_file(path, server.disk_size));

@@ -11,6 +11,7 @@
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
 #include "cli/local_cluster/process_launcher.h"
+#include "cli/report_format.h"
 #include "runtime/linux/linux_disk.h"
 
 namespace gyrefs::cli {
@@ -142,7 +143,7 @@ Status print_cluster_status(const ClusterDirectory& directory, bool prints_json)
     entries.push_back(describe_status(config, process));
   }
   if (prints_json) {
-    fmt::print("{}\n", nlohmann::json{{"processes", entries}}.dump(2));
+    print_json({{"processes", entries}});
     return {};
   }
   constexpr std::string_view kRowFormat = "{:<18}{:<14}{:<9}{:>8}  {}\n";
