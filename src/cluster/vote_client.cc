@@ -1,7 +1,6 @@
 #include "cluster/vote_client.h"
 
 #include "block/disk_peer.h"
-#include "cluster/settings_check.h"
 
 namespace gyrefs::cluster {
 
@@ -37,11 +36,17 @@ Task<VoteTally> VoteClient::collect_votes(proto::LeaderVoteRequest::Action actio
   request.set_action(action);
   request.set_candidate(candidate_);
   request.set_sequence(++sequence_);
-  for (const ManagerConfig& manager : environment_.config.managers)
-    request.add_managers(describe_manager(manager));
   Round round;
   TaskGroup group(runtime);
   const DiskTable& table = disks != nullptr ? *disks : environment_.disk_directory.get_table();
+  const auto is_configured = [this](const DiskEntry& entry) {
+    return std::ranges::count(environment_.config.block_servers, entry.address, &BlockServerConfig::address) >
+           0;
+  };
+  if (!table.entries.empty() && std::ranges::none_of(table.entries, is_configured)) {
+    for (const ManagerConfig& manager : environment_.config.managers)
+      request.add_manager_addresses(manager.address.to_string());
+  }
   const PlacementGroup& replicas = placement_.get_group(
       table, placement_.get_set(table, kClusterRecordKey.space, kClusterRecordKey.owner));
   const auto ask_disk = [&](DiskId disk, Voters voters) {

@@ -1,7 +1,6 @@
 #include "cluster/vote_service.h"
 
 #include "base/timeouts.h"
-#include "cluster/settings_check.h"
 
 namespace gyrefs::cluster {
 
@@ -18,8 +17,9 @@ VoteService::VoteService(const Environment& environment, rpc::RpcServer& server)
 Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::LeaderVoteRequest& request,
                                                               rpc::CallContext&) {
   // The manager of a restored copy of the disks finds this server in its stored disk table.
-  if (std::ranges::none_of(config_.managers, [&](const ManagerConfig& manager) {
-        return std::ranges::count(request.managers(), describe_manager(manager)) > 0;
+  if (!request.manager_addresses().empty() &&
+      std::ranges::none_of(config_.managers, [&](const ManagerConfig& manager) {
+        return std::ranges::count(request.manager_addresses(), manager.address.to_string()) > 0;
       })) {
     co_return make_error(EINVAL, "the configuration files of the candidate and the voter share no manager");
   }
