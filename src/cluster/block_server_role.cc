@@ -50,6 +50,8 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     request.set_cpu_percent(static_cast<uint32_t>(100 * environment.runtime.get_cpu_load().utilization));
     request.set_write_rate(block_server.measure_write_rate());
     request.set_fence_epoch(applied_epoch);
+    // The catch-up rejects a disk of another cluster.
+    if (block_server.is_caught_up()) request.set_stored_fence_epoch(block_server.get_fence_epoch());
     request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
     return request;
   };

@@ -8,11 +8,10 @@ namespace gyrefs::cluster {
 
 std::vector<std::string> DamageReport::list_problems() const {
   std::vector<std::string> problems;
-  if (damaged_objects.contains(kRegionTableObject))
-    problems.emplace_back("the region table has lost metadata");
+  if (is_region_table_damaged()) problems.emplace_back("the region table has lost metadata");
   if (const size_t count = damaged_objects.size() - damaged_objects.count(kRegionTableObject); count > 0) {
     problems.push_back(fmt::format("{}{} files or directories have lost metadata",
-                                   damaged_objects.size() == kMaxDamagedObjectCount ? "at least " : "",
+                                   damaged_objects.size() >= kMaxDamagedObjectCount ? "at least " : "",
                                    count));
   }
   if (!damaged_logs.empty())
@@ -29,7 +28,8 @@ std::vector<std::string> DamageReport::list_problems() const {
 
 void DamageReport::merge(const DamageReport& other) {
   for (const ObjectId id : other.damaged_objects) {
-    if (damaged_objects.size() < kMaxDamagedObjectCount) damaged_objects.insert(id);
+    if (damaged_objects.size() < kMaxDamagedObjectCount || id == kRegionTableObject)
+      damaged_objects.insert(id);
   }
   damaged_logs.insert(other.damaged_logs.begin(), other.damaged_logs.end());
   suspect_epoch = std::max(suspect_epoch, other.suspect_epoch);

@@ -19,6 +19,8 @@ struct DamageReport {
   bool is_suspect(InodeId id, Epoch content_epoch) const {
     return content_epoch < suspect_epoch && (are_all_inodes_suspect || suspect_inodes.contains(id));
   }
+  // While true, a shard that the region table lacks may still hold file data.
+  bool is_region_table_damaged() const { return damaged_objects.contains(kRegionTableObject); }
   void merge(const DamageReport& other);
   // Returns the descriptions that `status` and `fsck` print.
   std::vector<std::string> list_problems() const;

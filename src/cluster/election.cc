@@ -152,7 +152,9 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
       co_await run_with_timeout(environment_.runtime, timing_.base_period, record_.reserve());
   if (!record) co_return nullptr;
   // Only committed tables are published, so a record with an older one has been lost.
-  if (record->ok() && ((*record)->may_be_outdated || (*record)->view.disk_table.epoch < table_epoch) &&
+  if (record->ok() &&
+      ((*record)->may_be_outdated || (*record)->view.disk_table.epoch < table_epoch ||
+       (*record)->view.epoch < min_record_epoch_) &&
       GYREFS_GUARD(record_restoration)) {
     if (const Status status = co_await restore_cluster_record(environment_, rpc_, table_epoch, **record);
         !status.ok())
@@ -208,6 +210,7 @@ Task<> Election::serve_term(std::shared_ptr<LeaderTerm> term) {
   const ViewCommitter::Outcome outcome = co_await term->wait_until_ended();
   renewal.cancel();
   term_.reset();
+  min_record_epoch_ = std::max(min_record_epoch_, term->get_newer_fence_epoch());
   is_record_owner_ = outcome == ViewCommitter::Outcome::kLeaseLost;
   if (outcome == ViewCommitter::Outcome::kResigned) {
     environment_.logger.info("resigned as the cluster manager");

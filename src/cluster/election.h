@@ -61,6 +61,8 @@ class Election {
   // A term of this process has ended with kIsolated. Until then, it campaigns after the other managers, and
   // keeps a role that none of them has taken.
   TimePoint suspicion_end_ = TimePoint::min();
+  // A disk has a fence table of this epoch, so a record with a lower epoch is outdated.
+  Epoch min_record_epoch_ = 0;
   std::shared_ptr<LeaderTerm> term_;
   Condition term_started_;
   TimePoint polling_end_ = TimePoint::min();

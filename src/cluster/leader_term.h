@@ -32,6 +32,8 @@ class LeaderTerm final : private ViewPolicy {
              TimePoint lease_end);
 
   ViewCommitter& get_committer() { return committer_; }
+  // Returns the fence epoch of a disk that has ended this term because it exceeds the view's epoch, or 0.
+  Epoch get_newer_fence_epoch() const { return newer_fence_epoch_; }
   // Before `time`, no report makes this term hand its role over. That bounds the handovers of one fault.
   void defer_handover_until(TimePoint time) { earliest_handover_time_ = time; }
   // Returns the outcome after all background work has been cancelled.
@@ -89,6 +91,7 @@ class LeaderTerm final : private ViewPolicy {
   std::set<std::string> caller_server_names_;
   TimePoint earliest_handover_time_ = TimePoint::min();
   bool is_handover_requested_ = false;
+  Epoch newer_fence_epoch_ = 0;
   // The names of the managers that ReportArbiter has expelled. Their links may still be broken.
   std::set<std::string> reported_managers_;
 

@@ -92,6 +92,11 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   }
   CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
   CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(view_.disk_table, server));
+  if (request.stored_fence_epoch() > view_.epoch) {
+    newer_fence_epoch_ = request.stored_fence_epoch();
+    committer_.end_commits(ViewCommitter::Outcome::kLeaseLost);
+    co_return make_not_leader_error();
+  }
   environment_.disk_directory.set_load(disk,
                                        {std::min(request.cpu_percent() / 100.0, 1.0), request.write_rate()});
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};

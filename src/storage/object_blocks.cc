@@ -75,7 +75,8 @@ bool parse_root_block(const std::string& bytes, ObjectRoot& root) {
 // The page numbers of the object are unknown, so the new ones are far from them, and depend on the version.
 ObjectRoot make_lost_root(const block::VersionedValue& block) {
   constexpr uint64_t kChoiceCount = kPageNumberCount / 4 / kLostPageNumberCount;
-  const uint64_t choice = kChoiceCount + (block.version.epoch + block.version.counter) % kChoiceCount;
+  const uint64_t choice =
+      kChoiceCount + (block.version.epoch + block.version.counter + block.loss_count) % kChoiceCount;
   return {.version = block.version,
           .next_page_number = choice * kLostPageNumberCount,
           .lost_keys = {LostKeyRange()},
@@ -97,6 +98,8 @@ Task<ObjectRoot> read_object_root(block::VersionedStore& store, ObjectId id) {
   root.version = block.version;
   root.is_deleted = !block.value && block.version != block::Version{};
   if (block.value && !parse_root_block(*block.value, root)) co_return make_lost_root(block);
+  // The first leader creates the region table, so its absence after a loss does not mean a new file system.
+  if (!block.value && id == kRegionTableObject && block.loss_count > 0) co_return make_lost_root(block);
 
   const Range overflow_pages = root.garbage.overflow_pages;
   for (PageId page_id = overflow_pages.begin; page_id < overflow_pages.end; ++page_id) {

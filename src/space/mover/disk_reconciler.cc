@@ -1,8 +1,26 @@
 #include "space/mover/disk_reconciler.h"
 
+#include "cluster/damage_reporting.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::space {
+namespace {
+
+// Only a repair makes the loss of region records final. It begins once no other node is active.
+bool is_awaiting_repair(const cluster::ClusterView& view) {
+  const cluster::DamageReport& damage = view.damage;
+  // A damaged log, or one that was lost with the cluster record, may have held changes of the table.
+  if (!damage.is_region_table_damaged() && damage.damaged_logs.empty() && !damage.needs_repair) return false;
+  bool has_repair_member = false;
+  for (const auto& [incarnation, member] : view.members) {
+    if (member.role != cluster::MemberRole::kNode || member.state != cluster::MemberState::kActive) continue;
+    if (member.name != cluster::kRepairMemberName) return true;
+    has_repair_member = true;
+  }
+  return !has_repair_member;
+}
+
+}  // namespace
 
 DiskReconciler::DiskReconciler(const MoverContext& context)
     : context_(context),
@@ -39,6 +57,10 @@ Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
     CO_RETURN_IF_ERROR(co_await adopt_format_1_shards(disk));
     CO_RETURN_IF_ERROR(co_await blocks_.complete_shard_table(disk, table_instance, 0));
     CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {}));
+  }
+  if (is_awaiting_repair(context_.get_view())) {
+    while (is_awaiting_repair(context_.get_view())) co_await context_.membership.get_view_condition().wait();
+    co_return make_error(EAGAIN, "the shard list predates the repair of the region table");
   }
   // A salvaged table has lost its pending trims.
   const uint64_t reconciliation_id = boot_id ^ context_.table.get_table_id();

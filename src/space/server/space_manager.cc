@@ -145,11 +145,11 @@ Task<Result<std::unique_ptr<SpaceManager>>> SpaceManager::open(Environment envir
                                                                rpc::RpcServer& server,
                                                                storage::ObjectStore& objects) {
   CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  // A new table supersedes the lost one, and its reconciliation trims every shard.
+  // A salvaged table may supersede the lost one, and lacks the records that cannot be recovered.
   if (!object->exists() && object->get_loss_count() > 0) {
     environment.logger.error(
         "the region table is lost; if disks were swapped by mistake, put them back before any mount, scrub "
-        "or fsck, which discards all file data");
+        "or fsck");
     co_await wait_for_joined_node(membership);
   }
   std::unique_ptr<SpaceManager> manager(new SpaceManager(environment, membership, server, objects, *object));

@@ -331,31 +331,114 @@ TEST_F(PlacementGroupTest, ReplacedServerThatStartsAgainDoesNotDisableItsReplace
   EXPECT_EQ(simulator_.get_counter_total("probe_metadata_loss"), 0);
 }
 
-TEST_F(PlacementGroupTest, FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable) {
-  start_cluster(1, 6);
-  const std::string contents(4 * kMiB, 'a');
-  const InodeId inode = nodes_.back().create_file("large");
-  nodes_.back().write(inode, 0, contents);
-  const PlacementGroup group =
-      get_table().groups[block::get_replica_set(block::KeySpace::kObject, kRegionTableObject, 6)];
-  nodes_.back().shut_down();
-  simulator_.run_for(30s);
-  // The first iteration swaps in zeroed disks, and the second the original ones.
-  std::map<DiskId, SimulatedDisk::Snapshot> snapshots;
-  for (int swap_count = 0; swap_count < 2; ++swap_count) {
+class SwappedDiskTest : public PlacementGroupTest {
+ protected:
+  InodeId write_file(const std::string& name, const std::string& contents) {
+    const InodeId inode = nodes_.back().create_file(name);
+    nodes_.back().write(inode, 0, contents);
+    return inode;
+  }
+
+  void stop_node() {
+    nodes_.back().shut_down();
+    simulator_.run_for(30s);
+  }
+
+  PlacementGroup get_region_table_group() const {
+    return get_table().groups[block::get_replica_set(block::KeySpace::kObject, kRegionTableObject, 6)];
+  }
+
+  // The first call swaps in zeroed disks, and the second the original ones.
+  void swap_disks(const PlacementGroup& group) {
     for (SimulatedProcess* process : cluster_->managers) process->crash();
     for (SimulatedProcess* process : servers_) process->crash();
     simulator_.run_for(1s);
     for (const ReplicaSlot& slot : group.slots) {
       SimulatedDisk& disk = *disks_[slot.disk];
-      disk.restore_snapshot(std::exchange(snapshots[slot.disk], disk.take_snapshot()));
+      disk.restore_snapshot(std::exchange(snapshots_[slot.disk], disk.take_snapshot()));
     }
     for (SimulatedProcess* process : servers_) process->restart();
     for (SimulatedProcess* process : cluster_->managers) process->restart();
     simulator_.run_for(30s);
   }
+
+  void run_repair() {
+    const auto server = create_server(simulator_.get_driver());
+    const fsck::RepairLog log = [](const std::string&) {};
+    const auto report = simulator_.run(fsck::repair_file_system(simulator_.get_environment(), *server, log));
+    ASSERT_OK(report);
+    EXPECT_THAT(report->problems, testing::IsEmpty());
+  }
+
+  const std::string contents_ = std::string(4 * kMiB, 'a');
+  std::map<DiskId, SimulatedDisk::Snapshot> snapshots_;
+};
+
+TEST_F(SwappedDiskTest, FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable) {
+  start_cluster(1, 6);
+  const InodeId inode = write_file("large", contents_);
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  swap_disks(group);
+  swap_disks(group);
   start_node();
-  EXPECT_TRUE(nodes_.back().read_file(inode) == contents);
+  EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
+}
+
+TEST_F(SwappedDiskTest, FileDataSurvivesAMountWithoutTheReplicasOfTheRegionTable) {
+  start_cluster(1, 6);
+  const InodeId inode = write_file("large", contents_);
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  swap_disks(group);
+  start_node();
+  stop_node();
+  swap_disks(group);
+  run_repair();
+  start_node();
+  EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
+}
+
+TEST_F(SwappedDiskTest, ClusterRecordThatIsOlderThanAFenceTableIsRestored) {
+  start_cluster(1, 6);
+  const InodeId inode = write_file("large", contents_);
+  const PlacementGroup group = get_record_group();
+  stop_node();
+  swap_disks(group);
+  const uint64_t restoration_count = simulator_.get_counter_total("probe_cluster_record_restored");
+  swap_disks(group);
+  ASSERT_GT(simulator_.get_counter_total("probe_cluster_record_restored"), restoration_count);
+  run_repair();
+  start_node();
+  EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
+}
+
+TEST_F(SwappedDiskTest, RecordsAreRecoveredAfterTheLossOfTheRootBlock) {
+  simulator_.get_config().max_data_shards = 1;
+  start_cluster(1, 6);
+  for (int index = 0; index < 24; ++index) write_file(fmt::format("large-{}", index), contents_);
+  EXPECT_TRUE(nodes_.back().get_instance().get_context().membership.get_view().damage.is_empty());
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  swap_disks(group);
+  run_repair();
+  EXPECT_GT(simulator_.get_counter_total("probe_space_record_recovered"), 0);
+}
+
+TEST_F(SwappedDiskTest, RepairFreesTheShardsOfLostRecords) {
+  // These files take more than half of the capacity.
+  constexpr int kLargeFileCount = 40;
+  start_cluster(1, 6);
+  for (int index = 0; index < kLargeFileCount; ++index) write_file(fmt::format("old-{}", index), contents_);
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  swap_disks(group);
+  start_node();
+  stop_node();
+  run_repair();
+  start_node();
+  for (int index = 0; index < kLargeFileCount; ++index)
+    EXPECT_TRUE(nodes_.back().read_file(write_file(fmt::format("new-{}", index), contents_)) == contents_);
 }
 
 // One disk is wiped while its intact neighbor is down for so long that the replicas of that one move.
