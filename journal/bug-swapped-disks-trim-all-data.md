@@ -13,11 +13,11 @@ The leader found no region table, and created an empty one. Its reconciliation t
 ## Fix
 
 If the table is absent and its replica set has a loss count, the leader logs an error, and waits until a node joins. Meanwhile `status` shows no usage, and commands that need the table wait.
-Test: `PlacementGroupTest.FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable`, which fails without the fix.
+Test: `SwappedDiskTest.FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable`, which fails without the fix.
 
 ## Open
 
-These are the cases of the expected failure `test_files_survive_a_start_with_swapped_disks`.
+[A later fix](bug-lost-region-table-trims-intact-shards.md) addresses the cases `mounted` and `other_disks`. Before it, these were the cases of the expected failure `test_files_survive_a_start_with_swapped_disks`.
 
 - With the fix, all files were intact in 52 of 54 runs of the case `no_logs`. In the other two, the table survived, but its regions had rows that could not be recovered after the
   disks were back, and the repair made that final. The cause is not known, for lack of time.
