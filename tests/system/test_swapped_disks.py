@@ -18,9 +18,9 @@ REGION_TABLE_DISKS = (4, 5, 0)
     pytest.param(REGION_TABLE_DISKS, [], True, id="node_log", marks=pytest.mark.xfail(
         reason="the absent log of node-0 is sealed as empty", strict=False)),
     pytest.param(REGION_TABLE_DISKS, ["node-0"], False, id="mounted", marks=pytest.mark.xfail(
-        reason="a mount makes the leader replace the region table, and trim all shards", strict=False)),
+        reason="the unexplained loss of no_logs may also occur here", strict=False)),
     pytest.param((1, 2, 3), [], False, id="other_disks", marks=pytest.mark.xfail(
-        reason="the recovery of a manager does not end", strict=False)),
+        reason="the unexplained loss of no_logs may also occur here", strict=False)),
 ])
 def test_files_survive_a_start_with_swapped_disks(make_cluster, disk_indexes, node_names, keeps_logs):
     cluster = make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
