@@ -15,16 +15,18 @@ Found by an independent operations test, model-labelled. `caab361` has it too. T
 ## Fix
 
 1. An absent root block of the table counts as malformed if its replica set has a loss count, so the salvage recovers the records. A new cluster has no loss count.
-   While the damage report names the table, a log or the record, the reconciliation waits for a repair. While it names the table, background compaction and rebalancing wait too.
+   While the damage report names the table, a log or the record, the reconciliation waits for a repair. While it names the table, background rebalancing waits too.
 2. A block server that has caught up reports its stored fence epoch. If that exceeds the view's epoch, the leader ends its term and restores the record.
 
-Tests: `SwappedDiskTest`. Three of its four new tests were seen to fail without the fix. The fourth checks that a repair frees the space. No test covers the wait of compaction and rebalancing.
+Tests: `SwappedDiskTest`. Three of its four new tests were seen to fail without the fix. The fourth checks that a repair frees the space. No test covers the wait of rebalancing.
 
 ## Cost
 
 One field in `RenewDiskLeaseRequest`. Until the repair, unknown shards occupy space that `df` counts as free, so writes that need it stall or fail.
 
-## Failed attempt
+## Failed attempts
+
+Deferring compaction failed `WideRecordRecoveryTest`, because the compactor restores the parity of recovered regions. That part was reverted.
 
 The first version deferred the reconciliation only for a damaged table. With the record's disks swapped, 4 of 10 files were still lost, probably because the table lacked the changes
 in the leader's lost log. With the wider condition, all files were intact in 4 of 4 runs. The first version ran only once, so chance is not ruled out.
@@ -37,5 +39,5 @@ In `test_files_survive_a_start_with_swapped_disks`:
   Left to try: store the damage in the seal, and keep such logs until a repair.
 - The other three cases passed in 4 of 4 runs each. They stay expected failures, because the earlier loss in 2 of 54 runs of `no_logs` is not explained.
 
-By reading, and not reproduced: a rebuild, a drain, or a compaction for a waiting call still trims its source shards before a repair.
+By reading, and not reproduced: a rebuild, a drain, or a compaction still trims its source shards before a repair.
 An outdated table that causes no damage report is still reconciled at once. A record that a salvage could not recover is not recovered again when its disks return.

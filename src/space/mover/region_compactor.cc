@@ -214,8 +214,6 @@ Task<> RegionCompactor::compact_region(RegionId id, std::unique_ptr<RegionMove> 
 }
 
 std::optional<RegionLayout> RegionCompactor::place_target(const Region& region, uint64_t size) const {
-  // The lost table may return with its disks, and refers to the present shards.
-  if (context_.get_view().damage.is_region_table_damaged() && !has_waiting_call()) return std::nullopt;
   const DiskMask disks = context_.get_compaction_disks();
   const StripeShape shape = context_.topology.get_shape(region.stripe_class, disks);
   const bool lacks_disks = shape != context_.topology.get_full_shape(region.stripe_class) &&
