@@ -551,6 +551,22 @@ def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
 
 
+def test_ambiguous_append_is_not_stored_in_a_hole_during_stat(cluster):
+    local, remote = cluster.get_paths("file")
+    local.touch()
+
+    def check_appends():
+        for _ in range(60):
+            assert append_after_remote_hole(cluster)[-1] == 6
+            assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+    def refresh_cached_size():
+        local.stat()
+        time.sleep(random.random() * 0.001)
+
+    run_concurrently([check_appends], background=[refresh_cached_size])
+
+
 def test_appends_and_sparse_writes_of_one_buffer_succeed_on_one_node(cluster):
     local, remote = cluster.get_paths("file")
     with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:

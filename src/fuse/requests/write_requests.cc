@@ -99,8 +99,7 @@ Task<Result<CommittedWrite>> commit_data(const HandlerContext& context, const Re
   if (is_size_marker(transfer.offset))
     co_return context.calls.refuse_call(request, EIO, "a write has taken its offset from the size marker");
   // kOnlyUnwritten would store a possible append in a hole that another node has added after the cached size.
-  if (!is_append && call.has_appending_entry && transfer.may_be_append &&
-      transfer.offset == context.cache.get_visible_size(*request.node).size) {
+  if (!is_append && call.has_appending_entry && transfer.may_be_append) {
     CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                         co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
     if (attributes.size > transfer.offset) co_return co_await refuse_possible_append(context, request);
