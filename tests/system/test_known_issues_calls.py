@@ -15,6 +15,8 @@ from harness import KIB, MIB, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
 from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
                           submit_io_uring)
+from test_concurrent_extensions import check_after_concurrent_extensions, overwrite_record
+from test_foreign_truncation import paths as foreign_paths  # noqa: F401
 from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
                                 check_overwrites_with_reused_entries, make_read, make_write)
 from test_fuse_split_calls import stop_node_during_split_call
@@ -59,6 +61,22 @@ def test_concurrent_untraceable_writes_of_one_header_succeed(cluster):
                                         ctypes.c_long(0))
                       for descriptor in (local_descriptor, remote_descriptor)]
             assert run_concurrently(writes) == [6, 6]
+
+
+@mark_known_issue("until an agent has taken the inode lock, such a write may be the second part of an append")
+def test_untraceable_overwrite_at_the_end_of_the_last_write_succeeds(foreign_paths):  # noqa: F811
+    check_after_concurrent_extensions(foreign_paths, overwrite_record)
+
+
+@mark_known_issue("an ftruncate to the cached size equals the kernel's truncation after a failed write")
+def test_ftruncate_outside_the_pid_namespace_succeeds_during_remote_appends(foreign_paths):  # noqa: F811
+    local, remote = foreign_paths
+    with open_descriptor(local) as descriptor, open_descriptor(remote, os.O_WRONLY | os.O_APPEND) as appender:
+
+        def count_failures():
+            return sum(LIBC.ftruncate(descriptor, ctypes.c_long(0)) != 0 for _ in range(200))
+
+        assert run_concurrently([count_failures], [functools.partial(os.write, appender, b"record")]) == [0]
 
 
 @mark_known_issue("a write with RWF_NOAPPEND at a stale cached size equals an append")

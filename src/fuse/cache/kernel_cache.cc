@@ -125,7 +125,12 @@ Task<> KernelCache::wait_for_foreign_reply(NodeReference node, uint64_t size) {
 Task<> KernelCache::wait_for_locked_size(NodeReference node) {
   const bool is_current =
       node->size.get_locked_size() >= node->size.get_lower_bound() && node->size.replaced_upper_bound == 0;
-  if (node->request_count > 0 || is_current) co_return;
+  if (is_current) co_return;
+  if (node->request_count > 0) {
+    if (node->has_unknown_writer && node->size.deferred_raise_count++ == 0)
+      tasks_.spawn(run_deferred_raises(node));
+    co_return;
+  }
   Runtime& runtime = environment_.runtime;
   const TimePoint deadline = runtime.get_time() + kInodeLockTimeout;
   const auto raised = std::make_shared<Event>();
@@ -153,6 +158,13 @@ Task<> KernelCache::raise_locked_size(NodeReference node) {
   if ((co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node->id)).ok())
     node->size.record_locked_size(generation, size);
   if (replaced_bound_count == node->size.replaced_bound_count) node->size.replaced_upper_bound = 0;
+}
+
+Task<> KernelCache::run_deferred_raises(NodeReference node) {
+  while (const uint64_t raise_count = node->size.deferred_raise_count) {
+    co_await raise_locked_size(node);
+    node->size.deferred_raise_count -= raise_count;
+  }
 }
 
 Task<> KernelCache::correct_size_between_writes(InodeId inode, TimePoint deadline) {
@@ -352,7 +364,7 @@ Task<bool> KernelCache::confirm_cached_size(NodeReference node, uint64_t expecte
 // above the upper bound. No refresh lowers that size during a truncating SETATTR.
 Task<bool> KernelCache::may_be_cached_size(NodeReference node, uint64_t opening_size, uint64_t size) {
   const auto is_within_bounds = [&] {
-    return may_be_append_offset(*node, opening_size, size) ||
+    return (may_be_append_offset(*node, opening_size, size) && !node->size.has_exceeded(size)) ||
            (size > node->size.get_upper_bound() && size <= node->size.replaced_upper_bound);
   };
   if (is_within_bounds()) co_return true;

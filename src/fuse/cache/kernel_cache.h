@@ -214,6 +214,7 @@ class KernelCache {
   Task<bool> confirm_cached_size(NodeReference node, uint64_t expected_size);
   Task<> wait_for_locked_size(NodeReference node);
   Task<> raise_locked_size(NodeReference node);
+  Task<> run_deferred_raises(NodeReference node);
   Task<> request_locked_correction(NodeReference node, std::shared_ptr<Event> corrected);
   Task<bool> lower_size_under_inode_lock(NodeReference node);
   Task<Status> record_applied_foreign_reply(NodeReference node, TimePoint deadline);
