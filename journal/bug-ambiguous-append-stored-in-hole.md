@@ -17,3 +17,9 @@
 **Open:** with a reused entry or an untraceable caller, nothing tells the append from that rank's write, or from a sequential write that a truncation has overtaken. So no fix is possible that keeps those working.
 
 **Tests:** `test_ambiguous_append_is_not_stored_in_a_hole` fails without the fix. `test_appends_and_sparse_writes_of_one_buffer_succeed_on_one_node` checks that a single node gets no new error.
+
+## A concurrent `stat`
+
+An independent test of that fix, model-labelled, still found 47 of 200 appends in the hole while another process called `stat`. Its reply raised the cached size after the kernel had chosen the offset, so the two differed.
+The refusal now covers each offset that may have been the cached size. The cost above applies to all of those offsets. The tester's script now has no misplaced append, and
+`test_ambiguous_append_is_not_stored_in_a_hole_during_stat` fails without the change.

@@ -49,6 +49,10 @@ A lookup by path was rejected by reading: it would miss a renamed file, and one 
 So are a search of all processes after the opener has exited, and the same `fstat` on a node with readers. We excluded those nodes, because there it would zero a page that a READ may hold.
 See `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
 
+**Also open:** a later independent test, model-labelled, added a second local appender, and 94 of 100 appends were compared with the old size. `caab361` has 100 of 100. By reading, the kernel drops the reply to the `fstat`,
+or the reply to an append in progress restores the size. We built a loop of up to 16 rounds of `fstat`, a wait for the inode lock through `/proc`, and a check of the cached size. 5 of 100 appends still failed in one run,
+and a stalled write would block that agent for all files, so it was dropped. An `fstat` while a second agent holds the inode lock is left to try. See `test_append_beside_a_second_appender_is_not_cut_without_the_agent`.
+
 ## Test
 
 `tests/system/test_limited_appends.py`. Its first version appended through `printf`, and passed without the fix, because that program's `fstat` refreshes the size.

@@ -1,13 +1,29 @@
-# A plain write of an untraceable caller gets EINTR (open)
+# A plain write or `ftruncate` of an untraceable caller gets EINTR (partly fixed)
 
-**Found by** an independent test of MPI programs, model-labelled, with daemons in their own PID namespaces and no fault. It reports that OMPIO then loses the data with `MPI_SUCCESS`.
-We saw the EINTR and that result when four ranks wrote one header, also on `caab361`. Their bytes were equal, so nothing was lost. 312 disjoint writes had no error.
-A job that shrinks the file with `MPI_File_set_size` aborted on both versions, presumably from the [refusal of an ambiguous `ftruncate`](bug-truncation-outside-pid-namespace.md).
+**Found by** an independent test of MPI programs, model-labelled, with daemons in their own PID namespace and no fault. Three ranks write disjoint records between barriers, and one overwrites a record of the previous step.
+65 of 936 writes got EINTR, and OMPIO lost them with `MPI_SUCCESS`. `caab361` lost 65 of 1,098. `MPI_File_set_size` failed in 2 of 2 runs, from the
+[refusal of an ambiguous `ftruncate`](bug-truncation-outside-pid-namespace.md), which `caab361` lacks. Our first reproduction had only equal headers, and so missed the loss.
 
-**Cause:** a write at a recent cached size equals one with `RWF_APPEND`, so it may not replace another node's data.
+**Cause:** a write at a recent cached size equals one with `RWF_APPEND`, so it may not replace another node's data. The locked size excludes older sizes. But `wait_for_locked_size` did not raise it
+if the node had a request for the file, which may wait for the announcement.
 
-**Why it stays:** for concurrent writes, no fix is possible. The requests are equal, and storing an append there would overwrite a confirmed record.
-If the other write has returned before this one starts, the locked size should exclude the append. But `wait_for_locked_size` ends early if the node has a request for the file, which may wait for the announcement.
-A wait for the requests that cannot hold the inode lock is left to try. So is accepting a write whose bytes equal the stored ones, although that would drop an append of an equal record. Neither was built, for lack of time.
+**Fix:** the agent now takes the inode lock in the background in that case. The caller's next call can precede the agent. So each WRITE, which holds that lock, also records the sizes from its own end to the
+current lower bound as `exceeded_sizes`. No later call can read one of them as the cached size. The end itself remains a possible append offset, because the same call may continue there.
 
-**Test:** `test_concurrent_untraceable_writes_of_one_header_succeed`, an expected failure.
+| Attempt or option | Result |
+|---|---|
+| Exclude the end of the WRITE too | Built. The second request of an append of 64 small buffers overwrote a confirmed remote record. A request does not show that it is full. |
+| The announcement waits for the agent | By reading, a deadlock: two extending writes hold their inode locks, and wait for each other's announcement. |
+| Accept a write whose bytes equal the stored ones | Not built. It would drop an append of an equal record. |
+
+**Cost:** agent commands during concurrent extensions of a file with an untraceable writer, one at a time. Their effect on throughput was not measured.
+
+**Tests:** the overwrite and the `ftruncate` of `test_concurrent_extensions.py` fail without the fix, and its third test fails with the first attempt above.
+In 12 runs of the tester's MPI program, no `MPI_File_set_size` failed, and 1 of 8,136 writes was lost. The scripts of the earlier appends that overwrote data still pass.
+
+## Open
+
+- A call can still precede the agent: an overwrite exactly at the end of the node's last write, or any call if the pending request was no WRITE. `ftruncate` under `flock` failed 1 of 663 times, against 2 of 352.
+  Delaying the next call until the agent has the lock is not possible, since the kernel takes that lock before the request. See `test_untraceable_overwrite_at_the_end_of_the_last_write_succeeds`.
+- For a call that is concurrent with the extension, no fix is possible. The requests equal those of an append and of the kernel's own truncation, which would destroy confirmed records.
+  See `test_concurrent_untraceable_writes_of_one_header_succeed` and `test_ftruncate_outside_the_pid_namespace_succeeds_during_remote_appends`.

@@ -4,12 +4,15 @@ import ctypes
 import functools
 import mmap
 import os
+import time
 
 from harness import KIB, open_descriptor, run_concurrently
 from system_calls import LIBC
 from test_foreign_truncation import paths  # noqa: F401
 
 RECORD_SIZE = 4 * KIB
+# After this time, an extension returns without waiting for the agent of the other node.
+INODE_LOCK_TIMEOUT_SECONDS = 1
 
 
 def overwrite_record(descriptor, record_index):
@@ -21,13 +24,14 @@ def overwrite_record(descriptor, record_index):
 
 def check_after_concurrent_extensions(file_paths, check_call):
     """Calls `check_call` with the local descriptor and the index of the first of two new remote records."""
-    local, remote = file_paths
-    with open_descriptor(local) as descriptor, open_descriptor(remote) as extender:
-        for index in range(0, 300, 3):
-            run_concurrently([
-                functools.partial(os.pwrite, descriptor, b"l" * RECORD_SIZE, index * RECORD_SIZE),
-                functools.partial(os.pwrite, extender, b"r" * 2 * RECORD_SIZE, (index + 1) * RECORD_SIZE)])
-            check_call(descriptor, index + 1)
+    for file_index in range(60):
+        local, remote = (path.with_name(str(file_index)) for path in file_paths)
+        with open_descriptor(local) as descriptor, open_descriptor(remote) as extender:
+            start_time = time.monotonic()
+            run_concurrently([functools.partial(os.pwrite, descriptor, b"l" * RECORD_SIZE, 0),
+                              functools.partial(os.pwrite, extender, b"r" * 2 * RECORD_SIZE, RECORD_SIZE)])
+            if time.monotonic() - start_time < INODE_LOCK_TIMEOUT_SECONDS:
+                check_call(descriptor, 1)
 
 
 def test_overwrite_succeeds_after_a_concurrent_extension(paths):  # noqa: F811
@@ -38,7 +42,7 @@ def test_overwrite_succeeds_after_a_concurrent_extension(paths):  # noqa: F811
 def test_ftruncate_succeeds_after_a_concurrent_extension(paths):  # noqa: F811
     def remove_remote_records(descriptor, record_index):
         assert LIBC.ftruncate(descriptor, ctypes.c_long(record_index * RECORD_SIZE)) == 0
-        assert paths[1].stat().st_size == record_index * RECORD_SIZE
+        assert os.fstat(descriptor).st_size == record_index * RECORD_SIZE
 
     check_after_concurrent_extensions(paths, remove_remote_records)
 

@@ -6,22 +6,25 @@ import functools
 import os
 import random
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_timeouts
-from harness import KIB, MIB, open_descriptor, run_concurrently
+from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from inode_locks import hold_inode_lock
 from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
                           submit_io_uring)
 from test_concurrent_extensions import check_after_concurrent_extensions, overwrite_record
+from test_directory_moves import restart_without_capabilities
 from test_foreign_truncation import paths as foreign_paths  # noqa: F401
 from test_fuse_io_uring import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
                                 check_overwrites_with_reused_entries, make_read, make_write)
 from test_fuse_split_calls import stop_node_during_split_call
 from test_known_issues_locks import is_successful, mark_known_issue
-from test_limited_appends import APPEND_FLAGS, check_append_without_capabilities
+from test_limited_appends import APPEND_FLAGS, append_under_limit, check_append_without_capabilities
 from test_short_reads import check_read_at_the_previous_end, read_with_io_uring
 
 REQUEST_SIZE = 128 * KIB
@@ -74,7 +77,7 @@ def test_ftruncate_outside_the_pid_namespace_succeeds_during_remote_appends(fore
     with open_descriptor(local) as descriptor, open_descriptor(remote, os.O_WRONLY | os.O_APPEND) as appender:
 
         def count_failures():
-            return sum(LIBC.ftruncate(descriptor, ctypes.c_long(0)) != 0 for _ in range(200))
+            return sum(LIBC.ftruncate(descriptor, ctypes.c_long(0)) != 0 for _ in range(600))
 
         assert run_concurrently([count_failures], [functools.partial(os.write, appender, b"record")]) == [0]
 
@@ -148,6 +151,28 @@ def test_size_correction_of_an_idle_file_does_not_time_out_behind_blocked_files(
                          ids=["untraceable", "read_write"])
 def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster, access_mode, capabilities):
     check_append_without_capabilities(cluster, access_mode, capabilities)
+
+
+@mark_known_issue("the reply to a concurrent append restores the old size after the fstat through /proc")
+def test_append_beside_a_second_appender_is_not_cut_without_the_agent(cluster):
+    restart_without_capabilities(cluster, ["node-0"], ["dac_read_search"])
+    local, remote = cluster.get_paths("log")
+
+    def check_appends():
+        for _ in range(100):
+            os.ftruncate(descriptor, MIB - 1)
+            os.truncate(remote, 0)
+            append_under_limit(descriptor)
+            assert b"record" in remote.read_bytes()
+
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        command = [sys.executable, "-c", "import os\nwhile True: os.write(1, b'x')"]
+        with subprocess.Popen(command, stdout=descriptor) as appender:
+            try:
+                wait_until(lambda: remote.stat().st_size > 0)
+                check_appends()
+            finally:
+                appender.kill()
 
 
 @mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")
