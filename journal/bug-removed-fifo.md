@@ -34,3 +34,13 @@ Two tests had detected the deletion of a directory by that ESTALE on the removin
 `test_removed_directory_has_link_count_zero_on_every_node_that_has_it_open` and the directory case of `test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion`.
 
 For regular files, the pin would add a token request to `unlink`, and an outdated entry of another name would keep their space. It was not tried.
+
+## Callers without a thread id
+
+An independent test of `b833e65`, model-labelled, still got ESTALE after 4 of 8 removals from outside the daemon's PID namespace, while another such process called `stat`. The removal found its node through the thread's last lookup,
+which all threads without an id share. The pin now falls back to the node table's entry for the name.
+`test_directory_that_is_removed_during_lookups_from_outside_the_pid_namespace_exists` failed in 4 of 4 runs without that. With one polling thread instead of eight, it had passed its only run.
+
+The fallback applies only to the pin, for which an outdated entry merely delays a deletion. `remove_node` is still skipped in this race, because it would change the link count or the id of a node that may be the wrong one.
+
+The same test got ESTALE after an expulsion of the removing node. That is the documented limit of every descriptor: the cluster cannot tell an expelled node from a dead one, and deletes the inodes that only it had open.

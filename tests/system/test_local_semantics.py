@@ -8,7 +8,7 @@ import stat
 import time
 
 import pytest
-from harness import mount_in_pid_namespace, open_descriptor, wait_until
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from system_calls import expect_error, is_stale
 
 # Three times the delay between the removal of an inode that no node has open and its deletion.
@@ -90,6 +90,24 @@ def test_locally_removed_working_directory_exists_until_its_last_reference_ends(
             with expect_error(errno.ENOENT):
                 os.mkdir("child")
         wait_until(lambda: is_stale(observer))
+
+
+def test_directory_that_is_removed_during_lookups_from_outside_the_pid_namespace_exists(cluster, tmp_path):
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount, contextlib.ExitStack() as stack:
+        unrelated_file = mount / "unrelated"
+        unrelated_file.touch()
+        descriptors = []
+
+        def remove_directories():
+            for index in range(32):
+                path = mount / f"parent/{index}"
+                path.mkdir(parents=True)
+                descriptors.append(stack.enter_context(open_descriptor(path, os.O_PATH)))
+                path.rmdir()
+
+        run_concurrently([remove_directories], background=[unrelated_file.stat] * 8)
+        time.sleep(DELETION_SECONDS)
+        assert [os.listdir(f"/proc/self/fd/{descriptor}") for descriptor in descriptors] == [[]] * 32
 
 
 def test_failed_rmdir_does_not_keep_its_directory_open(cluster):

@@ -345,7 +345,10 @@ Task<Reply> EntryTracker::remove_entry(const Request& request) {
 
 Task<Status> EntryTracker::run_removal(const Request& request, Location location, Task<Status> change) {
   const CompletedLookup& lookup = request.thread->last_lookup;
-  const NodeReference node = lookup.location == location ? nodes_.find_node(lookup.result) : nullptr;
+  const bool has_lookup = lookup.location == location;
+  NodeReference node = has_lookup ? nodes_.find_node(lookup.result) : nullptr;
+  // Threads without an id share last_lookup, so another one may have replaced it.
+  if (!has_lookup && request.header.pid == 0) node = nodes_.find_entry(location);
   if (node == nullptr) co_return co_await change;
   // The kernel reports neither a working directory nor the open of a FIFO.
   Result<fs::FileHandle> handle = make_error(EBADF);
@@ -354,7 +357,8 @@ Task<Status> EntryTracker::run_removal(const Request& request, Location location
     handle = co_await node_.call(request.deadline, &fs::FileSystem::open, node->attributes.inode,
                                  fs::OpenMode::kUnreadable);
   }
-  const Status status = co_await remove_node(request, node, std::move(location), std::move(change));
+  if (has_lookup) change = remove_node(request, node, std::move(location), std::move(change));
+  const Status status = co_await change;
   if (handle.ok() &&
       !(status.ok() && node->lookup_count > 0 && removed_inodes_.emplace(node->id, *handle).second))
     tasks_.spawn(close_handle(*handle));
