@@ -4,14 +4,11 @@ import contextlib
 import errno
 import functools
 import os
-import random
-import subprocess
-import time
 
-import pytest
-from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
 from system_calls import RENAME_EXCHANGE, rename_with_flags
 from test_authorization import verify_group_member_is_not_refused
+from test_concurrent_exchanges import verify_mount_follows_exchanges
 from test_directory_moves import get_cached_path, verify_equal_renames_are_exclusive
 from test_known_issues_locks import is_successful, mark_known_issue
 from test_nested_mounts import (MOUNTED_DATA, bind_file, bind_file_in_unused_namespace,  # noqa: F401
@@ -111,37 +108,6 @@ def test_lookup_during_a_rename_ignores_a_chroot_in_another_directory(make_clust
     with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
           mount_in_chroot(local / "root/chroot-scratch")):
         verify_lookups_during_renames(local, cluster.mounts[0], "chroot-scratch")
-
-
-def verify_mount_follows_exchanges(local, remote, names):
-    """Both nodes exchange random pairs of the new directories `names`. "a" contains a mount on `local`."""
-    paths = [local / name for name in names]
-
-    def exchange_directories(root):
-        deadline = time.monotonic() + 20
-        while time.monotonic() < deadline and len(list_mount_points(local)) == 2:
-            try:
-                rename_with_flags(*(root / name for name in random.sample(names, 2)), RENAME_EXCHANGE)
-            except OSError as error:
-                assert error.errno in (errno.ENOMEM, errno.ESTALE)
-
-    with contextlib.ExitStack() as stack:
-        for path in paths:
-            path.mkdir(parents=True)
-            stack.enter_context(open_descriptor(path, os.O_PATH))
-        stack.enter_context(mount_tmpfs(local / "a/scratch"))
-        stack.callback(subprocess.run, ["umount", *(path / "scratch" for path in paths)],
-                       stderr=subprocess.DEVNULL)
-        run_concurrently([functools.partial(exchange_directories, root) for root in (local, remote)],
-                         background=[functools.partial(os.path.exists, path) for path in paths])
-        assert len(list_mount_points(local)) == 2
-
-
-@mark_known_issue("a rare race of unknown cause")
-@pytest.mark.parametrize("names", [["a", "b", "c"], ["a", "b", "parent/c"]],
-                         ids=["one_parent", "two_parents"])
-def test_mount_follows_concurrent_local_and_remote_exchanges(make_cluster, names):
-    verify_mount_follows_exchanges(*make_cluster(nodes=2).mounts, names)
 
 
 @mark_known_issue("the daemon cannot wait until a thread without an id has applied the reply to its rename")

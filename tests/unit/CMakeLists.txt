@@ -16,3 +16,12 @@ endforeach()
 foreach(name channel/child_process channel/conversions channel/kernel_agent entries/directory_tracker node_table)
   target_sources(fs_test PRIVATE ${PROJECT_SOURCE_DIR}/src/fuse/${name}.cc)
 endforeach()
+
+# entries/fake_kernel.cc replaces the sources that start processes or threads, or that list mount namespaces.
+add_gyrefs_test(entries gyrefs_simulation absl::flat_hash_map)
+set(patterns cache/kernel_cache*.cc cache/page_cache_tracker.cc caller/*.cc channel/conversions.cc
+             channel/device.cc channel/kernel_features.cc entries/*.cc node_table.cc supervisor/shared_state.cc)
+list(TRANSFORM patterns PREPEND ${PROJECT_SOURCE_DIR}/src/fuse/)
+file(GLOB entry_sources CONFIGURE_DEPENDS ${patterns})
+list(FILTER entry_sources EXCLUDE REGEX "/mount_namespaces\\.cc$")
+target_sources(entries_test PRIVATE fs/file_system_fixture.cc ${entry_sources})

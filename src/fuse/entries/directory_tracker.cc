@@ -338,6 +338,8 @@ Task<Status> DirectoryTracker::exchange_entries(NodeReference node, NodeReferenc
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                       co_await call(&fs::FileSystem::lookup, parent->attributes.inode, source.name));
   if (attributes.inode != other_node->attributes.inode) co_return make_error(ENOENT);
+  // A later rename has returned `other_node` to `target`. The lookup of `source` would drop its entry.
+  if (source == target) co_return Status();
   move_ = {node, target, other_node, source};
   const Result<AgentResult> result = co_await agent_.run_command(
       AgentOperation::kExchange, make_agent_entry(source), make_agent_entry(target));
