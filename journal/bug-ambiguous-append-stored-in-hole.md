@@ -12,6 +12,9 @@
 | Refuse each unknown write at a stale size | It equals the write of a rank that fills its part of a shared file. |
 | Also refuse if the file is shorter | Without the agent the cached size stays, so no repetition would succeed. |
 
+The first fix (17a69e3) failed `test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring`, its mirror image: an overwrite beside a finished append in an idle queue.
+The daemon cannot tell the two apart. So a process with several queues and both kinds of entry is not refused, and its append can still be stored in the hole.
+
 **Cost:** such a write fetches the attributes. An overwrite at that offset also gets the EINTR, if its queue has an append of the same data to that file.
 
 **Open:** with a reused entry or an untraceable caller, nothing tells the append from that rank's write, or from a sequential write that a truncation has overtaken. So no fix is possible that keeps those working.

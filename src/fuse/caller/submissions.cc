@@ -144,7 +144,8 @@ Result<std::vector<Submission>> read_libaio_submissions(const CallerThread& thre
 
 Result<RingContents> read_ring_submissions(const CallerThread& thread, Direction direction) {
   ASSIGN_OR_RETURN(const RingMappings mappings, find_ring_mappings(thread));
-  RingContents contents{.is_kernel_thread = mappings.is_kernel_thread};
+  RingContents contents{.queue_count = mappings.entry_arrays.size(),
+                        .is_kernel_thread = mappings.is_kernel_thread};
   for (const Range range : mappings.entry_arrays) {
     ASSIGN_OR_RETURN(const auto entries,
                      thread.read_array<io_uring_sqe>(range.begin, range.get_length() / sizeof(io_uring_sqe)));

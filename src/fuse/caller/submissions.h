@@ -49,6 +49,7 @@ struct RingContents {
   bool is_submitting = false;
   // At least one queue is readable.
   bool has_entries = false;
+  size_t queue_count = 0;
   // The thread has no address space, so the kernel itself reads or writes.
   bool is_kernel_thread = false;
 };

@@ -352,6 +352,8 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
   if (rings.is_kernel_thread)
     return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
   TransferCall call = match_ring_entries(thread, rings.submissions, transfer);
+  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue.
+  if (rings.queue_count > 1 && call.has_overwriting_entry) call.has_appending_entry = false;
   if (!transfer.has_offset_defect) return call;
 
   call.has_replaced_entry = rings.has_entries && !call.is_identified;
