@@ -4,6 +4,23 @@
 #include "block/disk_table_codec.h"
 
 namespace gyrefs::block {
+namespace {
+
+// True if `new_groups` result from `groups` by splits and the ends of their moves. Any other table may be
+// from a manager that has outlived a format, and would discard live replicas.
+bool is_split_of(const std::vector<PlacementGroup>& new_groups, const std::vector<PlacementGroup>& groups) {
+  for (size_t index = 0; index < new_groups.size(); ++index) {
+    const PlacementGroup& group = groups[index % groups.size()];
+    const auto is_successor = [&](const ReplicaSlot& new_slot, const ReplicaSlot& slot) {
+      const bool is_moving = group.move && group.slots[group.move->slot] == slot;
+      return is_moving ? group.has_disk(new_slot.disk) : new_slot == slot;
+    };
+    if (!std::ranges::equal(new_groups[index].slots, group.slots, is_successor)) return false;
+  }
+  return new_groups.size() > groups.size();
+}
+
+}  // namespace
 
 const StoreKey ReplicaHost::kDiskTableKey = StoreKey::make(MetadataStore::kLocalSet, 0, 2, 0);
 
@@ -127,8 +144,10 @@ Task<Result<proto::FetchDiskTableReply>> ReplicaHost::fetch_table(const proto::F
                                                                   rpc::CallContext&) {
   if (request.known_table().epoch() > environment_.disk_directory.get_table().epoch) {
     CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(request.known_table()));
-    environment_.disk_directory.adopt_stored_table(table, environment_.config);
-    notify_table_change();
+    if (is_split_of(table.groups, placement_.get_groups(table_))) {
+      environment_.disk_directory.adopt_stored_table(table, environment_.config);
+      notify_table_change();
+    }
   }
   const std::vector<PlacementGroup>& groups = placement_.get_groups(table_);
   for (const auto& [replica_set, replica] : replicas_) {
