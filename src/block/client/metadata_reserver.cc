@@ -13,6 +13,17 @@ constexpr uint64_t kInitialSurplusFactor = 64;
 // While an area is congested, credit is idle after this time, and releases within it share a write.
 constexpr Duration kCongestedIdleTime = 10ms;
 
+// A nearly full log reports free_page_bytes only while it waits for the leader's grant of page quota.
+bool needs_removal(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count) {
+  const bool awaits_grant = usage.is_nearly_full() && usage.free_page_bytes() > 0;
+  return !awaits_grant && is_out_of_space(usage, use, byte_count);
+}
+
+Status make_refusal_error(bool is_full) {
+  return is_full ? make_error(ENOSPC, "a metadata area is full")
+                 : make_error(ClusterError::kUnavailable, "a metadata area is congested");
+}
+
 }  // namespace
 
 MetadataReserver::MetadataReserver(const Environment& environment, QuorumClient& quorum, Incarnation owner)
@@ -55,7 +66,10 @@ std::optional<MetadataReservation> MetadataReserver::try_reserve_space(MetadataU
 Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const SpaceDemand> demands) {
   UsageMonitor& monitor = quorum_.get_usage_monitor();
   if (monitor.is_out_of_space(use)) co_await monitor.refresh_usages();
-  if (monitor.is_out_of_space(use)) co_return make_error(ENOSPC, "a metadata area is full");
+  if (monitor.is_out_of_space(use)) {
+    co_return make_refusal_error(std::ranges::any_of(
+        monitor.get_usages(), [use](const auto& entry) { return needs_removal(entry.second, use, 0); }));
+  }
 
   const Charges charges = list_charges(use, demands);
   uint64_t total_byte_count = 0;
@@ -95,9 +109,7 @@ Task<Status> MetadataReserver::obtain_charge(Charge charge, MetadataUse use, uin
   if (account.credit < charge.byte_count) {
     const std::optional<proto::MetadataUsage> usage =
         co_await raise_credit(account, use, charge.byte_count, may_overdraw && account.held_bytes == 0);
-    if (usage && is_out_of_space(*usage, use, total_byte_count))
-      co_return make_error(ENOSPC, "a metadata area is full");
-    if (usage) co_return make_error(ClusterError::kUnavailable, "a metadata area is congested");
+    if (usage) co_return make_refusal_error(needs_removal(*usage, use, total_byte_count));
   }
   reservation.take_credit(account, charge.byte_count);
   account.use_time = environment_.runtime.get_time();

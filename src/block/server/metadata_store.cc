@@ -255,7 +255,8 @@ proto::MetadataUsage MetadataStore::get_usage() {
   usage.set_is_nearly_full(is_nearly_full_);
   evict_into_reserve_if_due(usage);
   usage.set_page_bytes(page_area_.get_used_count() * kSectorSize);
-  usage.set_free_page_bytes(is_nearly_full_ ? 0 : page_area_.get_grantable_count() * kSectorSize);
+  if (!is_nearly_full_ || page_area_.awaits_grant())
+    usage.set_free_page_bytes(page_area_.get_grantable_count() * kSectorSize);
   return usage;
 }
 

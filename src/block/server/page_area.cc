@@ -120,6 +120,10 @@ uint64_t PageArea::get_needed_quota() const {
   return std::max(quota_, used_count_ + needed_spare_count_);
 }
 
+void PageArea::record_quota_report() {
+  quota_at_request_ = get_needed_quota() > quota_ ? std::optional(quota_) : std::nullopt;
+}
+
 void PageArea::raise_quota(uint64_t sector_count) {
   const uint64_t quota = std::min({sector_count, get_needed_quota(), used_count_ + get_free_count()});
   if (quota <= quota_) return;
@@ -129,6 +133,9 @@ void PageArea::raise_quota(uint64_t sector_count) {
 }
 
 void PageArea::accept_grant(uint64_t sector_count) {
+  // A lower `sector_count` is from a leader that has not received the request.
+  if (quota_at_request_ && sector_count >= *quota_at_request_)
+    is_request_refused_ = sector_count == *quota_at_request_;
   const uint64_t previous_quota = quota_;
   raise_quota(sector_count);
   if (quota_ > previous_quota) taken_reserve_count_ = 0;
@@ -144,7 +151,10 @@ void PageArea::take_reserve(uint64_t sector_count) {
 void PageArea::set_demand(uint64_t needed_count, uint64_t max_count) {
   GYREFS_CHECK(needed_count <= max_count);
   needed_spare_count_ = needed_count;
-  if (needed_count == 0) taken_reserve_count_ = 0;
+  if (needed_count == 0) {
+    taken_reserve_count_ = 0;
+    is_request_refused_ = false;
+  }
   // Half of the limit stays, so that the leader is not told of each page that is freed.
   const bool is_excessive = quota_ - used_count_ > max_count;
   if (is_excessive) quota_ = used_count_ + max_count / 2;

@@ -48,6 +48,10 @@ class PageArea {
   }
   // Returns the quota to ask the leader for, which is the current one while that suffices.
   uint64_t get_needed_quota() const;
+  // Called when the leader is told get_quota and get_needed_quota.
+  void record_quota_report();
+  // True if more quota is needed, and the leader has not refused the last request that it has answered.
+  bool awaits_grant() const { return get_needed_quota() > quota_ && !is_request_refused_; }
   // Raises the quota toward `sector_count`, as far as it is needed and sectors are free.
   void raise_quota(uint64_t sector_count);
   // Both call raise_quota: for a grant of the leader, and without one. The latter takes at most the margin
@@ -90,6 +94,9 @@ class PageArea {
   uint64_t used_count_ = 0;
   uint64_t quota_ = 0;
   uint64_t needed_spare_count_ = 0;
+  // The quota in the last report, if that asked for more.
+  std::optional<uint64_t> quota_at_request_;
+  bool is_request_refused_ = false;
   std::deque<Release> releases_;
   Condition release_queued_;
   Condition quota_changed_;

@@ -108,6 +108,7 @@ Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const prot
   while (request_number == quota_request_count_ && area.get_quota() == request.sector_count() &&
          area.get_needed_quota() == area.get_quota() && !request.needs_prompt_reply() && is_caught_up_())
     co_await area.get_quota_condition().wait();
+  area.record_quota_report();
   proto::PageQuotaReply reply;
   reply.set_sector_count(area.get_quota());
   reply.set_needed_sector_count(area.get_needed_quota());

@@ -1,4 +1,6 @@
 // ENOSPC means that the file system is full, and a preallocation is kept.
+#include <gtest/gtest-spi.h>
+
 #include "capacity_cluster.h"
 
 namespace gyrefs::fs {
@@ -96,16 +98,34 @@ TEST(SpaceLedgerTest, OverwritesContinueWhileADiskStaysDown) {
   cluster.expect_contents(file);
 }
 
+void partition_last_block_server(CapacityCluster& cluster) {
+  for (DiskId disk = 0; disk < 5; ++disk) {
+    cluster.get_simulator().get_network().partition(cluster.get_block_server(5).get_host(),
+                                                    cluster.get_block_server(disk).get_host());
+  }
+}
+
+// Expected failure. See the known issues in the README.
+TEST(SpaceLedgerTest, OverwritesUseTheCapacityOfAPartitionedBlockServer) {
+  constexpr uint64_t kBlockSize = 12 * kKiB;
+  CapacityCluster cluster({.disk_size = 8 * kMiB});
+  ModelFile file = cluster.create_file();
+  const uint64_t file_size = cluster.extend_file(file, cluster.fetch_usage().total_bytes * 88 / 100);
+  partition_last_block_server(cluster);
+  Status write_status;
+  for (uint64_t end = kBlockSize; end <= file_size && write_status.ok(); end += 2 * kBlockSize)
+    write_status = cluster.try_write(file, {end - kBlockSize, end});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_status, Status()), "no data sectors are free");
+  cluster.expect_contents(file);
+}
+
 TEST(SpaceLedgerTest, CompactionOmitsABlockServerThatIsPartitionedFromTheOthers) {
   // Each row keeps live bytes, so only a compaction frees it.
   constexpr uint64_t kStride = 12 * kKiB;
   constexpr uint64_t kHoleSize = 9 * kKiB;
   CapacityCluster cluster({.disk_size = 8 * kMiB});
   ModelFile file = cluster.fill_free_space();
-  for (DiskId disk = 0; disk < 5; ++disk) {
-    cluster.get_simulator().get_network().partition(cluster.get_block_server(5).get_host(),
-                                                    cluster.get_block_server(disk).get_host());
-  }
+  partition_last_block_server(cluster);
   const FileHandle handle = cluster.get_node().get_handle(file.inode);
   for (uint64_t offset = 0; offset + kHoleSize < file.contents.size(); offset += kStride) {
     ASSERT_OK(cluster.get_node().run(
@@ -279,18 +299,44 @@ TEST(SpaceLedgerTest, WriteCombinesItsPreallocationWithTheFreeSpace) {
   EXPECT_OK(cluster.try_write(file, {0, total_bytes}));
 }
 
-TEST(SpaceLedgerTest, NewLeaderAdmitsNothingBeforeItKnowsTheMetadataPages) {
-  CapacityCluster cluster;
-  const ModelFile file = cluster.create_file();
+// The extended attributes exceed the log of each disk.
+ModelFile create_file_with_metadata_pages(CapacityCluster& cluster) {
+  ModelFile file = cluster.create_file();
   for (int index = 0; index < 600; ++index) {
-    ASSERT_OK(cluster.get_node().run([&](FileSystem& fs) {
+    EXPECT_OK(cluster.get_node().run([&](FileSystem& fs) {
       return fs.set_extended_attribute(file.inode, fmt::format("user.{}", index),
                                        std::string(8 * kKiB, static_cast<char>(index)),
                                        ExtendedAttributeMode::kCreateOrReplace);
     }));
   }
+  cluster.get_simulator().run_for(10s);
+  return file;
+}
+
+TEST(SpaceLedgerTest, WriteWaitsForThePageQuotaOfAReplacement) {
+  CapacityCluster cluster;
   Simulator& simulator = cluster.get_simulator();
-  simulator.run_for(10s);
+  ModelFile file = create_file_with_metadata_pages(cluster);
+  ASSERT_OK(cluster.try_write(file, {0, 100}));
+  // Disk 5 stays down, which delays the failover beyond metadata_grace_period.
+  for (const DiskId disk : {0, 5}) cluster.get_block_server(disk).crash();
+  cluster.get_disk(0).restore_snapshot({});
+  simulator.run_for(4s);
+  const uint64_t entry_count = simulator.get_counter_total("synchronized_entry_count");
+  cluster.get_block_server(0).restart();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return simulator.get_counter_total("synchronized_entry_count") > entry_count + 20; }, 60s));
+  cluster.restart_leader();
+  for (int write_count = 0; write_count < 40; ++write_count) {
+    simulator.run_for(350ms);
+    ASSERT_OK(cluster.try_write(file, {0, 100}));
+  }
+}
+
+TEST(SpaceLedgerTest, NewLeaderAdmitsNothingBeforeItKnowsTheMetadataPages) {
+  CapacityCluster cluster;
+  const ModelFile file = create_file_with_metadata_pages(cluster);
+  Simulator& simulator = cluster.get_simulator();
   const space::SpaceUsage usage = cluster.fetch_usage();
   ASSERT_LT(usage.free_bytes, usage.total_bytes * 8 / 10);
   const FileHandle handle = cluster.get_node().get_handle(file.inode);
