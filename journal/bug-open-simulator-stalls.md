@@ -32,4 +32,15 @@ These are all failures of 10,000 further seeds before the fixes, and of 2,400 on
 | Seed | Cause |
 |---|---|
 | 15600277 `--wide-stripes`, 17300459 `--fill-metadata` | That of the open seed. The longest call takes 35.4 s, and both pass with the limit on calls. |
-| 15600375 `--wide-stripes` | An error of the fault injector, which was not changed. A 13th disk changes the shape from 7 + 3 to 4 + 2. `lose_tolerated_disks` still assumes three parity shards, and destroys three failure groups with `fault_tolerance = 2`. One region has shards on all three, and reads stall. |
+| 15600375 `--wide-stripes` | An error of the fault injector, see the review below. A 13th disk changes the shape from 7 + 3 to 4 + 2. `lose_tolerated_disks` still assumes three parity shards, and destroys three failure groups with `fault_tolerance = 2`. One region has shards on all three, and reads stall. |
+
+## Review by a second developer
+
+The fault injector was wrong. `docs/durability.md` says that an added disk can return new data to 4 + 2, so a third lost group is outside the fault model.
+It now spares the data-only disk once a region with only `fault_tolerance` parity shards has been reserved. All other runs lose the same disks as before.
+
+The limit on whole operations demands more than P5, because an operation has any number of calls. It stays, because a limit on calls would be less strict.
+
+A change of the system was tried and undone. Once a node had not reached a disk that is up for four base periods, each write waited only one base period, unless the data mover was recovering space.
+Seed 17300459 then passed, but 14100841 still failed, and the cause of that was not found. A unit test with one partitioned link wrote all of `df`
+even without the change, so it did not reproduce the ENOSPC.
