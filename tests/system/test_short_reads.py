@@ -6,9 +6,10 @@ import subprocess
 import sys
 
 import pytest
-from harness import KIB, make_command, open_descriptor
-from system_calls import LIBC, submit_io_uring
+from harness import KIB, make_command, open_descriptor, run_concurrently
+from system_calls import LIBC, get_address, make_vector, submit_io_uring, submit_ring_entry
 from test_fuse_io_uring import check_reads_of_a_growing_file
+from test_large_ring_calls import IORING_OP_READV
 
 REQUEST_SIZE = 128 * KIB
 # Executes argv[1:] under a seccomp filter with which io_uring_setup fails with ENOSYS.
@@ -70,3 +71,26 @@ def test_read_across_the_end_is_atomic_without_a_kernel_probe(make_cluster):
     cluster.run_command("status")
     assert "cannot probe the kernel" in cluster.read_logs()["node-0"]
     check_reads_of_a_growing_file(cluster)
+
+
+def test_io_uring_read_of_many_buffers_across_the_end_shows_one_write(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+    if cluster.has_ring_offset_defect():
+        pytest.skip("with the offset defect, every possible continuation is refused")
+    local, remote = cluster.get_paths("file")
+    buffers = [ctypes.create_string_buffer(250) for _ in range(50)]
+    vector = make_vector(buffers)
+
+    def replace_contents():
+        for version in range(1, 256):
+            os.pwrite(writer, bytes([version]) * 12500, 0)
+            os.ftruncate(writer, 3000)
+
+    def read_versions():
+        size = submit_ring_entry(IORING_OP_READV, reader, 0, get_address(vector), len(buffers))
+        version_counts.add(len(set(b"".join(buffers)[:max(size, 0)])))
+
+    version_counts = set()
+    with open_descriptor(local) as reader, open_descriptor(remote) as writer:
+        run_concurrently([replace_contents], [read_versions])
+    assert version_counts <= {0, 1}

@@ -28,10 +28,10 @@ bool ShortReadTracker::ShortRead::is_prefix_of(const BufferList& data) const {
 }
 
 void ShortReadTracker::record_short_read(uint32_t thread_id, const Transfer& transfer, uint64_t offset,
-                                         const BufferList& data) {
+                                         const BufferList& data, uint64_t max_buffer_count) {
   const Range range{offset, offset + get_total_size(data)};
   const uint64_t missing_size = transfer.offset + transfer.size - range.end;
-  const bool may_be_longer = transfer.limit.can_be_filled_by(transfer.size, 1);
+  const bool may_be_longer = transfer.limit.can_be_filled_by(transfer.size, max_buffer_count);
   if (reads_.size() == kMaxShortReadCount) reads_.pop_front();
   reads_.push_back({.thread_id = thread_id,
                     .range = range,

@@ -28,7 +28,7 @@ class ShortReadTracker {
   // `transfer` has ended at the end of the file. With the requests that it may continue, it has returned
   // `data` from `offset` on.
   void record_short_read(uint32_t thread_id, const Transfer& transfer, uint64_t offset,
-                         const BufferList& data);
+                         const BufferList& data, uint64_t max_buffer_count);
   // Returns all reads that `transfer` may continue, and forgets the oldest of them.
   std::vector<ShortRead> take_continued_reads(uint32_t thread_id, const Transfer& transfer);
 

@@ -31,7 +31,8 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
 
 // Returns the reply to a `transfer` of an unknown call, which has found `data`. See ShortReadTracker.
 Task<Reply> verify_continuation(const HandlerContext& context, const Request& request,
-                                const Transfer& transfer, fs::FileHandle file, BufferList data) {
+                                const Transfer& transfer, fs::FileHandle file, BufferList data,
+                                uint64_t max_buffer_count) {
   const auto earlier_reads =
       context.calls.get_short_reads(transfer).take_continued_reads(request.header.pid, transfer);
   if (get_total_size(data) == 0) co_return data;
@@ -61,7 +62,8 @@ Task<Reply> verify_continuation(const HandlerContext& context, const Request& re
     data = reply;
   }
   if (get_total_size(reply) < transfer.size)
-    context.calls.get_short_reads(transfer).record_short_read(request.header.pid, transfer, offset, data);
+    context.calls.get_short_reads(transfer).record_short_read(request.header.pid, transfer, offset, data,
+                                                              max_buffer_count);
   co_return reply;
 }
 
@@ -93,7 +95,8 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
   if (size <= transfer.size || get_total_size(data) < transfer.size) {
     context.calls.record_result(request, transfer, call, get_total_size(data));
     if (call.size || !context.calls.may_advance_ring_offset(transfer)) co_return data;
-    co_return co_await verify_continuation(context, request, transfer, file, std::move(data));
+    co_return co_await verify_continuation(context, request, transfer, file, std::move(data),
+                                           call.max_buffer_count);
   }
   SplitCall split{.first_transfer = transfer,
                   .call = std::make_shared<TransferCall>(std::move(call)),
