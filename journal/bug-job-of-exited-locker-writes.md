@@ -32,15 +32,15 @@ A process that the holder has forked since the open counts even if it has closed
 
 ## Left
 
-A process that has inherited the descriptor before the recording, and is neither the locker nor its ancestor, gets no record if it is already an orphan, or the child of another thread. Its job is not refused after its exit.
+A process that has inherited the descriptor before the recording, and is neither the locker nor its ancestor, gets no record if it is already an orphan. Its job is not refused after its exit.
 
 | Option | Verdict |
 |---|---|
 | The parent id in the connector's exit event | Measured with 500 subshells of `bash`: 3 events had the parent id 0. It would only narrow the bug, and double the events that a paused daemon must queue. |
 | Read all processes at the first grant | Exact, but such a scan took [0.1 to 0.6 s](bug-orphan-without-fork-record.md), and each `flock` on a mount without other locks would wait for it. |
-| Read the `children` file of every thread | Not built. It still misses an orphan, and each such `flock` would read one file for each thread. |
+| Read the `children` file of every thread | [Built later](bug-jobs-missing-from-fork-search.md). It still misses an orphan. |
 
-The expected failures are `test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing` and `test_job_of_an_unrecorded_child_of_another_thread_changes_nothing`.
+The expected failure is `test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing`.
 
 ## Tests
 

@@ -55,6 +55,7 @@ class LockClient::Implementation : ShardClient::Handler {
       co_return status;
     }
     if (lock.mode != TokenMode::kNone) owners_.at(get_owner_key(lock)).is_closed = lock.is_closed;
+    if (lock.handle_change) lock.handle_change();
     if (lock.mode != TokenMode::kWrite) co_await lower_mode(lock, lock.mode);
     co_return Status();
   }

@@ -22,6 +22,8 @@ struct FileLock {
   uint64_t process_key = 0;
   // Non-null if the owner may be an open file description, and true once that is closed.
   std::shared_ptr<const bool> is_closed = nullptr;
+  // If set, LockClient::set_lock calls it when the lock or unlock takes effect.
+  std::function<void()> handle_change = nullptr;
 };
 
 // Cluster-wide advisory locks, kept by the token servers. They survive a token server failover, and are

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -32,6 +33,20 @@ LATE_ORPHAN_SCRIPT = """
 lock=$1; exec 8<&0; read line
 (read line <&8; LC_ALL=C touch "$0/new" 2>&1 && echo) {lock}>&- &
 """
+# `run_job` waits for a line of input, and prints the exit code of `touch`. The forks cause a compaction.
+JOB_SCRIPT_TEMPLATE = """
+exec 7<&0
+run_job() { exec 8<&- 9<&-; echo ready; read line <&7; touch "$0/new"; echo $?; }
+%s
+for index in $(seq 1200); do (:); done
+echo ready; exec sleep 300
+"""
+requires_proc_children = pytest.mark.skipif(not os.path.exists("/proc/thread-self/children"),
+                                            reason="needs CONFIG_PROC_CHILDREN")
+THREAD_POOL_STATEMENT = "import concurrent.futures as futures; pool = futures.ThreadPoolExecutor(1)"
+THREAD_OPEN_STATEMENT = f"pool.submit(exec, {OPEN_STATEMENT!r}, globals()).result()"
+THREAD_EXIT_STATEMENTS = ["task_path = pool.submit(os.path.realpath, '/proc/thread-self').result()",
+                          "pool.shutdown()", "while os.path.exists(task_path): os.sched_yield()"]
 # After `continue_in_child`, descendants evaluate the statements of an Interpreter. The parent keeps its
 # descriptors until they have exited. `fork_with_id` replaces the wait for a wraparound of the process ids.
 FORK_PROGRAM = """
@@ -108,20 +123,113 @@ def test_job_of_a_short_lived_locker_changes_nothing_after_a_compaction(cluster)
         assert shell.communicate("\n")[0] == "1\n"
 
 
-def assert_job_of_an_earlier_child_is_refused(cluster, holder):
+def assert_job_of_an_earlier_child_is_refused(cluster, holder, statements_before_lock=()):
     holder.run_statements(f"script = {LATE_ORPHAN_SCRIPT!r}",
                           "child = subprocess.Popen(['bash', '-c', script, root, str(lock)], text=True, "
                           "pass_fds=[lock], stdin=subprocess.PIPE, stdout=subprocess.PIPE)",
-                          LOCK_STATEMENTS["flock"], "print(file=child.stdin, flush=True)", "child.wait()")
+                          *statements_before_lock, LOCK_STATEMENTS["flock"],
+                          "print(file=child.stdin, flush=True)", "child.wait()")
     drop_locks_of_first_node(cluster, "expulsion")
     assert holder.get_error("create_in_orphan(child)") == errno.EIO
 
 
-@pytest.mark.skipif(not os.path.exists("/proc/thread-self/children"), reason="needs CONFIG_PROC_CHILDREN")
+@requires_proc_children
 def test_job_of_an_unrecorded_child_that_shares_the_lock_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
         holder.run_statements(OPEN_STATEMENT)
         assert_job_of_an_earlier_child_is_refused(cluster, holder)
+
+
+@requires_proc_children
+@pytest.mark.parametrize("statements", [[], THREAD_EXIT_STATEMENTS], ids=["running", "exited"])
+def test_job_of_an_unrecorded_child_of_another_thread_changes_nothing(cluster, statements):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(THREAD_POOL_STATEMENT, THREAD_OPEN_STATEMENT, *statements)
+        assert_job_of_an_earlier_child_is_refused(cluster, holder)
+
+
+@requires_proc_children
+def test_job_of_an_unrecorded_child_beside_an_older_reparented_child_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(THREAD_POOL_STATEMENT,
+                              "older = pool.submit(subprocess.Popen, 'cat', stdin=subprocess.PIPE).result()")
+        # The start times in /proc have a resolution of 10 ms.
+        time.sleep(0.02)
+        holder.run_statements(OPEN_STATEMENT)
+        assert_job_of_an_earlier_child_is_refused(cluster, holder, THREAD_EXIT_STATEMENTS)
+
+
+@pytest.mark.parametrize("fault", ["expulsion", "termination"])
+def test_job_of_an_orphaned_locker_changes_nothing_after_the_exit_of_the_opening_thread(cluster, fault):
+    with Interpreter(cluster.mounts[0]) as program:
+        program.run_statements(THREAD_POOL_STATEMENT, THREAD_OPEN_STATEMENT, *THREAD_EXIT_STATEMENTS,
+                               f"exec({FORK_PROGRAM!r})", "continue_in_child(os.fork())")
+        continue_in_orphan(program)
+        program.run_statements(FLOCK_COMMAND_STATEMENT, "os.close(lock)", *REPARENT_STATEMENTS)
+        drop_locks_of_first_node(cluster, fault)
+        assert program.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+def run_job_after_restart(cluster, script):
+    """Returns the exit code of the change in `run_job`. `script` gets the mount as $0, and a FIFO as $1."""
+    for name in ("lock", "other"):
+        (cluster.mounts[0] / name).touch()
+    os.mkfifo(fifo_path := cluster.directory / "barrier")
+    with subprocess.Popen(["bash", "-c", JOB_SCRIPT_TEMPLATE % script, cluster.mounts[0], fifo_path],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                          start_new_session=True) as shell:
+        try:
+            assert [shell.stdout.readline() for _ in range(2)] == ["ready\n"] * 2
+            drop_locks_of_first_node(cluster, "termination")
+            wait_for_start_times(cluster)
+            print(file=shell.stdin, flush=True)
+            return int(shell.stdout.readline())
+        finally:
+            os.killpg(shell.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("script", [
+    '(exec 8<"$0/other"; (sleep 0.3 & flock 8; flock 9; run_job &); true); sleep 0.4',
+    '( (flock 9; run_job & exec 9<&-; echo >"$1"; wait) & ); read line <"$1"',
+    '( (flock 9; echo >"$1"; run_job) & ); read line <"$1"'],
+    ids=["two_locks", "child_of_detached_locker", "detached_locker"])
+def test_job_of_a_nested_subshell_changes_nothing_after_a_compaction(cluster, script):
+    assert run_job_after_restart(cluster, f'exec 9<"$0/lock"; {script}') == 1
+
+
+@requires_proc_children
+def test_job_of_one_of_many_unrecorded_descendants_changes_nothing(cluster):
+    script = """exec 9<"$0/lock"
+                ( (echo >"$1"; read line <"$1.grant"; run_job &); true) &
+                mkfifo "$1.grant"; read line <"$1"; child_id=$!
+                for index in $(seq 1030); do sleep 300 9<&- & done
+                flock 9; echo >"$1.grant"; wait $child_id"""
+    assert run_job_after_restart(cluster, script) == 1
+
+
+def test_orphan_of_a_child_from_just_before_the_open_is_not_refused(cluster):
+    script = '(read line <"$1"; run_job &) & exec 9<"$0/lock"; flock 9; echo >"$1"; wait'
+    assert run_job_after_restart(cluster, script) == 0
+
+
+@pytest.mark.parametrize("statement", ["fcntl.flock(lock, fcntl.LOCK_UN)",
+                                       f"os.close(lock); {OPEN_STATEMENT}"], ids=["unlock", "reopen"])
+def test_children_of_the_opener_are_not_read_for_each_lock(cluster, statement):
+    child_count, lock_count = 200, 40
+
+    def get_read_count():
+        return int(Path(f"/proc/{cluster.pids['node-0']}/io").read_text().split()[5])
+
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, "children = [subprocess.Popen('cat', stdin=subprocess.PIPE) "
+                                              f"for _ in range({child_count})]")
+        read_counts = []
+        for _ in range(lock_count):
+            initial_count = get_read_count()
+            holder.run_statements(LOCK_STATEMENTS["flock"])
+            read_counts.append(get_read_count() - initial_count)
+            holder.run_statements(statement, "os.system('true')")
+        assert sorted(read_counts)[lock_count // 2] < child_count
 
 
 def test_exit_of_a_lazily_unmounted_daemon_leaves_the_records_of_its_successor(cluster):

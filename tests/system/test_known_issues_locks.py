@@ -12,9 +12,8 @@ from pathlib import Path
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_fork_records import (FORK_PROGRAM, MKDIR_STATEMENT, REPARENT_STATEMENTS,
-                               assert_job_of_an_earlier_child_is_refused, continue_in_orphan,
-                               start_child_with_reused_id, wait_for_start_times)
+from test_fork_records import (FORK_PROGRAM, MKDIR_STATEMENT, REPARENT_STATEMENTS, continue_in_orphan,
+                               run_job_after_restart, start_child_with_reused_id, wait_for_start_times)
 from test_lock_owners import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
@@ -143,12 +142,12 @@ def test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing(cluste
         assert program.get_error(MKDIR_STATEMENT) == errno.EIO
 
 
-@mark_known_issue("only the children of the opening thread are read")
-def test_job_of_an_unrecorded_child_of_another_thread_changes_nothing(cluster):
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements("import concurrent.futures as futures", "pool = futures.ThreadPoolExecutor(1)",
-                              f"pool.submit(exec, {OPEN_STATEMENT!r}, globals()).result()")
-        assert_job_of_an_earlier_child_is_refused(cluster, holder)
+@mark_known_issue("nothing shows that the exited launcher had closed its descriptor before the grant")
+def test_job_of_a_launcher_that_detached_without_the_descriptor_is_not_refused(cluster):
+    script = """exec 8<"$0/other"; flock 8; exec 9<"$0/lock"
+                (exec 8<&- 9<&-; (read line <"$1"; run_job &) &)
+                flock 9; exec 8<&-; echo >"$1" """
+    assert run_job_after_restart(cluster, script) == 0
 
 
 @mark_known_issue("only the start time of a live process shows that its id has been reused")

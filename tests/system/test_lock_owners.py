@@ -45,6 +45,28 @@ while "request_wait_answer" not in pathlib.Path(f"/proc/self/task/{waiter.native
 # Nothing shows when the daemon has registered the request.
 time.sleep(2)
 """
+# `race_with_read_lock` calls `function` at about the time of another thread's read lock on byte 0. The close
+# of a duplicate makes the daemon inspect that thread after its grant.
+RACE_PROGRAM = """
+import ctypes, signal, threading, time
+signal.signal(signal.SIGALRM, lambda *_: None)
+def set_lock(descriptor, lock_type, command=fcntl.F_SETLK, length=1):
+    request = struct.pack("hhqqi4x", lock_type, os.SEEK_SET, 0, length, 0)
+    return ctypes.CDLL(None, use_errno=True).fcntl(descriptor, command, request) and ctypes.get_errno()
+def race_with_read_lock(descriptor, delay, function):
+    os.close(os.dup(descriptor))
+    thread = threading.Thread(target=set_lock, args=(descriptor, fcntl.F_RDLCK))
+    thread.start()
+    time.sleep(delay)
+    function()
+    thread.join()
+def interrupt_wait(descriptor):
+    signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+    assert set_lock(descriptor, fcntl.F_WRLCK, fcntl.F_SETLKW, 2) == errno.EINTR
+    signal.setitimer(signal.ITIMER_REAL, 0)
+first, second = (os.open(f"{root}/file", os.O_RDWR | os.O_CREAT) for _ in range(2))
+"""
+RACE_DELAYS = [index * 0.00002 for index in range(50)]
 
 
 @pytest.fixture
@@ -211,6 +233,36 @@ def test_close_that_overtakes_a_lock_request_fails_only_its_own_descriptor(make_
         expected_error = errno.EBADF if closed_name == "first" else 0
         process.run_statements("waiter.join()", f"assert waiter.error == {expected_error}")
         wait_until(lambda: is_byte_locked(contender, 0) == (expected_error == 0))
+
+
+@pytest.mark.parametrize("lock_type", [fcntl.F_WRLCK, fcntl.F_UNLCK], ids=["upgrade", "unlock"])
+def test_interrupted_wait_leaves_the_result_of_concurrent_requests(cluster, lock_type):
+    with open_descriptor(cluster.mounts[1] / "file") as contender, Interpreter(cluster.mounts[0]) as process:
+        fcntl.lockf(contender, fcntl.LOCK_EX, 1, 1)
+        process.run_statements(f"exec({RACE_PROGRAM!r})")
+        for delay in RACE_DELAYS:
+            process.run_statements("set_lock(second, fcntl.F_UNLCK)",
+                                   f"race_with_read_lock(first, {delay}, "
+                                   f"lambda: set_lock(second, {lock_type}))")
+            expected_lock = call_fcntl_lock(contender, fcntl.F_GETLK, fcntl.F_WRLCK, 0, 1)
+            process.run_statements("interrupt_wait(second)")
+            # A withdrawal is asynchronous.
+            time.sleep(0.02)
+            assert call_fcntl_lock(contender, fcntl.F_GETLK, fcntl.F_WRLCK, 0, 1) == expected_lock
+
+
+def test_process_whose_grants_were_released_by_concurrent_closes_is_not_refused(cluster):
+    with Interpreter(cluster.mounts[0]) as process:
+        process.run_statements(f"exec({RACE_PROGRAM!r})")
+        for index, delay in enumerate(RACE_DELAYS * 6):
+            with open_descriptor(cluster.mounts[1] / str(index)) as contender:
+                process.run_statements(f"first = os.open(f'{{root}}/{index}', os.O_RDWR)",
+                                       f"race_with_read_lock(first, {delay}, "
+                                       "lambda: os.close(os.dup(first)))")
+                if is_byte_locked(contender, 0):
+                    process.run_statements("os.close(first)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        process.run_statements("os.mkdir(f'{root}/directory')")
 
 
 def test_query_with_f_unlck_returns_only_locks_of_the_description(cluster):

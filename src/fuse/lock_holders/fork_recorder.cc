@@ -29,6 +29,8 @@ constexpr uint32_t kConnectorDataOffset = sizeof(nlmsghdr) + sizeof(cn_msg);
 // Holds about 40,000 forks while the daemon is paused.
 constexpr int kForkEventBufferSize = 16 * kMiB;
 constexpr size_t kMinForkCountPerCompaction = 1024;
+// Limits the rate of the searches in /proc that follow the start of a recording.
+constexpr Duration kMinRecordingDuration = 10s;
 
 // Passes only the forks of processes, which are those whose child is the leader of its thread group.
 Status attach_fork_filter(int socket) {
@@ -67,11 +69,13 @@ void write_fork_records(std::ofstream& file, const std::vector<ForkRecord>& reco
 }  // namespace
 
 ForkRecorder::ForkRecorder(const Environment& environment, std::filesystem::path path,
-                           std::function<bool()> is_needed, std::function<void()> handle_gap)
+                           std::function<bool()> is_needed, std::function<void()> handle_gap,
+                           std::function<std::vector<TaskIdentity>()> list_lockers)
     : environment_(environment),
       path_(std::move(path)),
       is_needed_(std::move(is_needed)),
       handle_gap_(std::move(handle_gap)),
+      list_lockers_(std::move(list_lockers)),
       socket_(get_io_context(environment.runtime)),
       tasks_(environment.tasks) {}
 
@@ -172,6 +176,14 @@ Status ForkRecorder::set_subscription(bool is_subscribed) {
   return {};
 }
 
+bool ForkRecorder::may_stop_recording() const {
+  if (is_needed_()) return false;
+  // A compaction would replace the file of another daemon.
+  const bool has_foreign_file = access(path_.c_str(), F_OK) == 0 && !is_file_current();
+  return has_foreign_file || gap_time_ != TimePoint::max() ||
+         get_boot_time() >= start_time_ + kMinRecordingDuration;
+}
+
 void ForkRecorder::stop_recording() {
   if (!std::exchange(is_recording_, false)) return;
   set_subscription(false).IgnoreError();
@@ -231,7 +243,7 @@ void ForkRecorder::receive_events() { store_records(read_queued_forks()); }
 
 void ForkRecorder::store_records(const std::vector<ForkRecord>& records) {
   if (records.empty()) return;
-  if (!is_needed_()) return stop_recording();
+  if (may_stop_recording()) return stop_recording();
   for (const ForkRecord& record : records) table_->add_record(record);
   record_count_ += records.size();
   if (record_count_ > max_record_count_ || is_file_missing()) return compact_records();
@@ -251,7 +263,7 @@ void ForkRecorder::compact_records() {
     exited_ids.erase(record.child.id);
   }
   const std::vector<ForkRecord> records =
-      table_->remove_exited_processes([&](uint64_t id) { return !exited_ids.contains(id); });
+      table_->remove_exited_processes([&](uint64_t id) { return !exited_ids.contains(id); }, list_lockers_());
   record_count_ = records.size();
   max_record_count_ = 2 * records.size() + kMinForkCountPerCompaction;
   if (path_.empty()) return;

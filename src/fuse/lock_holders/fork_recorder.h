@@ -14,10 +14,11 @@ namespace gyrefs::fuse {
 // daemon on the mount point. Event loop only.
 class ForkRecorder {
  public:
-  // An empty `path` keeps no file. The recording stops at the first fork for which `is_needed` returns false.
-  // `handle_gap` is called when the recording continues after missed forks.
+  // An empty `path` keeps no file. After a minimum duration, the recording stops at the first fork for which
+  // `is_needed` returns false. `handle_gap` is called when the recording continues after missed forks. The
+  // processes of `list_lockers` keep their records after their exit.
   ForkRecorder(const Environment& environment, std::filesystem::path path, std::function<bool()> is_needed,
-               std::function<void()> handle_gap);
+               std::function<void()> handle_gap, std::function<std::vector<TaskIdentity>()> list_lockers);
   ForkRecorder(const ForkRecorder&) = delete;
   ForkRecorder& operator=(const ForkRecorder&) = delete;
   ~ForkRecorder();
@@ -40,6 +41,7 @@ class ForkRecorder {
  private:
   Status open_socket();
   Status set_subscription(bool is_subscribed);
+  bool may_stop_recording() const;
   void stop_recording();
   Task<> monitor_socket();
   std::vector<ForkRecord> read_queued_forks();
@@ -53,6 +55,7 @@ class ForkRecorder {
   const std::filesystem::path path_;
   const std::function<bool()> is_needed_;
   std::function<void()> handle_gap_;
+  const std::function<std::vector<TaskIdentity>()> list_lockers_;
   std::shared_ptr<ForkTable> table_ = std::make_shared<ForkTable>();
   // An array of ForkRecord. It is created for the first fork.
   std::ofstream file_;

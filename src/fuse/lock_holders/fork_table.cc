@@ -1,5 +1,9 @@
 #include "fuse/lock_holders/fork_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <set>
+
 namespace gyrefs::fuse {
 
 void ForkTable::add_record(const ForkRecord& record) {
@@ -15,6 +19,17 @@ std::optional<TaskIdentity> ForkTable::find_ancestor(TaskIdentity process, TimeP
   return record->ancestor;
 }
 
+std::vector<TaskIdentity> ForkTable::list_ancestors(TaskIdentity process, TimePoint min_fork_time) const {
+  std::vector<TaskIdentity> ancestors;
+  std::set<std::pair<uint64_t, TimePoint>> visited_tasks;
+  std::optional<TaskIdentity> task = find_ancestor(process, min_fork_time);
+  while (task && visited_tasks.emplace(task->id, task->time).second) {
+    ancestors.push_back(*task);
+    task = find_ancestor(*task, TimePoint::min());
+  }
+  return ancestors;
+}
+
 std::optional<TimePoint> ForkTable::find_fork_time(uint64_t process_id) const {
   const std::scoped_lock lock(mutex_);
   const ForkRecord* const record = find_record({process_id, TimePoint::max()});
@@ -22,22 +37,33 @@ std::optional<TimePoint> ForkTable::find_fork_time(uint64_t process_id) const {
   return record->child.time;
 }
 
-std::vector<ForkRecord> ForkTable::remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use) {
+std::vector<ForkRecord> ForkTable::remove_exited_processes(
+    absl::FunctionRef<bool(uint64_t)> is_id_in_use, const std::vector<TaskIdentity>& retained_processes) {
   // Each id is tested once, so that no remaining record links to a removed one.
-  decltype(records_) live_records;
+  absl::flat_hash_set<const ForkRecord*> retained_records;
   for (const auto& [id, records] : records_) {
-    if (is_id_in_use(id)) live_records[id] = {records.back()};
+    if (is_id_in_use(id)) retained_records.insert(&records.back());
   }
-  std::vector<ForkRecord> result;
-  for (auto& [id, records] : live_records) {
-    TaskIdentity& ancestor = records.front().ancestor;
+  for (const TaskIdentity process : retained_processes) retained_records.insert(find_record(process));
+  const auto skip_removed_ancestors = [&](TaskIdentity ancestor) {
+    // The times of the records from /proc do not order the forks of one tick, so they exclude no cycle.
+    absl::flat_hash_set<const ForkRecord*> visited_records;
     while (const ForkRecord* const record = find_record(ancestor)) {
-      const bool is_alive = live_records.contains(ancestor.id) && record == &records_.at(ancestor.id).back();
-      // The second condition excludes a cycle.
-      if (is_alive || record->ancestor.time >= ancestor.time || record->ancestor.id == 0) break;
+      if (retained_records.contains(record) || record->ancestor.id == 0 ||
+          !visited_records.insert(record).second)
+        break;
       ancestor = record->ancestor;
     }
-    result.push_back(records.front());
+    return ancestor;
+  };
+  decltype(records_) live_records;
+  std::vector<ForkRecord> result;
+  for (const auto& [id, records] : records_) {
+    for (const ForkRecord& record : records) {
+      if (!retained_records.contains(&record)) continue;
+      result.push_back({record.child, skip_removed_ancestors(record.ancestor)});
+      live_records[id].push_back(result.back());
+    }
   }
   const std::scoped_lock lock(mutex_);
   records_.swap(live_records);

@@ -34,11 +34,15 @@ class ForkTable {
   // Returns the ForkRecord::ancestor of the last child that got process.id until process.time. Returns
   // nullopt if there is none, or if its fork precedes `min_fork_time`.
   std::optional<TaskIdentity> find_ancestor(TaskIdentity process, TimePoint min_fork_time) const;
+  // Returns the result of find_ancestor, followed by its recorded ancestors.
+  std::vector<TaskIdentity> list_ancestors(TaskIdentity process, TimePoint min_fork_time) const;
   // Returns ForkRecord::child.time of the last child that got `process_id`.
   std::optional<TimePoint> find_fork_time(uint64_t process_id) const;
-  // Removes the processes that have exited, and links their descendants to their ancestors. Returns the
-  // remaining records, in an order for add_record. Must not overlap another change.
-  std::vector<ForkRecord> remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use);
+  // Removes the processes that have exited, except for `retained_processes`, and links their descendants to
+  // their ancestors. Returns the remaining records, in an order for add_record. Must not overlap another
+  // change.
+  std::vector<ForkRecord> remove_exited_processes(absl::FunctionRef<bool(uint64_t)> is_id_in_use,
+                                                  const std::vector<TaskIdentity>& retained_processes = {});
   std::vector<uint64_t> list_child_ids() const;
   std::shared_ptr<ForkTable> copy_table() const;
 

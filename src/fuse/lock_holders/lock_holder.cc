@@ -27,16 +27,6 @@ Result<std::string> read_thread_file(const CallerThread& observer, uint32_t thre
   return observer.get_other_thread(thread_id, IdNamespace::kDaemon).read_file(name);
 }
 
-// Returns the children of the thread `thread_id`, newest first. Needs CONFIG_PROC_CHILDREN.
-std::vector<uint32_t> list_child_processes(const CallerThread& observer, uint32_t thread_id) {
-  std::istringstream text(
-      read_thread_file(observer, thread_id, absl::StrCat("task/", thread_id, "/children")).value_or(""));
-  std::vector<uint32_t> child_ids;
-  for (uint32_t child_id = 0; text >> child_id;) child_ids.push_back(child_id);
-  std::ranges::reverse(child_ids);
-  return child_ids;
-}
-
 // What /proc shows of one process.
 class ProcessView {
  public:
@@ -75,6 +65,17 @@ class ProcessView {
   // Returns the process group, the session and the cgroups, which a child keeps after the exit of its parent.
   std::array<std::string, 3> read_memberships(const CallerThread& observer) const {
     return {group_id_, session_id_, read_thread_file(observer, thread_id_, "cgroup").value_or("")};
+  }
+
+  // Returns the children of all threads. Needs CONFIG_PROC_CHILDREN.
+  std::vector<uint32_t> list_child_processes(const CallerThread& observer) {
+    std::vector<uint32_t> child_ids;
+    for (const uint64_t thread_id : get_thread_ids()) {
+      std::istringstream text(
+          read_thread_file(observer, id_, absl::StrCat("task/", thread_id, "/children")).value_or(""));
+      for (uint32_t child_id = 0; text >> child_id;) child_ids.push_back(child_id);
+    }
+    return child_ids;
   }
 
   bool has_task(TaskIdentity task) {
@@ -189,27 +190,44 @@ struct Ancestor {
   uint64_t unrecorded_ancestor_id = 0;
 };
 
+// By process id, the time of the last grant that the process or a descendant has requested.
+using GrantTimes = absl::flat_hash_map<uint64_t, TimePoint>;
+
+GrantTimes collect_grant_times(const LostLocks& locks, const ForkTable& forks) {
+  GrantTimes grant_times;
+  for (const LostLock& lock : locks.entries) {
+    if (lock.holder.is_process_lock != 0) continue;
+    const TaskIdentity locker = lock.holder.locker;
+    std::vector<TaskIdentity> tasks = forks.list_ancestors(locker, TimePoint::min());
+    tasks.push_back(locker);
+    for (const TaskIdentity task : tasks) grant_times[task.id] = std::max(grant_times[task.id], locker.time);
+  }
+  return grant_times;
+}
+
+// Returns the time until which `process` relies on the grants of its original ancestors.
+TimePoint get_max_grant_time(const ProcessView& process, const ForkTable& forks,
+                             const GrantTimes& grant_times) {
+  // A zombie is an exited link in the chain of an orphan, whose fork counts instead.
+  if (process.is_zombie()) return TimePoint::max();
+  const TimePoint fork_time = forks.find_fork_time(process.get_id()).value_or(TimePoint::max());
+  const auto entry = grant_times.find(process.get_id());
+  return entry != grant_times.end() ? std::max(fork_time, entry->second) : fork_time;
+}
+
 // Returns the nearest ancestor in `forks` that has not exited, or sets descendant.unattributed_fork_time.
 std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Ancestor& descendant,
-                                               const ForkTable& forks) {
+                                               const ForkTable& forks, const GrantTimes& grant_times) {
   const ProcessView& process = descendant.process;
-  std::optional<TaskIdentity> task =
-      forks.find_ancestor({process.get_id(), TimePoint::max()}, process.get_start_time());
   TimePoint fork_time = TimePoint::max();
   uint64_t exited_id = 0;
-  while (task) {
-    Result<ProcessView> ancestor = ProcessView::read_process(observer, task->id);
-    if (ancestor.ok() && ancestor->get_id() == task->id && ancestor->has_task(*task)) {
-      // A zombie is an exited link in the chain of an orphan, whose fork counts instead.
-      const TimePoint own_fork_time = process.is_zombie()
-                                          ? TimePoint::max()
-                                          : forks.find_fork_time(process.get_id()).value_or(task->time);
-      return Ancestor{*std::move(ancestor), own_fork_time, task->time};
-    }
-    fork_time = task->time;
-    exited_id = task->id;
-    // The earlier time excludes a cycle.
-    task = forks.find_ancestor({task->id, task->time - 1ns}, TimePoint::min());
+  for (const TaskIdentity task :
+       forks.list_ancestors({process.get_id(), TimePoint::max()}, process.get_start_time())) {
+    Result<ProcessView> ancestor = ProcessView::read_process(observer, task.id);
+    if (ancestor.ok() && ancestor->get_id() == task.id && ancestor->has_task(task))
+      return Ancestor{*std::move(ancestor), get_max_grant_time(process, forks, grant_times), task.time};
+    fork_time = task.time;
+    exited_id = task.id;
   }
   descendant.unattributed_fork_time = fork_time;
   descendant.unrecorded_ancestor_id = exited_id;
@@ -217,7 +235,8 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
 }
 
 // Returns `caller`, its ancestors in /proc, and the original ancestors of each orphan among them.
-std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView caller, const ForkTable& forks) {
+std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView caller, const ForkTable& forks,
+                                   const GrantTimes& grant_times) {
   std::vector<Ancestor> lineage{{std::move(caller), TimePoint::max(), TimePoint::max()}};
   const auto add_ancestor = [&](Ancestor ancestor, size_t descendant_index) {
     ancestor.max_grant_time = std::min(ancestor.max_grant_time, lineage[descendant_index].max_grant_time);
@@ -233,7 +252,8 @@ std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView cal
       Result<ProcessView> parent = ProcessView::read_process(observer, parent_id);
       if (parent.ok()) add_ancestor({*std::move(parent), TimePoint::max(), TimePoint::max()}, index);
     }
-    if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index], forks))
+    if (std::optional<Ancestor> original =
+            find_original_ancestor(observer, lineage[index], forks, grant_times))
       add_ancestor(*std::move(original), index);
   }
   return lineage;
@@ -298,18 +318,74 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& desce
   return false;
 }
 
+// Returns true if a process from before the open has `lock`. It may be that of the exited opening thread.
+bool has_holder_from_before_open(const CallerThread& observer, const LostLock& lock, const LostLocks& locks,
+                                 DescriptorCopies& copies) {
+  return std::ranges::any_of(list_holder_candidates(locks), [&](int candidate_id) {
+    Result<ProcessView> process = ProcessView::read_process(observer, candidate_id);
+    return process.ok() && process->get_start_time() <= lock.holder.opener.time &&
+           is_lock_holder(*process, lock, locks.mount_device, copies);
+  });
+}
+
+bool may_follow_open(const ProcessView& process, const ForkSearch& search) {
+  return process.get_start_time() + get_tick_duration() > search.opener.time;
+}
+
+ForkRecord make_missed_record(const ProcessView& child, uint64_t ancestor_id, const ForkSearch& search) {
+  const TimePoint max_fork_time =
+      std::min(child.get_start_time() + get_tick_duration(), search.recording_time);
+  return {.child = {child.get_id(), child.get_start_time()}, .ancestor = {ancestor_id, max_fork_time}};
+}
+
+// Appends the descendants of `roots` since the open to `records`, unless that or `forks` has them.
+void read_missed_descendants(const CallerThread& observer, const std::vector<ProcessView>& roots,
+                             const ForkSearch& search, const ForkTable& forks,
+                             std::vector<ForkRecord>& records) {
+  // Each process with its own id, or with that of its nearest recorded ancestor if it gets no record.
+  std::vector<std::pair<ProcessView, uint32_t>> queue;
+  std::set<uint32_t> visited_ids;
+  for (const ProcessView& root : roots) {
+    queue.emplace_back(root, root.get_id());
+    visited_ids.insert(root.get_id());
+  }
+  for (size_t index = 0; index < queue.size(); ++index) {
+    auto [parent, ancestor_id] = std::move(queue[index]);
+    for (const uint32_t child_id : parent.list_child_processes(observer)) {
+      if (forks.find_fork_time(child_id) || !visited_ids.insert(child_id).second) continue;
+      Result<ProcessView> child = ProcessView::read_process(observer, child_id);
+      if (!child.ok() || !may_follow_open(*child, search)) continue;
+      // Within the tick of the open, only the descriptor shows that a fork has followed it.
+      const bool follows_open =
+          (ancestor_id == parent.get_id() && child->get_start_time() > search.opener.time) ||
+          child->has_descriptor(search.file).value_or(true);
+      if (follows_open) records.push_back(make_missed_record(*child, ancestor_id, search));
+      queue.emplace_back(*std::move(child), follows_open ? child_id : ancestor_id);
+    }
+  }
+}
+
 }  // namespace
 
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks,
                                   const ForkTable& forks) {
   ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread, thread.get_id()));
   DescriptorCopies copies;
-  for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks)) {
+  const GrantTimes grant_times = collect_grant_times(locks, forks);
+  for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks, grant_times)) {
     for (const LostLock& lock : locks.entries) {
       const LockHolder& holder = lock.holder;
       const TimePoint min_fork_time = holder.is_process_lock != 0 ? holder.locker.time : holder.opener.time;
       if (holder.locker.time > ancestor.max_grant_time || min_fork_time > ancestor.max_open_time) continue;
       if (is_lock_holder(ancestor.process, lock, locks.mount_device, copies)) return true;
+      const bool descends_from_exited_opener = holder.is_process_lock == 0 && holder.opener.id != 0 &&
+                                               ancestor.unrecorded_ancestor_id == holder.opener.id &&
+                                               ancestor.unattributed_fork_time >= min_fork_time;
+      if (descends_from_exited_opener &&
+          holder.locker.time <= get_max_grant_time(ancestor.process, forks, grant_times) &&
+          has_holder_from_before_open(thread, lock, locks, copies)) {
+        return true;
+      }
     }
     const bool may_follow_gap =
         locks.fork_gap_time != TimePoint::max() && ancestor.unattributed_fork_time >= locks.fork_gap_time;
@@ -318,45 +394,33 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
   return false;
 }
 
-std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener,
-                                              const ForkTable& forks, TimePoint recording_time) {
-  Result<ProcessView> opener_process = ProcessView::read_process(locker, opener.id);
-  const uint32_t opener_id =
-      opener_process.ok() && opener_process->has_task(opener) ? opener_process->get_id() : 0;
-  const auto follows_open = [&](const Result<ProcessView>& process) {
-    return process.ok() && process->get_id() != opener_id &&
-           process->get_start_time() + get_tick_duration() > opener.time;
-  };
-  std::vector<ForkRecord> records;
-  const auto add_record = [&](const ProcessView& child, uint64_t ancestor_id) {
-    const TimePoint max_fork_time = std::min(child.get_start_time() + get_tick_duration(), recording_time);
-    records.push_back(
-        {.child = {child.get_id(), child.get_start_time()}, .ancestor = {ancestor_id, max_fork_time}});
-  };
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, const ForkSearch& search,
+                                              const ForkTable& forks) {
+  Result<ProcessView> opener = ProcessView::read_process(locker, search.opener.id);
+  if (opener.ok() && !opener->has_task(search.opener)) opener = make_error(ESRCH);
+  std::set<uint32_t> visited_ids{opener.ok() ? opener->get_id() : 0};
+  std::vector<ProcessView> chain;
   Result<ProcessView> process = ProcessView::read_process(locker, locker.get_id());
-  std::set<uint32_t> visited_ids;
-  while (follows_open(process) && visited_ids.insert(process->get_id()).second) {
-    Result<ProcessView> parent = ProcessView::read_process(locker, process->get_parent_id());
-    // A parent from before the open is the opener, or has adopted an orphan of it.
-    add_record(*process, follows_open(parent) || opener_id == 0 ? process->get_parent_id() : opener_id);
-    process = std::move(parent);
+  while (process.ok() && may_follow_open(*process, search) && visited_ids.insert(process->get_id()).second) {
+    chain.push_back(*process);
+    process = ProcessView::read_process(locker, process->get_parent_id());
   }
-  std::ranges::reverse(records);
-  const auto add_children = [&](uint32_t thread_id, uint64_t process_id) {
-    for (const uint32_t child_id : list_child_processes(locker, thread_id)) {
-      if (forks.find_fork_time(child_id) || !visited_ids.insert(child_id).second) continue;
-      const Result<ProcessView> child = ProcessView::read_process(locker, child_id);
-      if (!child.ok()) continue;
-      if (!follows_open(child)) break;
-      add_record(*child, process_id);
+  // The first ancestor from before the open is the opener, or has adopted an orphan of it.
+  if (!opener.ok() && process.ok() && process->has_descriptor(search.file).value_or(chain.empty()))
+    opener = std::move(process);
+  std::vector<ProcessView> roots;
+  if (opener.ok() && search.includes_opener) roots.push_back(*opener);
+  std::vector<ForkRecord> records;
+  uint64_t ancestor_id = opener.ok() ? opener->get_id() : search.opener.id;
+  std::ranges::reverse(chain);
+  for (const ProcessView& child : chain) {
+    if (forks.find_fork_time(child.get_id()) < child.get_start_time()) {
+      records.push_back(make_missed_record(child, ancestor_id, search));
+      roots.push_back(child);
     }
-  };
-  if (opener_id != 0) add_children(opener.id, opener_id);
-  for (size_t index = 0; index < std::min(records.size(), kMaxAncestorCount); ++index)
-    add_children(records[index].child.id, records[index].child.id);
-  // ForkTable requires that the fork of a process precedes those of its children.
-  for (size_t index = 0; index < records.size(); ++index)
-    records[index].ancestor.time -= Duration(records.size() - index);
+    ancestor_id = child.get_id();
+  }
+  read_missed_descendants(locker, roots, search, forks, records);
   return records;
 }
 

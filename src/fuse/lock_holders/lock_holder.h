@@ -41,16 +41,26 @@ struct LostLocks {
   std::shared_ptr<const ProcessStartTimes> start_times;
 };
 
+// The parameters of read_forks_since_open.
+struct ForkSearch {
+  FileIdentity file;
+  TaskIdentity opener;
+  // The start of the recording, which bounds each ForkRecord::ancestor.time.
+  TimePoint recording_time;
+  // False if an earlier search has recorded the descendants of `opener`.
+  bool includes_opener = true;
+};
+
 // Returns true if the process of `thread`, or one of its ancestors, has one of `locks`. An ancestor that only
-// `forks` shows counts if it had the lock at its fork, or if the lock's open precedes that fork and the grant
-// precedes the fork of the orphan. After a gap in `forks`, so does a holder from which an orphan may descend.
-// Fails if /proc does not show `thread`. Blocks.
+// `forks` shows counts if it had the lock at its fork. It also counts if the lock's open precedes that fork,
+// and the orphan follows the grant, or is the locker or an ancestor of it. After a gap in `forks`, so does a
+// holder from which an orphan may descend. Fails if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
-// Returns a record for each process that has started since opener.time, and so may have inherited the
-// descriptor of `opener`: the process of `locker`, its ancestors, and those descendants of them and of
-// `opener` that `forks` lacks. Each ForkRecord::ancestor precedes `recording_time`. Blocks.
-std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, TaskIdentity opener,
-                                              const ForkTable& forks, TimePoint recording_time);
+// Returns the records that `forks` lacks for the processes that may have inherited the descriptor of
+// search.opener: the process of `locker`, its ancestors since the open, and the descendants of those and of
+// the opener. Blocks.
+std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, const ForkSearch& search,
+                                              const ForkTable& forks);
 // Reads all processes in /proc. Blocks.
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
 // Returns those of `holders`, which are on dead mounts, whose lock no process of the machine has. Blocks.

@@ -74,19 +74,24 @@ void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<L
   forks_.start_recording();
 }
 
-Task<> LockHolderTable::record_forks_since_open(const Request& request, const LockOwner& owner) {
+Task<> LockHolderTable::record_forks_since_open(const Request& request, LockOwner& owner) {
   const auto input = request.get_argument<fuse_lk_in>();
   const OpenFileTable::OpenFile* const file = files_.find_file(input.fh);
   if (file == nullptr || owner.scope == LockScope::kProcess || !forks_.has_started_after(file->opener.time))
     co_return;
   // Such a lock is usually a POSIX lock, which no child shares.
   if (owner.scope == LockScope::kUnknown && is_thread_of_process(file->opener.id, input.lk.pid)) co_return;
-  const auto read_forks = [opener = file->opener, forks = forks_.update_table(),
-                           recording_time = forks_.get_start_time()](const CallerThread& thread) {
-    return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, opener, *forks, recording_time));
+  const ForkSearch search{.file = identify_file(request.inode),
+                          .opener = file->opener,
+                          .recording_time = forks_.get_start_time(),
+                          .includes_opener = owner.searched_recording_time != forks_.get_start_time()};
+  const auto read_forks = [search, forks = forks_.update_table()](const CallerThread& thread) {
+    return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, search, *forks));
   };
   Result<std::vector<ForkRecord>> records = co_await calls_.inspect_caller(request, read_forks);
-  if (records.ok()) forks_.add_missed_forks(*std::move(records));
+  if (!records.ok()) co_return;
+  forks_.add_missed_forks(*std::move(records));
+  owner.searched_recording_time = search.recording_time;
 }
 
 void LockHolderTable::remove_holder(uint64_t owner_id) {
@@ -174,6 +179,14 @@ LostLocks LockHolderTable::list_lost_locks() const {
     if (is_lost(entry.incarnation)) locks.entries.push_back({entry.holder, entry.file_number});
   }
   return locks;
+}
+
+std::vector<TaskIdentity> LockHolderTable::list_lockers() const {
+  std::vector<TaskIdentity> lockers;
+  for (const auto& [owner_id, entry] : entries_) {
+    if (entry.holder.is_process_lock == 0) lockers.push_back(entry.holder.locker);
+  }
+  return lockers;
 }
 
 bool LockHolderTable::is_exempt(const Request& request, const LostLocks& locks) const {

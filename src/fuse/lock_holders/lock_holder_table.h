@@ -21,7 +21,7 @@ class LockHolderTable {
   void add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner);
   // Follows add_holder. If the open of the locked description precedes the recording of forks, reads the
   // forks since that open from /proc.
-  Task<> record_forks_since_open(const Request& request, const LockOwner& owner);
+  Task<> record_forks_since_open(const Request& request, LockOwner& owner);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // Fails with EIO if the caller of `request`, which changes or opens for writing, relies on a lost lock.
@@ -53,6 +53,8 @@ class LockHolderTable {
   bool is_lost(Incarnation incarnation) const;
   bool has_lost_locks() const;
   LostLocks list_lost_locks() const;
+  // Of the flock and OFD locks.
+  std::vector<TaskIdentity> list_lockers() const;
   bool is_exempt(const Request& request, const LostLocks& locks) const;
   bool has_expired_handle(uint64_t file_number) const;
   Task<> load_start_times();
@@ -68,7 +70,7 @@ class LockHolderTable {
   std::map<uint64_t, Entry> entries_;
   std::map<Incarnation, size_t> entry_counts_;
   ForkRecorder forks_{environment_, file_.get_fork_file_path(), [this] { return !entries_.empty(); },
-                      [this] { tasks_.spawn(load_start_times()); }};
+                      [this] { tasks_.spawn(load_start_times()); }, [this] { return list_lockers(); }};
   std::shared_ptr<const ProcessStartTimes> start_times_;
   TaskGroup tasks_;
 };

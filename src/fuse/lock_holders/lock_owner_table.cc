@@ -14,6 +14,11 @@ bool ends_with_file(const LockOwner& owner, uint64_t number) {
 
 }  // namespace
 
+void LockOwner::lower_mode(Range range, token::TokenMode mode) {
+  locks.lower_mode(range, mode);
+  for (const auto& grant : pending_grants) grant->lower_mode(range, mode);
+}
+
 LockOwnerTable::Key LockOwnerTable::make_key(const LockOwnerName& name, LockScope scope) {
   return {name.incarnation, name.family, name.kernel_id,
           scope == LockScope::kDescription ? name.file_number : 0};
@@ -44,7 +49,7 @@ std::shared_ptr<LockOwner> LockOwnerTable::close_process_owner(const LockOwnerNa
   const auto entry = owners_.find(make_key(name, LockScope::kProcess));
   if (entry == owners_.end()) return nullptr;
   std::shared_ptr<LockOwner> owner = entry->second;
-  owner->locks = {};
+  owner->lower_mode(kWholeRange, token::TokenMode::kNone);
   ++owner->close_count;
   if (owner->requested_ranges.empty()) owners_.erase(entry);
   return owner;

@@ -16,6 +16,9 @@ enum class LockScope : uint8_t { kProcess, kDescription, kUnknown };
 
 // The owner of locks on one inode, from its first lock request until its close.
 struct LockOwner {
+  // Lowers `range` to `mode` in `locks` and in `pending_grants`.
+  void lower_mode(Range range, token::TokenMode mode);
+
   // The owner in the lock protocol. The kernel reuses its own ids at once, so with those, a late release
   // would remove the lock of the next owner.
   uint64_t id = 0;
@@ -32,8 +35,12 @@ struct LockOwner {
   uint64_t close_count = 0;
   uint64_t grant_count = 0;
   bool may_have_been_granted = false;
+  // The start time of the recording of forks to which the descendants of the file's opener have been added.
+  TimePoint searched_recording_time;
   // The locks that the application has been told of, and has not given up.
   token::ModeRanges locks;
+  // For each request in progress, what later unlocks, downgrades and closes have left of its grant.
+  std::vector<std::shared_ptr<token::ModeRanges>> pending_grants;
 };
 
 // What a request says about a lock owner.

@@ -218,6 +218,16 @@ bool has_preceding_close(const HandlerContext& context, const Request& request, 
          owners->has_recent_close(make_owner_name(request, file));
 }
 
+// Returns `lock` with a handler that stores it in `grant`. Requests do not end in the order of their grants.
+token::FileLock add_grant_handler(token::FileLock lock, const std::shared_ptr<LockOwner>& owner,
+                                  const std::shared_ptr<token::ModeRanges>& grant) {
+  lock.handle_change = [owner, grant, range = lock.range, mode = lock.mode] {
+    if (mode == token::TokenMode::kRead) owner->lower_mode(range, mode);
+    grant->raise_mode(range, mode);
+  };
+  return lock;
+}
+
 }  // namespace
 
 Task<Reply> LockRequests::test_lock(const Request& request) {
@@ -244,7 +254,12 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   std::shared_ptr<LockOwner> owner = find_owner(request, file);
   if (lock.mode == token::TokenMode::kNone) {
     lock.owner = owner != nullptr ? owner->id : 0;
-    if (owner != nullptr) record_unlock(*owner, lock.range);
+    if (owner != nullptr) {
+      owner->lower_mode(lock.range, lock.mode);
+      remove_holder_without_locks(*owner);
+      // Another grant can precede the execution of the unlock.
+      lock.handle_change = [owner, range = lock.range] { owner->lower_mode(range, token::TokenMode::kNone); };
+    }
     co_return make_empty_reply(
         co_await context_.call(request, &fs::FileSystem::set_lock, file, lock, nullptr));
   }
@@ -266,7 +281,8 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   const auto requested_range = owner->requested_ranges.insert(owner->requested_ranges.end(), lock.range);
   const uint64_t close_count = owner->close_count;
   const uint64_t grant_count = owner->grant_count;
-  Status status = co_await acquire_lock(request, file, lock, *owner);
+  const auto grant = owner->pending_grants.emplace_back(std::make_shared<token::ModeRanges>());
+  Status status = co_await acquire_lock(request, file, add_grant_handler(lock, owner, grant), *owner);
   if (status.ok() &&
       (owner->close_count != close_count || has_preceding_close(context_, request, file, *owner))) {
     const bool is_closed = co_await is_lock_descriptor_closed(context_, request);
@@ -280,9 +296,8 @@ Task<Reply> LockRequests::set_lock(Request& request) {
       lock.family == token::LockFamily::kFlock && owner->grant_count == grant_count;
   if (status.ok()) {
     ++owner->grant_count;
-    owner->locks.raise_mode(lock.range, lock.mode);
-    if (lock.mode == token::TokenMode::kRead) owner->locks.lower_mode(lock.range, lock.mode);
-    context_.lock_holders.add_holder(request, owner);
+    owner->locks.merge(*grant);
+    if (!grant->is_empty()) context_.lock_holders.add_holder(request, owner);
   } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
     withdraw_grant(file, lock, *owner, removes_shared_lock);
   } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
@@ -290,8 +305,10 @@ Task<Reply> LockRequests::set_lock(Request& request) {
   }
   if (removes_shared_lock && (has_error(status, EAGAIN) || has_error(status, EINTR)) &&
       !owner->locks.get_ranges(lock.mode).contains(lock.range)) {
-    record_unlock(*owner, kWholeRange);
+    owner->locks = {};
+    remove_holder_without_locks(*owner);
   }
+  std::erase(owner->pending_grants, grant);
   withdraw_deferred_grants(file, lock, *owner);
   if (status.ok()) co_await context_.lock_holders.record_forks_since_open(request, *owner);
   co_return make_empty_reply(status);
@@ -337,8 +354,7 @@ void LockRequests::withdraw_deferred_grants(fs::FileHandle file, token::FileLock
   }
 }
 
-void LockRequests::record_unlock(LockOwner& owner, Range range) {
-  owner.locks.lower_mode(range, token::TokenMode::kNone);
+void LockRequests::remove_holder_without_locks(const LockOwner& owner) {
   if (owner.locks.is_empty()) context_.lock_holders.remove_holder(owner.id);
 }
 

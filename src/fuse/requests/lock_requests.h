@@ -34,7 +34,7 @@ class LockRequests {
   void withdraw_grant(fs::FileHandle file, token::FileLock lock, LockOwner& owner, bool removes_shared_lock);
   // For the end of the request for `lock`.
   void withdraw_deferred_grants(fs::FileHandle file, token::FileLock lock, LockOwner& owner);
-  void record_unlock(LockOwner& owner, Range range);
+  void remove_holder_without_locks(const LockOwner& owner);
   Task<Status> acquire_lock(Request& request, fs::FileHandle file, token::FileLock lock, LockOwner& owner);
   // Gives up with EINTR after an interrupt, which also starts the timeout of `request`.
   Task<Status> wait_for_lock(Request& request, fs::FileHandle file, token::FileLock lock, bool is_downgrade);

@@ -18,8 +18,11 @@ std::optional<fs::FileUse> get_file_use(uint32_t flags) {
 }
 
 Task<Status> release_locks(const HandlerContext& context, fs::FileHandle file, const LockOwner& owner,
-                           TimePoint deadline) {
-  const token::FileLock unlock{.inode = file.inode, .family = owner.family, .owner = owner.id};
+                           TimePoint deadline, std::function<void()> handle_change = nullptr) {
+  const token::FileLock unlock{.inode = file.inode,
+                               .family = owner.family,
+                               .owner = owner.id,
+                               .handle_change = std::move(handle_change)};
   return context.node.call(deadline, &fs::FileSystem::set_lock, file, unlock, nullptr);
 }
 
@@ -246,7 +249,9 @@ Task<Reply> handle_flush(const HandlerContext& context, const Request& request) 
   LockOwnerTable* const owners = context.files.find_lock_owners(file.inode);
   if (const auto owner = owners != nullptr ? owners->close_process_owner(name) : nullptr) {
     context.lock_holders.remove_holder(owner->id);
-    if (status.ok()) status = co_await release_locks(context, file, *owner, request.deadline);
+    // Another grant can precede the execution of the release.
+    const auto clear_locks = [owner] { owner->lower_mode(kWholeRange, token::TokenMode::kNone); };
+    if (status.ok()) status = co_await release_locks(context, file, *owner, request.deadline, clear_locks);
     if (!status.ok())
       context.tasks->spawn(ignore_status(release_locks(context, file, *owner, TimePoint::max())));
   }

@@ -52,5 +52,29 @@ TEST_F(ForkTableTest, SkipsAnExitedParentWhoseIdIsReused) {
   EXPECT_EQ(find_ancestor(20), IdAndTime(30, 3s));
 }
 
+TEST_F(ForkTableTest, SkipsExitedAncestorsWithEqualForkTimes) {
+  add_fork(10, 20, 1s);
+  add_fork(20, 30, 1s);
+  add_fork(30, 40, 1s);
+  table_.remove_exited_processes([](uint64_t id) { return id == 40; });
+  EXPECT_EQ(find_ancestor(40), IdAndTime(10, 1s));
+}
+
+TEST_F(ForkTableTest, EndsTheTraversalOfACycle) {
+  add_fork(10, 20, 1s);
+  add_fork(20, 10, 1s);
+  add_fork(20, 30, 1s);
+  EXPECT_EQ(table_.list_ancestors({30, TimePoint::max()}, TimePoint::min()).size(), 2);
+  EXPECT_EQ(table_.remove_exited_processes([](uint64_t id) { return id == 30; }).size(), 1);
+}
+
+TEST_F(ForkTableTest, RetainsAnExitedProcessWhoseIdIsReused) {
+  add_fork(10, 20, 1s);
+  add_fork(11, 20, 3s);
+  table_.remove_exited_processes([](uint64_t) { return true; }, {{20, TimePoint(2s)}});
+  EXPECT_EQ(find_ancestor(20, 2s), IdAndTime(10, 1s));
+  EXPECT_EQ(find_ancestor(20), IdAndTime(11, 3s));
+}
+
 }  // namespace
 }  // namespace gyrefs::fuse
