@@ -150,6 +150,19 @@ def test_job_of_a_launcher_that_detached_without_the_descriptor_is_not_refused(c
     assert run_job_after_restart(cluster, script) == 0
 
 
+@mark_known_issue("only the changes of a holder are refused after the loss of its lock")
+@pytest.mark.parametrize("statement", ["os.read(data, 3)", "open(f'{root}/data').read()"],
+                         ids=["reopened_descriptor", "new_descriptor"])
+def test_holder_of_a_lost_lock_reads_no_later_version(cluster, statement):
+    (cluster.mounts[1] / "data").write_bytes(b"old")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"],
+                              "data = os.open(f'{root}/data', os.O_RDONLY)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        (cluster.mounts[1] / "data").write_bytes(b"new")
+        assert holder.get_error(statement) == errno.EIO
+
+
 @mark_known_issue("only the start time of a live process shows that its id has been reused")
 def test_orphan_of_a_reused_id_that_exits_during_the_restart_changes_nothing(cluster):
     paths = []
