@@ -23,6 +23,6 @@ Such an attempt does not count toward the limit of 100, so the loop checks the d
 | A timeout for the pin | A reader with a slow link would starve beside a fast writer. A timeout that doubles would reach the 20 s of a stalled revoke. |
 | `kStillWaiting` only if the holder of the pin waits | A dependency that this misses expels a healthy node, and the writer would still stall for 22 s. So the third cause is unchanged. |
 
-Cost: a partition that begins during a pinned attempt delays a writer for 3.2 s. The signal is for the whole node, so while many reads wait for disks, the read of another, continuously overwritten range can time out.
+Cost: a partition that begins during a pinned attempt delays a writer for 3.2 s. The signal is for the whole node, so while many reads wait for disks, the read of another, continuously overwritten range [can time out](bug-stalled-reads-starve-another-read.md).
 
 Tests: `test_reader_without_disk_links_fails_no_remote_write`, and `ReadThatWaitsForDisksDelaysNoWriter`, whose write took 22 s without the fix.
