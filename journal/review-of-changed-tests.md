@@ -64,3 +64,31 @@ A developer went through the rows above that were still weaker.
 | `test_statfs_reports_usable_bytes`, `RecoversTheSpaceOfFreedPagesRepeatedly` | Unchanged. The former bounds contradict the padding that `df` deducts and the smaller regions, which are [recorded costs](space-ledger.md). |
 | `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval`, `WriteThatTimesOutBeforeItsReportArrivesHasNoEffect` | Unchanged. They asserted mechanisms that were removed. The two that remain assert exact values. |
 | `test_partly_failed_write_stores_a_prefix` | Unchanged. Without the offset defect, the kernel decides whether it repeats the request. |
+
+## From 2e09b61 to d46f8c2
+
+An independent review, model-labelled. Changes to existing tests from 2e09b61 to d46f8c2, reviewed by reading. No script changed. Only the simulator seeds were run.
+
+| Commit | Test | Verdict | Reason |
+|---|---|---|---|
+| 60ae73a | Fault injector of `simulation_with_wide_stripes` | Slightly weaker | The former one could destroy more disks than the parity covers. But the exemption follows the product's own counter, also without an added disk, so a bug that lowers the full stripe's parity disables the fault. To be as strict, require a disk change too. In CI's 24 seeds, the new and the former exemption have equal counts (75 in 2 seeds). `ChoosesTheDocumentedShapes` covers the policy. |
+| 324935e, 66e0128 | `ManyBlockServersCopyAndTheLeaderDoesNot` | Stricter than 2e09b61, weaker than 324935e | The former disk still needs 4 servers, and 11 more disks are tested. 66e0128 lowers the bound of 324935e for 10, 11 and over 12 regions. |
+| 324935e | `ReplyThatARecallHasOvertakenGrantsNothing` | Stricter | One more assertion. Two guards are restored. |
+| c2e9c60 | `test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk` | As strict | Same assertions. It selects the live sectors, and requires a unique disk. |
+| 44c2ef3 | `RegistersInPagesAreLinearizable` | Stricter | Seeds 1 to 12 alone must reach the coverage. The existing agent count test is unchanged. |
+| 9980b73 | `test_reader_without_links_to_data_only_disks_stalls_no_revoke` | Stricter | Same workload and assertion, one more assertion, and no xfail, as for its two siblings. The join delay holds trivially without expulsions; `DetectionOfAStallDoesNotCountAsStableMembership` covers it. |
+| b833e65 | `test_fstat_of_a_removed_inode_fails_with_eio_after_an_expulsion`, `test_removed_directory_has_link_count_zero_on_every_node_that_has_it_open` | As strict | Only the observer of the deletion moves to another node. The former one relied on the bug. |
+| b833e65 | `test_lookup_during_a_rename_ignores_unrelated_mounts` | Stricter | Sequential renames and three counter bounds are added. |
+| 3de6667 | `test_overwrite_succeeds_after_a_concurrent_extension`, `test_ftruncate_succeeds_after_a_concurrent_extension` | **Weaker** than dc3c844, which added them | 60 iterations for 100. An iteration of 1 s or more is not checked, and no minimum count is required, so both can pass without any check. The size is now read on the local node instead of the remote one. Restore that `stat`, and require a number of checked iterations. |
+| 870d9fe | Five `known_issue_seed_*` | As strict | They were skipped on a violation, and each cause has a test. All five seeds pass, so they could stay as ordinary tests. |
+| 17a69e3 | `test_ambiguous_append_is_not_stored_in_a_hole` | As strict together | It loses its xfail, but accepts one EINTR. `test_ambiguous_append_succeeds_after_a_remote_extension` keeps that as an xfail. |
+| 17a69e3 | `test_append_after_a_remote_truncation_is_not_cut_without_the_agent` | As strict | Two xfail cases and one enforced case, each with two sizes. |
+| 12d7b34 | `test_wait_through_a_closed_descriptor_leaves_only_the_lock_of_a_second_wait` | Stricter, except for a timeout | No xfail, three cases and an earlier check. The 2 s limit for the withdrawal became the default timeout. |
+| 7b82cec | `test_repair_of_damaged_replicas_names_the_mounted_node` | Stricter, except for a timeout | No xfail, and it checks the exit code and a later repair. The setup differs, and the timeout rose from 30 to 90 s. |
+| df1b2d2 | `test_overwrite_succeeds_after_a_remote_rewrite_of_a_closed_file` | Stricter, with another workload | No xfail, 16 writes and three cases. Each has a `stat` before the open, which the former lacked. |
+| 97bee10, efbcfe3, 88532cb | `test_rollback_is_reported_after_the_current_replica_has_moved`, `test_job_of_an_exited_locker_changes_nothing`, `test_mount_follows_concurrent_local_and_remote_exchanges` | Stricter | No xfail, and more cases or fewer accepted results. |
+| efbcfe3 | `test_orphan_of_a_child_with_a_reused_id_changes_nothing` | As strict together | No xfail, but it now waits for the daemon. `test_orphan_of_a_reused_id_that_exits_during_the_restart_changes_nothing` keeps that race as an xfail. |
+| 73f70b6, 523ccfe | `test_daemon_exits_cleanly_during_a_size_correction`, `test_remote_truncation_does_not_inspect_an_opener_for_each_descriptor` | Stricter | One more assertion or case. |
+| 7b82cec, 03371e6 | `test_down_spares_a_process_with_a_reused_pid`, `test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended`, `test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock` | As strict | A new pid file field, and extracted functions. |
+
+The fault injector and the two tests of concurrent extensions were then changed as the review demands. Those tests still skip an iteration that takes 1 s.

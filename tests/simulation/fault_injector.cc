@@ -195,7 +195,8 @@ void FaultInjector::lose_tolerated_disks() {
   // A stripe of a node that could reach only a few disks has no more parity than the fault tolerance.
   // Neither has any new stripe after an added disk has made the failure groups unequal.
   const bool has_additional_parity = simulator_.get_counter_total("probe_space_parity_reduced") == 0 &&
-                                     simulator_.get_counter_total("probe_space_base_parity") == 0;
+                                     (simulator_.get_counter_total("probe_space_base_parity") == 0 ||
+                                      simulator_.get_counter_total("probe_disk_added") == 0);
   for (DiskId id = 0; id < cluster_.disks.size(); ++id) {
     const bool is_tolerated =
         victims_.contains(id) ||

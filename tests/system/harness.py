@@ -168,7 +168,9 @@ def mount_in_pid_namespace(cluster, mount_point, command_prefix=()):
     mount_point.mkdir(exist_ok=True)
     command = ["unshare", "--pid", "--kill-child", *command_prefix,
                *make_command("mount", cluster.config_path, mount_point)]
-    with subprocess.Popen(command) as node:
+    # LeakSanitizer finds the threads in /proc, so with that of the host it reports their memory as leaked.
+    environment = os.environ | ({} if "--mount-proc" in command else {"LSAN_OPTIONS": "detect_leaks=0"})
+    with subprocess.Popen(command, env=environment) as node:
         wait_until(lambda: list_mount_points(mount_point) or node.poll() is not None)
         try:
             yield mount_point

@@ -23,26 +23,29 @@ def overwrite_record(descriptor, record_index):
 
 
 def check_after_concurrent_extensions(file_paths, check_call):
-    """Calls `check_call` with the local descriptor and the index of the first of two new remote records."""
-    for file_index in range(60):
+    """Calls `check_call` with the local descriptor, the index of the first of two records, and their path."""
+    checked_count = 0
+    for file_index in range(100):
         local, remote = (path.with_name(str(file_index)) for path in file_paths)
         with open_descriptor(local) as descriptor, open_descriptor(remote) as extender:
             start_time = time.monotonic()
             run_concurrently([functools.partial(os.pwrite, descriptor, b"l" * RECORD_SIZE, 0),
                               functools.partial(os.pwrite, extender, b"r" * 2 * RECORD_SIZE, RECORD_SIZE)])
             if time.monotonic() - start_time < INODE_LOCK_TIMEOUT_SECONDS:
-                check_call(descriptor, 1)
+                check_call(descriptor, 1, remote)
+                checked_count += 1
+    assert checked_count >= 10
 
 
 def test_overwrite_succeeds_after_a_concurrent_extension(paths):  # noqa: F811
     check_after_concurrent_extensions(
-        paths, lambda descriptor, record_index: overwrite_record(descriptor, record_index + 1))
+        paths, lambda descriptor, record_index, remote: overwrite_record(descriptor, record_index + 1))
 
 
 def test_ftruncate_succeeds_after_a_concurrent_extension(paths):  # noqa: F811
-    def remove_remote_records(descriptor, record_index):
+    def remove_remote_records(descriptor, record_index, remote):
         assert LIBC.ftruncate(descriptor, ctypes.c_long(record_index * RECORD_SIZE)) == 0
-        assert os.fstat(descriptor).st_size == record_index * RECORD_SIZE
+        assert remote.stat().st_size == record_index * RECORD_SIZE
 
     check_after_concurrent_extensions(paths, remove_remote_records)
 

@@ -68,7 +68,8 @@ def test_concurrent_untraceable_writes_of_one_header_succeed(cluster):
 
 @mark_known_issue("until an agent has taken the inode lock, such a write may be the second part of an append")
 def test_untraceable_overwrite_at_the_end_of_the_last_write_succeeds(foreign_paths):  # noqa: F811
-    check_after_concurrent_extensions(foreign_paths, overwrite_record)
+    check_after_concurrent_extensions(
+        foreign_paths, lambda descriptor, record_index, remote: overwrite_record(descriptor, record_index))
 
 
 @mark_known_issue("an ftruncate to the cached size equals the kernel's truncation after a failed write")
