@@ -4,13 +4,17 @@ import contextlib
 import errno
 import functools
 import os
+import time
 
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
+from fault_support import SHORT_LEASE
+from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from system_calls import RENAME_EXCHANGE, rename_with_flags
 from test_authorization import verify_group_member_is_not_refused
 from test_concurrent_exchanges import verify_mount_follows_exchanges
 from test_directory_moves import get_cached_path, verify_equal_renames_are_exclusive
+from test_known_issues_fs import get_error_number
 from test_known_issues_locks import is_successful, mark_known_issue
+from test_local_semantics import DELETION_SECONDS
 from test_nested_mounts import (MOUNTED_DATA, bind_file, bind_file_in_unused_namespace,  # noqa: F401
                                 collect_lookup_errors, mount_in_chroot, mount_tmpfs, read_in_namespace,
                                 rename_repeatedly, verify_lookups_during_renames)
@@ -115,3 +119,36 @@ def test_mount_follows_concurrent_exchanges_from_outside_the_pid_namespace(make_
     cluster = make_cluster(nodes=1)
     with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
         verify_mount_follows_exchanges(local, cluster.mounts[0], ["a", "first/b", "second/c"])
+
+
+@mark_known_issue("the handle that retains the removed directory belongs to the expelled incarnation")
+def test_removed_working_directory_can_be_listed_after_an_expulsion(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration=SHORT_LEASE)
+    local, remote = cluster.get_paths("directory")
+    with contextlib.chdir("/"):
+        for function in (os.mkdir, os.chdir, os.rmdir):
+            assert get_error_number(function, local) == 0
+        try:
+            cluster.pause("node-0")
+            # mkdir needs a token of node-0, so it returns after the expulsion.
+            assert get_error_number(os.mkdir, remote) == 0
+            time.sleep(2 * DELETION_SECONDS)
+        finally:
+            cluster.resume("node-0")
+        wait_until(lambda: os.path.exists(local))
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: not is_successful(os.listdir, "."), timeout=15)
+        assert get_error_number(os.listdir, ".") == 0
+
+
+@mark_known_issue("a thread without an id removes the FIFO through another node id than that of the open")
+def test_open_fifo_can_be_changed_after_a_remote_rename_and_a_local_unlink(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    [remote] = cluster.mounts
+    os.mkfifo(remote / "old")
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
+          open_descriptor(local / "old", os.O_RDWR) as descriptor):
+        assert get_error_number(os.rename, remote / "old", remote / "new") == 0
+        assert get_error_number(os.unlink, local / "new") == 0
+        time.sleep(DELETION_SECONDS)
+        assert get_error_number(os.fchmod, descriptor, 0o600) == 0
