@@ -1,0 +1,84 @@
+"""Open bugs of `gyrefs format` and `gyrefs status`."""
+
+import subprocess
+import time
+import zlib
+
+import pytest
+from fault_support import get_leader
+from harness import get_error_message, make_command, run_gyrefs, wait_until
+from test_disk_management import ADDED, append_server, edit_config, get_disk_states, run_disk_command
+
+
+@pytest.fixture
+def unchecked_cluster(make_cluster):
+    """A cluster that the test starts. Its teardown checks neither fsck nor the exit codes."""
+    cluster = make_cluster(start=False)
+    cluster.expects_clean_fsck = False
+    yield cluster
+    cluster.kill_all()
+    cluster.unexpected_exits.clear()
+
+
+@pytest.mark.xfail(reason="a new leader prefers its own disk table if that has a higher epoch", strict=False)
+def test_manager_from_before_a_format_does_not_restore_its_disk_table(unchecked_cluster):
+    cluster = unchecked_cluster
+    cluster.up(nodes=1, block_servers=3, managers=2, disk_size="64MiB", fault_tolerance=1)
+    initial_config = cluster.config_path.read_text()
+    initial_servers = {server["name"] for server in cluster.load_config()["block_server"]}
+    # The restarts raise the epoch above that of the cluster after the format.
+    for _ in range(4):
+        cluster.terminate("node-0")
+        cluster.start("node-0")
+    cluster.terminate("node-0")
+    append_server(cluster)
+    run_gyrefs("format", cluster.config_path, ADDED)
+    run_disk_command(cluster, "add", ADDED, "--no-wait")
+    cluster.start(ADDED)
+    # The standby receives the disk table in this interval.
+    time.sleep(4)
+    leader = get_leader(cluster)
+    [standby] = {"manager-0", "manager-1"} - {leader}
+    cluster.pause(standby)
+    cluster.kill(leader, ADDED, *initial_servers)
+
+    cluster.config_path.write_text(initial_config)
+    run_gyrefs("format", cluster.config_path, "--force")
+    for name in (*initial_servers, leader, "node-0"):
+        cluster.start(name)
+    assert set(get_disk_states(cluster.config_path)) == initial_servers
+    log_offset = len(cluster.read_logs()[standby])
+    cluster.resume(standby)
+    cluster.terminate(leader)
+    wait_until(lambda: "became the cluster manager" in cluster.read_logs()[standby][log_offset:], timeout=20)
+    assert ADDED not in get_disk_states(cluster.config_path), "status lists a disk from before the format"
+
+
+@pytest.mark.xfail(reason="the exception of a failed write to stdout is not caught", strict=False)
+def test_json_status_reports_a_write_error_of_standard_output(unchecked_cluster):
+    # The report must exceed the buffer of stdout.
+    unchecked_cluster.up(nodes=1, block_servers=6, managers=3, disk_size="64MiB")
+    with open("/dev/full", "wb") as full_device:
+        result = subprocess.run(make_command("status", unchecked_cluster.config_path, "--json"),
+                                stdout=full_device, stderr=subprocess.PIPE, text=True,
+                                cwd=unchecked_cluster.directory, timeout=20)
+    assert result.returncode == 1, result.stderr
+    assert "cannot write" in result.stderr
+
+
+@pytest.mark.xfail(reason="format detects a shared disk file only after it has replaced it", strict=False)
+def test_refused_format_preserves_a_shared_disk_file_below_disk_size(unchecked_cluster):
+    cluster = unchecked_cluster
+    cluster.up(nodes=1, block_servers=3, managers=1, disk_size="64MiB", fault_tolerance=1)
+    cluster.down()
+    disk_path = cluster.get_disk_path("block-server-0")
+    expected_checksum = zlib.crc32(disk_path.read_bytes())
+    link_path = cluster.get_disk_path("block-server-1")
+    link_path.unlink()
+    link_path.symlink_to(disk_path)
+    edit_config(cluster, 'disk_size = "64MiB"', 'disk_size = "128MiB"')
+    error_message = get_error_message("format", cluster.config_path, "--force")
+    assert "is the disk of several block servers" in error_message
+    assert disk_path.exists(), f"the refused format deleted {disk_path}"
+    actual_checksum = zlib.crc32(disk_path.read_bytes())
+    assert actual_checksum == expected_checksum
