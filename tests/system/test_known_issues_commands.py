@@ -1,12 +1,14 @@
 """Open bugs of `gyrefs format` and `gyrefs status`."""
 
+import shutil
 import subprocess
 import time
 import zlib
 
 import pytest
 from fault_support import get_leader
-from harness import get_error_message, make_command, run_gyrefs, wait_until
+from harness import get_error_message, make_command, run_gyrefs, wait_until, zero_file
+from test_damage import get_report
 from test_disk_management import ADDED, append_server, edit_config, get_disk_states, run_disk_command
 
 
@@ -82,3 +84,40 @@ def test_refused_format_preserves_a_shared_disk_file_below_disk_size(unchecked_c
     assert disk_path.exists(), f"the refused format deleted {disk_path}"
     actual_checksum = zlib.crc32(disk_path.read_bytes())
     assert actual_checksum == expected_checksum
+
+
+@pytest.mark.xfail(reason="the cluster id derives from cluster_name, so the disk is accepted", strict=False)
+@pytest.mark.parametrize("name", ["block-server-1", ADDED], ids=["metadata", "data_only"])
+def test_disk_from_before_a_format_damages_nothing(unchecked_cluster, name):
+    cluster = unchecked_cluster
+    cluster.up(nodes=1, block_servers=3, managers=1, disk_size="64MiB", operation_timeout="5s")
+    append_server(cluster)
+    run_gyrefs("format", cluster.config_path, ADDED)
+    run_disk_command(cluster, "add", ADDED, "--no-wait")
+    cluster.start(ADDED)
+    # The restarts raise the epoch above that of the cluster after the format.
+    for _ in range(12):
+        cluster.terminate("node-0")
+        cluster.start("node-0")
+    cluster.down()
+    disk_path = cluster.get_disk_path(name)
+    previous_path = shutil.copy(disk_path, disk_path.with_suffix(".previous"))
+    run_gyrefs("format", cluster.config_path, "--force")
+    for process_name in ("block-server-0", "block-server-1", "block-server-2", "manager-0", "node-0"):
+        cluster.start(process_name)
+    run_disk_command(cluster, "add", ADDED, "--no-wait")
+    cluster.start(ADDED)
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"data")
+    cluster.terminate("node-0")
+
+    cluster.terminate(name)
+    shutil.copy(previous_path, disk_path)
+    cluster.start(name)
+    time.sleep(10)
+    cluster.kill(name)
+    zero_file(disk_path)
+    cluster.start(name)
+    wait_until(lambda: get_report(cluster)["health"] == "healthy", timeout=15)
+    cluster.start("node-0")
+    assert path.read_bytes() == b"data"
