@@ -42,7 +42,7 @@ Task<> WaitingNodeReporter::send_reports() {
     std::erase_if(requests_,
                   [&](const auto& entry) { return entry.second.last_time + max_request_age < now; });
     if (requests_.empty()) co_return;
-    const proto::ReportWaitingNodesRequest report = make_report();
+    proto::ReportWaitingNodesRequest report = make_report();
     if (report.join_ids().empty() && report.block_server_names().empty()) continue;
     co_await run_with_timeout(runtime, max_request_age,
                               leader_.call<proto::ReportWaitingNodesReply>([&report] { return report; }));
