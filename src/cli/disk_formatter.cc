@@ -37,6 +37,23 @@ uint64_t derive_cluster_id(const std::string& cluster_name) {
          compute_crc32c(reversed_name.data(), reversed_name.size());
 }
 
+// Fails with EINVAL if `disk_path` names the same file as one of `other_paths`. The file need not exist.
+Status check_path_is_unique(const std::string& disk_path,
+                            const std::vector<std::filesystem::path>& other_paths) {
+  for (const std::filesystem::path& other_path : other_paths) {
+    std::error_code ignored_error;
+    if (std::filesystem::equivalent(disk_path, other_path, ignored_error) ||
+        std::filesystem::weakly_canonical(disk_path) == std::filesystem::weakly_canonical(other_path)) {
+      return make_error(
+          EINVAL,
+          fmt::format(
+              "{} is the disk of several block servers; run `gyrefs format CONFIG NAME` on the host of each",
+              disk_path));
+    }
+  }
+  return {};
+}
+
 class DiskFormatter {
  public:
   DiskFormatter(const Config& config, bool overwrite)
@@ -46,6 +63,8 @@ class DiskFormatter {
   Status check_disk(DiskId disk_id) {
     const BlockServerConfig& server = config_.block_servers[disk_id];
     const std::filesystem::path path = server.disk_path;
+    RETURN_IF_ERROR(check_path_is_unique(server.disk_path, checked_paths_));
+    checked_paths_.push_back(path);
     if (!std::filesystem::exists(std::filesystem::symlink_status(path))) {
       const bool is_device_path =
           server.disk_path.starts_with("/dev/") && !server.disk_path.starts_with("/dev/shm/");
@@ -91,13 +110,8 @@ class DiskFormatter {
     if (disks_.contains(disk_id)) return {};
     const BlockServerConfig& server = config_.block_servers[disk_id];
     const std::filesystem::path path = std::filesystem::weakly_canonical(server.disk_path);
-    if (std::ranges::count(created_paths_, path) > 0) {
-      return make_error(
-          EINVAL,
-          fmt::format(
-              "{} is the disk of several block servers; run `gyrefs format CONFIG NAME` on the host of each",
-              server.disk_path));
-    }
+    // A symbolic link to a directory that this command has created did not resolve in check_disk.
+    RETURN_IF_ERROR(check_path_is_unique(server.disk_path, created_paths_));
     RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
     if (std::filesystem::is_regular_file(path)) std::filesystem::remove(path);
     RETURN_IF_ERROR(create_disk_file(path, server.disk_size));
@@ -129,6 +143,7 @@ class DiskFormatter {
   bool has_asked_managers_ = false;
   ProcessContext context_;
   std::map<DiskId, std::unique_ptr<Disk>> disks_;
+  std::vector<std::filesystem::path> checked_paths_;
   std::vector<std::filesystem::path> created_paths_;
 };
 

@@ -4,9 +4,11 @@ import json
 import os
 import re
 import subprocess
+import zlib
 
 import pytest
 from harness import get_error_message, make_command, run_gyrefs
+from test_disk_management import edit_config
 
 
 @pytest.fixture
@@ -25,6 +27,22 @@ def test_format_refuses_one_file_as_the_disk_of_several_hosts(cluster):
     config_path.write_text(re.sub(r"(?m)^disk = .*", 'disk = "shared.img"', text))
     assert "is the disk of several block servers" in get_error_message("format", config_path)
     assert not (cluster.directory / "shared.img").exists()
+
+
+@pytest.mark.parametrize("create_link", [os.symlink, os.link])
+def test_refused_format_preserves_a_shared_disk_file_below_disk_size(cluster, create_link):
+    cluster.expects_clean_fsck = False
+    disk_path = cluster.get_disk_path("block-server-0")
+    expected_checksum = zlib.crc32(disk_path.read_bytes())
+    link_path = cluster.get_disk_path("block-server-1")
+    link_path.unlink()
+    create_link(disk_path, link_path)
+    edit_config(cluster, 'disk_size = "64MiB"', 'disk_size = "128MiB"')
+    error_message = get_error_message("format", cluster.config_path, "--force")
+    assert "is the disk of several block servers" in error_message
+    assert disk_path.exists(), f"the refused format deleted {disk_path}"
+    actual_checksum = zlib.crc32(disk_path.read_bytes())
+    assert actual_checksum == expected_checksum
 
 
 def test_configuration_in_a_pipe_is_refused_with_its_cause(cluster):

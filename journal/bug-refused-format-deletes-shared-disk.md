@@ -10,8 +10,10 @@ and detects the duplicate only for the second. The cleanup then removes the repl
 
 The loss of the contents is not a regression: before f1aa00d, the command replaced the file too, and reported success.
 
-## Open
+## Fix
 
-No fix was attempted, for lack of time. Left to try: compare the canonical paths in `check_disk`, before any file is changed.
+`check_disk` compares each path with the earlier ones, before any file is changed: by device and inode, and by canonical path for a file that does not exist.
+So hard links are refused too, which the command used to replace with separate files. `create_missing_file` repeats the comparison, because a symbolic link
+can point to a directory that the command has only just created. No attempt failed, and the fix has no cost.
 
-Expected failure: `test_refused_format_preserves_a_shared_disk_file_below_disk_size`.
+Test: `test_refused_format_preserves_a_shared_disk_file_below_disk_size`. Both of its cases fail without the fix.
