@@ -1,9 +1,6 @@
 #include "cli/command.h"
 
-#include <spdlog/fmt/fmt.h>
-
-#include <cstring>
-
+#include "base/console_output.h"
 #include "cli/value_parser.h"
 
 namespace gyrefs::cli {
@@ -21,9 +18,8 @@ CLI::Validator make_transform(const std::function<Result<uint64_t>(std::string_v
 }  // namespace
 
 bool report_status(Status status) {
-  if (std::fflush(stdout) != 0)
-    status.Update(make_error(errno, fmt::format("cannot write to stdout: {}", std::strerror(errno))));
-  if (!status.ok()) fmt::print(stderr, "gyrefs: {}\n", std::string(status.message()));
+  status.Update(flush_output());
+  if (!status.ok()) print_diagnostic("gyrefs: {}\n", std::string(status.message()));
   return status.ok();
 }
 

@@ -1,5 +1,6 @@
 #include <spdlog/fmt/fmt.h>
 
+#include "base/console_output.h"
 #include "base/range.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
@@ -44,8 +45,9 @@ struct ProgressPrinter {
     if (printed == progress || (is_same_step && runtime.get_time() < print_time + kPrintInterval)) return;
     printed = progress;
     print_time = runtime.get_time();
-    fmt::print("{}\n", describe_progress(name, progress));
-    std::fflush(stdout);
+    print_output("{}\n", describe_progress(name, progress));
+    // The operation continues, and report_status reports the error.
+    flush_output().IgnoreError();
   }
 
   Runtime& runtime;
@@ -59,8 +61,8 @@ Task<Status> run_server_operation(AdminClient client, DiskOptions options, Serve
   const DiskEntry server = make_disk_entry(client.config.block_servers[index]);
   manager::DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, options.name});
   CO_RETURN_IF_ERROR(co_await (operations.*operation)(server, !options.skips_wait));
-  fmt::print("{} {} at {}\n", server.name, options.skips_wait ? "may now start" : "is in service",
-             server.address.to_string());
+  print_output("{} {} at {}\n", server.name, options.skips_wait ? "may now start" : "is in service",
+               server.address.to_string());
   co_return Status();
 }
 
@@ -70,7 +72,7 @@ Task<Status> run_removal(AdminClient client, std::string name) {
   // Every configuration file lists the initial block servers.
   const Result<DiskId> index = find_block_server(client.config, name);
   const bool is_initial = index.ok() && client.config.block_servers[*index].is_initial();
-  fmt::print(
+  print_output(
       "{} is removed, and its block server exits. {}\n", name,
       is_initial
           ? "Keep its [[block_server]] entry in every configuration file, and add `removed = true` to it"

@@ -1,3 +1,4 @@
+#include "base/console_output.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/local_address.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kConnectTimeout = 60s;
 
 void print_repair_step(const std::string& description) {
-  fmt::print("{}\n", description);
+  print_output("{}\n", description);
   // An interrupted repair must have said what it has discarded.
   if (!report_status({})) std::_Exit(EXIT_FAILURE);
 }
@@ -31,7 +32,7 @@ Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rp
   rpc::RpcClient rpc(environment, kNoIncarnation);
   if (co_await is_metadata_loss_reported({environment, rpc},
                                          DiskTable(environment.disk_directory.get_table()))) {
-    fmt::print("Warning: {}\n", describe_metadata_loss(environment.config));
+    print_output("Warning: {}\n", describe_metadata_loss(environment.config));
   }
   co_return report;
 }
@@ -45,10 +46,10 @@ Status run_fsck(const std::string& config_path, bool repairs) {
       context.get_runtime().run(check_running_cluster(context.get_environment(), *server, repairs));
   context.cancel_tasks();
   if (!report.ok()) return report.status();
-  for (const std::string& problem : report->problems) fmt::print("{}\n", problem);
-  for (const fsck::DamagedFile& file : report->damaged_files) fmt::print("{}\n", file.describe());
-  fmt::print("{} inodes, {} regions, {} bytes of data: {}\n", report->inode_count, report->region_count,
-             report->data_bytes, report->problems.empty() ? "clean" : "damaged");
+  for (const std::string& problem : report->problems) print_output("{}\n", problem);
+  for (const fsck::DamagedFile& file : report->damaged_files) print_output("{}\n", file.describe());
+  print_output("{} inodes, {} regions, {} bytes of data: {}\n", report->inode_count, report->region_count,
+               report->data_bytes, report->problems.empty() ? "clean" : "damaged");
   if (report->problems.empty()) return {};
   return make_error(EUCLEAN, fmt::format("fsck found {} problems", report->problems.size()));
 }

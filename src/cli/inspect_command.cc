@@ -1,5 +1,6 @@
 #include <spdlog/fmt/fmt.h>
 
+#include "base/console_output.h"
 #include "cli/command.h"
 #include "cli/report_format.h"
 #include "fuse/channel/query.h"
@@ -20,10 +21,10 @@ void print_tokens(const Json& report) {
     rows.push_back({format_text(token["kind"]), format_text(token["name"]), format_text(token["mode"]),
                     format_range(token), format_text(token["range_count"])});
   }
-  fmt::print("\n");
+  print_output("\n");
   print_table(rows);
   const size_t omitted_count = report["token_count"].get<size_t>() - report["tokens"].size();
-  if (omitted_count > 0) fmt::print("{} more tokens are omitted\n", omitted_count);
+  if (omitted_count > 0) print_output("{} more tokens are omitted\n", omitted_count);
 }
 
 void print_layout(const Json& report) {
@@ -34,10 +35,10 @@ void print_layout(const Json& report) {
                     mapping["region"].is_null() ? "inline" : format_text(mapping["region"]),
                     format_text(mapping["data_disks"]), format_text(mapping["parity_disks"])});
   }
-  fmt::print("\n");
+  print_output("\n");
   print_table(rows);
   if (!report["next_offset"].is_null()) {
-    fmt::print("The layout continues with --offset {}\n", format_text(report["next_offset"]));
+    print_output("The layout continues with --offset {}\n", format_text(report["next_offset"]));
   }
 }
 

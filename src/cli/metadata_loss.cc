@@ -1,5 +1,6 @@
 #include "cli/metadata_loss.h"
 
+#include "base/console_output.h"
 #include "cli/command.h"
 #include "proto/block.pb.h"
 #include "runtime/combinators.h"
@@ -36,8 +37,8 @@ Task<Status> acknowledge_metadata_loss(AdminClient client) {
     had_loss |= replies[disk].ok() && replies[disk]->had_metadata_loss();
     if (!replies[disk].ok()) failed_servers.push_back(view.disk_table.entries[disk].name);
   }
-  fmt::print("{}\n",
-             had_loss ? "Acknowledged the possible loss of metadata" : "No loss of metadata is reported");
+  print_output("{}\n",
+               had_loss ? "Acknowledged the possible loss of metadata" : "No loss of metadata is reported");
   if (failed_servers.empty()) co_return Status();
   co_return make_error(EIO, fmt::format("no answer from {}, which may report a loss that is not acknowledged",
                                         fmt::join(failed_servers, ", ")));

@@ -1,3 +1,4 @@
+#include "base/console_output.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
 
@@ -40,7 +41,7 @@ Task<Status> expel_and_wait(AdminClient client, const ExpelOptions& options) {
   const std::string description = view.describe_member(member);
   const Duration timeout = 2 * client.config.lease_duration + kStepTimeout;
   const TimePoint start_time = client.runtime.get_time();
-  fmt::print(stderr, "Expelling {}; if it does not answer, its lease must end first\n", description);
+  print_diagnostic("Expelling {}; if it does not answer, its lease must end first\n", description);
   CO_RETURN_IF_ERROR(co_await cluster::expel_member(client.get_environment(), client.rpc, member, timeout));
 
   const TimePoint deadline = client.runtime.get_time() + timeout;
@@ -48,9 +49,9 @@ Task<Status> expel_and_wait(AdminClient client, const ExpelOptions& options) {
     CO_ASSIGN_OR_RETURN(view,
                         co_await cluster::fetch_cluster_view(client.get_environment(), client.rpc, timeout));
     if (std::exchange(state, view.get_state(member)) != view.get_state(member)) {
-      fmt::print(stderr, "{}: {} after {} ms\n", description,
-                 cluster::kMemberStateNames.at(static_cast<size_t>(state)),
-                 (client.runtime.get_time() - start_time) / 1ms);
+      print_diagnostic("{}: {} after {} ms\n", description,
+                       cluster::kMemberStateNames.at(static_cast<size_t>(state)),
+                       (client.runtime.get_time() - start_time) / 1ms);
     }
     if (state == cluster::MemberState::kRecovered) co_return Status();
     co_await client.runtime.sleep_for(kRecoveryPollInterval);

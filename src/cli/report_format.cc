@@ -4,12 +4,14 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/fmt/fmt.h>
 
+#include "base/console_output.h"
+
 namespace gyrefs::cli {
 
 Json encode_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
 
 void print_json(const Json& report, bool is_compact) {
-  fmt::print("{}\n", report.dump(is_compact ? -1 : 2, ' ', false, Json::error_handler_t::replace));
+  print_output("{}\n", report.dump(is_compact ? -1 : 2, ' ', false, Json::error_handler_t::replace));
 }
 
 void print_table(const std::vector<TableRow>& rows) {
@@ -24,7 +26,7 @@ void print_table(const std::vector<TableRow>& rows) {
       line += row[column] + std::string(widths[column] + 2 - row[column].size(), ' ');
     }
     absl::StripTrailingAsciiWhitespace(&line);
-    fmt::print("{}\n", line);
+    print_output("{}\n", line);
   }
 }
 

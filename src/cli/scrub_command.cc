@@ -1,3 +1,4 @@
+#include "base/console_output.h"
 #include "base/range.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
@@ -25,8 +26,8 @@ class ScrubDriver {
 
   Task<Result<Json>> run() {
     CO_ASSIGN_OR_RETURN(view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc));
-    fmt::print(stderr, "Scrubbing the metadata of {} block servers, and then the data\n",
-               std::ranges::count_if(view_.disk_table.entries, &DiskEntry::has_address));
+    print_diagnostic("Scrubbing the metadata of {} block servers, and then the data\n",
+                     std::ranges::count_if(view_.disk_table.entries, &DiskEntry::has_address));
     TaskGroup metadata_scrubs(client_.runtime);
     for (const DiskEntry& server : view_.disk_table.entries) {
       if (server.has_address()) metadata_scrubs.spawn(scrub_metadata(server));
@@ -56,8 +57,7 @@ class ScrubDriver {
       request.set_position(reply->position());
       request.set_end_position(reply->end_position());
       if (is_progress_due()) {
-        fmt::print(stderr, "Metadata: {} entries verified\n",
-                   report_["verified_metadata_entry_count"].dump());
+        print_diagnostic("Metadata: {} entries verified\n", report_["verified_metadata_entry_count"].dump());
       }
     } while (request.batch_position() < request.end_position());
   }
@@ -75,10 +75,11 @@ class ScrubDriver {
       request.set_next_region(reply.next_region());
       request.set_last_region(reply.last_region());
       const uint64_t total_bytes = report_["scrubbed_bytes"].get<uint64_t>() + reply.remaining_bytes();
-      fmt::print(stderr, "Data: {} of {} ({}%), {} sectors repaired\n",
-                 format_bytes(report_["scrubbed_bytes"]), format_bytes(total_bytes),
-                 100 - divide_rounding_up(100 * reply.remaining_bytes(), std::max<uint64_t>(total_bytes, 1)),
-                 report_["repaired_sector_count"].dump());
+      print_diagnostic(
+          "Data: {} of {} ({}%), {} sectors repaired\n", format_bytes(report_["scrubbed_bytes"]),
+          format_bytes(total_bytes),
+          100 - divide_rounding_up(100 * reply.remaining_bytes(), std::max<uint64_t>(total_bytes, 1)),
+          report_["repaired_sector_count"].dump());
     } while (request.next_region() <= request.last_region());
     co_return Status();
   }
@@ -121,15 +122,16 @@ Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
   if (options.prints_json) {
     print_json(report);
   } else {
-    fmt::print("Metadata: {} entries verified, {} corrupt\n", report["verified_metadata_entry_count"].dump(),
-               report["corrupt_metadata_entry_count"].dump());
+    print_output("Metadata: {} entries verified, {} corrupt\n",
+                 report["verified_metadata_entry_count"].dump(),
+                 report["corrupt_metadata_entry_count"].dump());
     if (report["rewritten_structure_count"] != 0) {
-      fmt::print("Rewritten: {} invalid superblocks, anchors or logs\n",
-                 report["rewritten_structure_count"].dump());
+      print_output("Rewritten: {} invalid superblocks, anchors or logs\n",
+                   report["rewritten_structure_count"].dump());
     }
-    fmt::print("Data: {} verified, {} sectors repaired, {} regions incomplete, {} lost\n",
-               format_bytes(report["scrubbed_bytes"]), report["repaired_sector_count"].dump(),
-               report["incomplete_region_count"].dump(), format_bytes(report["lost_bytes"]));
+    print_output("Data: {} verified, {} sectors repaired, {} regions incomplete, {} lost\n",
+                 format_bytes(report["scrubbed_bytes"]), report["repaired_sector_count"].dump(),
+                 report["incomplete_region_count"].dump(), format_bytes(report["lost_bytes"]));
   }
   if (report["lost_bytes"] != 0) {
     co_return make_error(EIO, format_bytes(report["lost_bytes"]) + " of file data cannot be recovered");

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/console_output.h"
 #include "cli/command.h"
 #include "fuse/channel/query.h"
 
@@ -17,14 +18,14 @@ struct StatsOptions {
 
 void print_tables(const nlohmann::json& statistics) {
   for (const auto& [name, value] : statistics.items()) {
-    if (!value.is_object()) fmt::print("{:<44}{:>16}\n", name, value.dump());
+    if (!value.is_object()) print_output("{:<44}{:>16}\n", name, value.dump());
   }
-  fmt::print("\n{:<32}{:>12}\n", "Latency", fmt::join(kHistogramColumns, ""));
+  print_output("\n{:<32}{:>12}\n", "Latency", fmt::join(kHistogramColumns, ""));
   for (const auto& [name, histogram] : statistics.items()) {
     if (!histogram.is_object()) continue;
-    fmt::print("{:<32}", name);
-    for (const char* column : kHistogramColumns) fmt::print("{:>12.0f}", histogram.value(column, 0.0));
-    fmt::print("\n");
+    print_output("{:<32}", name);
+    for (const char* column : kHistogramColumns) print_output("{:>12.0f}", histogram.value(column, 0.0));
+    print_output("\n");
   }
 }
 
@@ -39,7 +40,7 @@ Status print_statistics(const StatsOptions& options) {
   }
   const nlohmann::json statistics = nlohmann::json::parse(*text);
   if (options.prints_json) {
-    fmt::print("{}\n", statistics.dump(2));
+    print_output("{}\n", statistics.dump(2));
   } else {
     print_tables(statistics);
   }

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "base/console_output.h"
 #include "cli/command.h"
 #include "cli/status_report.h"
 
@@ -27,21 +28,21 @@ std::string format_backlog(const Json& work) {
 }
 
 void print_summary(const Json& report) {
-  fmt::print("Cluster {} is {}\n", format_text(report["cluster"]), format_text(report["health"]));
-  for (const Json& problem : report["problems"]) fmt::print("  {}\n", format_text(problem));
+  print_output("Cluster {} is {}\n", format_text(report["cluster"]), format_text(report["health"]));
+  for (const Json& problem : report["problems"]) print_output("  {}\n", format_text(problem));
   const Json& capacity = report["capacity"];
   const Json& repair = report["repair"];
   if (capacity.is_null()) return;
-  fmt::print("\nCapacity    {} free of {}\n", format_bytes(capacity["free_bytes"]),
-             format_bytes(capacity["total_bytes"]));
-  fmt::print("Redundancy  {} failure groups failed, {} tolerated; {} of {} regions degraded\n",
-             format_text(report["failed_group_count"]), format_text(report["fault_tolerance"]),
-             format_text(repair["degraded_region_count"]), format_text(repair["region_count"]));
-  fmt::print("Repair      {}, {} rebuilt, {} lost\n", format_backlog(repair),
-             format_bytes(repair["repaired_bytes"]), format_bytes(repair["lost_bytes"]));
+  print_output("\nCapacity    {} free of {}\n", format_bytes(capacity["free_bytes"]),
+               format_bytes(capacity["total_bytes"]));
+  print_output("Redundancy  {} failure groups failed, {} tolerated; {} of {} regions degraded\n",
+               format_text(report["failed_group_count"]), format_text(report["fault_tolerance"]),
+               format_text(repair["degraded_region_count"]), format_text(repair["region_count"]));
+  print_output("Repair      {}, {} rebuilt, {} lost\n", format_backlog(repair),
+               format_bytes(repair["repaired_bytes"]), format_bytes(repair["lost_bytes"]));
   const Json& rebalance = report["rebalance"];
-  fmt::print("Rebalance   {}, {} moved; {} regions to compact\n", format_backlog(rebalance),
-             format_bytes(rebalance["moved_bytes"]), format_text(rebalance["compaction_region_count"]));
+  print_output("Rebalance   {}, {} moved; {} regions to compact\n", format_backlog(rebalance),
+               format_bytes(rebalance["moved_bytes"]), format_text(rebalance["compaction_region_count"]));
 }
 
 void print_servers(const Json& report) {
@@ -59,7 +60,7 @@ void print_servers(const Json& report) {
                      format_bytes(disk["metadata_capacity_bytes"])});
   }
   for (const auto& table : {managers, disks}) {
-    fmt::print("\n");
+    print_output("\n");
     print_table(table);
   }
 }
@@ -75,10 +76,10 @@ void print_nodes(const Json& members) {
                     format_text(member["incarnation"]), format_seconds(member["silence_seconds"]),
                     format_seconds(member["lease_seconds"])});
   }
-  fmt::print("\n");
+  print_output("\n");
   if (rows.size() > 1) print_table(rows);
   if (rows.size() <= node_count)
-    fmt::print("{} nodes are active; --json lists them\n", node_count + 1 - rows.size());
+    print_output("{} nodes are active; --json lists them\n", node_count + 1 - rows.size());
 }
 
 Task<Status> print_status(AdminClient client, const StatusOptions& options, int& exit_code) {
@@ -88,12 +89,12 @@ Task<Status> print_status(AdminClient client, const StatusOptions& options, int&
     if (options.prints_json) {
       print_json(report, options.is_watching);
     } else {
-      if (options.is_watching) fmt::print("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n");
+      if (options.is_watching) print_output("{}", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n");
       print_summary(report);
       print_servers(report);
       print_nodes(report["members"]);
     }
-    if (std::fflush(stdout) != 0) co_return make_error(errno, "cannot write to standard output");
+    CO_RETURN_IF_ERROR(flush_output());
     if (!options.is_watching) {
       if (report["health"] == "degraded") exit_code = kDegradedExitCode;
       if (report["health"] == "critical") exit_code = kCriticalExitCode;

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/console_output.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/report_format.h"
@@ -128,10 +129,10 @@ void print_waiter_table(const Json& report) {
   if (rows.size() > 1) {
     print_table(rows);
   } else {
-    fmt::print("No waiters\n");
+    print_output("No waiters\n");
   }
   if (!report["unresponsive_members"].empty()) {
-    fmt::print("\nThe list lacks the answers of {}\n", format_members(report["unresponsive_members"]));
+    print_output("\nThe list lacks the answers of {}\n", format_members(report["unresponsive_members"]));
   }
 }
 

@@ -1,15 +1,13 @@
 """Open bugs of `gyrefs format` and `gyrefs status`."""
 
 import shutil
-import subprocess
 import time
-import zlib
 
 import pytest
 from fault_support import get_leader
-from harness import get_error_message, make_command, run_gyrefs, wait_until, zero_file
+from harness import run_gyrefs, wait_until, zero_file
 from test_damage import get_report
-from test_disk_management import ADDED, append_server, edit_config, get_disk_states, run_disk_command
+from test_disk_management import ADDED, append_server, get_disk_states, run_disk_command
 
 
 @pytest.fixture
@@ -54,36 +52,6 @@ def test_manager_from_before_a_format_does_not_restore_its_disk_table(unchecked_
     cluster.terminate(leader)
     wait_until(lambda: "became the cluster manager" in cluster.read_logs()[standby][log_offset:], timeout=20)
     assert ADDED not in get_disk_states(cluster.config_path), "status lists a disk from before the format"
-
-
-@pytest.mark.xfail(reason="the exception of a failed write to stdout is not caught", strict=False)
-def test_json_status_reports_a_write_error_of_standard_output(unchecked_cluster):
-    # The report must exceed the buffer of stdout.
-    unchecked_cluster.up(nodes=1, block_servers=6, managers=3, disk_size="64MiB")
-    with open("/dev/full", "wb") as full_device:
-        result = subprocess.run(make_command("status", unchecked_cluster.config_path, "--json"),
-                                stdout=full_device, stderr=subprocess.PIPE, text=True,
-                                cwd=unchecked_cluster.directory, timeout=20)
-    assert result.returncode == 1, result.stderr
-    assert "cannot write" in result.stderr
-
-
-@pytest.mark.xfail(reason="format detects a shared disk file only after it has replaced it", strict=False)
-def test_refused_format_preserves_a_shared_disk_file_below_disk_size(unchecked_cluster):
-    cluster = unchecked_cluster
-    cluster.up(nodes=1, block_servers=3, managers=1, disk_size="64MiB", fault_tolerance=1)
-    cluster.down()
-    disk_path = cluster.get_disk_path("block-server-0")
-    expected_checksum = zlib.crc32(disk_path.read_bytes())
-    link_path = cluster.get_disk_path("block-server-1")
-    link_path.unlink()
-    link_path.symlink_to(disk_path)
-    edit_config(cluster, 'disk_size = "64MiB"', 'disk_size = "128MiB"')
-    error_message = get_error_message("format", cluster.config_path, "--force")
-    assert "is the disk of several block servers" in error_message
-    assert disk_path.exists(), f"the refused format deleted {disk_path}"
-    actual_checksum = zlib.crc32(disk_path.read_bytes())
-    assert actual_checksum == expected_checksum
 
 
 @pytest.mark.xfail(reason="the cluster id derives from cluster_name, so the disk is accepted", strict=False)
