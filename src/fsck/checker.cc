@@ -7,6 +7,7 @@
 #include "fsck/inode_checker.h"
 #include "fsck/namespace_checker.h"
 #include "proto/manager.pb.h"
+#include "space/rebuild_stall_reporter.h"
 #include "space/space_checker.h"
 #include "space/space_client.h"
 #include "space/table_checker.h"
@@ -82,6 +83,7 @@ class Checker {
   // A node that has died is a member until its lease ends, and its recovery follows.
   Task<Status> wait_until_quiet() {
     const TimePoint deadline = context_.runtime.get_time() + get_departure_timeout(context_.config);
+    space::RebuildStallReporter stall_reporter(context_);
     for (;; co_await context_.runtime.sleep_for(50ms)) {
       bool has_other_member = false;
       for (const auto& [incarnation, member] : view_.members) {
@@ -102,6 +104,7 @@ class Checker {
       const bool are_disks_up = cluster::find_failed_groups(view_).empty();
       if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
                        : context_.runtime.get_time() < deadline) {
+        if (are_disks_up) stall_reporter.record_backlog(status.repair_backlog_bytes());
         continue;
       }
       if (are_disks_up && co_await is_moving_shards()) continue;

@@ -7,6 +7,7 @@
 #include "cluster/leader_call.h"
 #include "cluster/view_codec.h"
 #include "proto/block.pb.h"
+#include "space/rebuild_stall_reporter.h"
 
 namespace gyrefs::manager {
 namespace {
@@ -110,6 +111,7 @@ Task<Result<proto::SpaceInspectDiskReply>> DiskOperations::inspect_disk(DiskId d
 }
 
 Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
+  space::RebuildStallReporter stall_reporter(environment_);
   for (uint64_t total_bytes = 0;; co_await environment_.runtime.sleep_for(kPollInterval)) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
     const std::optional<DiskId> disk = view_.disk_table.find_disk(name);
@@ -127,6 +129,7 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
     CO_ASSIGN_OR_RETURN(const auto contents, co_await inspect_disk(*disk));
     if (contents.unverified_bytes() == 0) co_return Status();
     total_bytes = std::max(total_bytes, contents.unverified_bytes());
+    stall_reporter.record_backlog(contents.unverified_bytes());
     report_progress_({Step::kRebuilding, contents.unverified_bytes(), total_bytes});
   }
 }
