@@ -33,6 +33,7 @@ before the reply to its GETATTR would end that, and was not built.
 A daemon without an agent did not wait at all, and the existing system test missed its 113th append there. It can observe neither the tag nor the lock. It now repeats the raise after 750 ms, and
 the announcement waits for that, or for a later request. The test then passed 5 of 5 runs. A longer delay remains, so it is an expected failure in `test_known_issues_cache.py`.
 An independent test, model-labelled, measured the cost: a remote append just after such a call takes 758 ms in place of 10 ms. We keep it, because a shorter wait gives stale sizes more often.
+The delay is the expected failure `KernelCacheTest.AppliedSetattrReplyOfTheThreadId0DelaysNoAnnouncementWithoutTheAgent`.
 
 **Tests:** `test_inode_lock_after_an_attribute_change_does_not_deadlock_with_a_remote_append` and `KernelCacheTest.AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply`.
 The second fails without the tag, and `KernelCacheTest.RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAgent` without 1ec688b.

@@ -6,5 +6,13 @@ After a crash of all processes, `status` reported "the logs of 1 members are dam
 
 It was seen in one run, and in one run of a build from before that fix, so that fix did not cause it. No release was compared.
 
-The cause is unknown. No test or fix was attempted, for lack of time.
-Left to try: check whether the running leader's log lost blocks with the disks, and whether the repair skips that log because its owner is alive.
+## Cause
+
+We zeroed each run of three adjacent disks of six. In three of the six cases the report followed, and the leaked blocks always belonged to the incarnation of the leader that ran during the repair.
+By reading, its rings had lost every replica, so their [stamp](../docs/internals/damage.md#logs) lacks the current loss count. The repair skips the logs of active members, so the damage shows only at the next replay.
+
+## Open
+
+No fix was attempted. Left to try: the leader writes a new stamp after the checkpoint that fsck requests, or the repair expels the leader's member and checks again.
+
+Expected failure: `test_crash_after_a_clean_repair_causes_no_report_of_a_damaged_log`.

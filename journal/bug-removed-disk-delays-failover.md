@@ -7,3 +7,8 @@ Each term assumed a fresh lease for every entry of the disk table. A removed blo
 A term now assumes no lease for a removed disk that the record shows as down, in a long outage. Failovers still wait until one term has lasted for 23 s after the removal, because the lease may be recent.
 
 Test: `DiskTableTest.RemovedDiskDoesNotDelayTheFencingOfALeader`, which fails without the fix.
+
+## Open
+
+The remaining wait is the expected failure `DiskTableTest.RecentlyRemovedDiskDoesNotDelayTheFencingOfALeader`. A fix was not attempted, because it changes when a fence counts as complete.
+Left to try: the record stores that the lease of a removed disk has ended.

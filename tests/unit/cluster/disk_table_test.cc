@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "block/client/block_client.h"
 #include "cluster/block_server_role.h"
@@ -119,6 +120,21 @@ TEST_P(DiskTableTest, RemovedDiskDoesNotDelayTheFencingOfALeader) {
   const Incarnation leader = get_leader().get_incarnation();
   get_leader().get_process().crash();
   EXPECT_LT(measure_time_to_fence(leader), LeaseTiming(simulator_.get_config()).disk.duration);
+}
+
+// An open bug: a term assumes a lease of a removed disk until the record shows a long outage.
+TEST_P(DiskTableTest, RecentlyRemovedDiskDoesNotDelayTheFencingOfALeader) {
+  const DiskEntry entry = make_added_entry();
+  ASSERT_EQ(request_change(Change::ADD, entry), "");
+  start_server(entry, kDiskCount);
+  ASSERT_EQ(request_change(Change::DRAIN, entry), "");
+  ASSERT_EQ(request_change(Change::REMOVE, entry, fetch_view().epoch), "");
+  const Duration lease_duration = LeaseTiming(simulator_.get_config()).disk.duration;
+  checker_.run_for(2 * lease_duration);
+  const Incarnation leader = get_leader().get_incarnation();
+  get_leader().get_process().crash();
+  const Duration fence_duration = measure_time_to_fence(leader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fence_duration, lease_duration), "fence_duration");
 }
 
 TEST_P(DiskTableTest, RemovalIgnoresAnObservationFromAnEarlierDrain) {

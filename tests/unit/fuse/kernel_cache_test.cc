@@ -1,6 +1,7 @@
 #include "fuse/cache/kernel_cache.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "fuse/caller/thread_state.h"
@@ -175,6 +176,23 @@ TEST_F(KernelCacheTest, RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAge
   tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
   simulator_.run_for(500ms);
   cached_.size = kFile.size;
+  simulator_.run(tasks.join());
+  EXPECT_EQ(cached_.size, 200);
+}
+
+// An open bug: without the agent, nothing shows that the thread has applied the reply.
+TEST_F(KernelCacheTest, AppliedSetattrReplyOfTheThreadId0DelaysNoAnnouncementWithoutTheAgent) {
+  has_agent_ = false;
+  reply_applied_.set();
+  Request request = make_request(FUSE_SETATTR);
+  request.header.pid = 0;
+  const fs::Attributes reply = simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).value();
+  cached_.access_time = reply.access_time;
+  Event announced;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(set_event_after(cache_.update_size(kFile.inode, 0, 200), &announced));
+  simulator_.run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(announced.is_set()), "announced");
   simulator_.run(tasks.join());
   EXPECT_EQ(cached_.size, 200);
 }
