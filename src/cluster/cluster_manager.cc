@@ -2,6 +2,7 @@
 
 #include "base/timeouts.h"
 #include "cluster/election.h"
+#include "cluster/renewal_observer.h"
 #include "cluster/settings_service.h"
 #include "cluster/waiting_node_reporter.h"
 
@@ -16,6 +17,7 @@ class ClusterManager::Implementation {
         settings_service_(environment, server, std::move(name),
                           [this] { return election_.get_serving_term() != nullptr; }),
         waiting_nodes_(environment),
+        renewal_observer_(environment, server),
         service_(environment, server) {
     service_.add_method(this, &Implementation::handle_join);
     service_.add_method(this, &Implementation::handle_renewal);
@@ -84,6 +86,7 @@ class ClusterManager::Implementation {
   Task<Result<proto::RenewMemberLeaseReply>> handle_renewal(const proto::RenewMemberLeaseRequest& request,
                                                             rpc::CallContext& context) {
     record_waiting_node(request.join_id());
+    if (!request.has_given_up_lease()) renewal_observer_.record_renewal(request.incarnation());
     return forward_to_term<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>(request, context);
   }
 
@@ -110,6 +113,7 @@ class ClusterManager::Implementation {
   Election election_;
   SettingsService settings_service_;
   WaitingNodeReporter waiting_nodes_;
+  RenewalObserver renewal_observer_;
   rpc::RpcService service_;
 };
 

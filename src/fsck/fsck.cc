@@ -46,7 +46,7 @@ Task<Result<FsckReport>> run_fsck(Environment environment, rpc::RpcServer& serve
   FsckReport report;
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime,
                                               run_as_member(environment, server, repair_log, report),
-                                              watch_replica_sets(environment, repair_log)));
+                                              watch_replica_sets(environment, server, repair_log)));
   co_return report;
 }
 

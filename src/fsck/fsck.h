@@ -46,7 +46,8 @@ using RepairLog = std::function<void(const std::string&)>;
 
 // Checks a file system whose block servers and managers run. It joins the cluster, lets recovery and repair
 // finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted, with
-// ETIMEDOUT if no leader answers, and with EUCLEAN if a replica set has no complete replica.
+// ETIMEDOUT if no leader answers, with EUCLEAN if a replica set has no complete replica, and with ENOSPC if
+// it needs a full disk that has missed metadata.
 Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServer& server);
 
 // Like check_file_system, but makes the file system consistent first. No node can join meanwhile. Each step

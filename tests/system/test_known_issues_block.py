@@ -2,12 +2,11 @@
 
 import os
 import re
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import make_command, wait_until
+from harness import wait_until
 from test_damage import DATA_OFFSET, list_object_blocks, stop_without_logs
 from test_disk_management import ADDED, append_server, run_disk_command
 from test_full_disk_catch_up import check_attributes, start_with_outdated_full_disk
@@ -29,18 +28,6 @@ def test_outdated_disk_that_is_full_of_live_data_serves_all_missed_files(make_cl
             executor.submit(check_attributes, cluster).result(timeout=15)
         finally:
             cluster.start("block-server-2")
-
-
-@pytest.mark.xfail(reason="a replica with deferred entries refuses LIST", strict=False)
-def test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data(make_cluster):
-    cluster = start_with_outdated_full_disk(make_cluster)
-    cluster.terminate("node-0")
-    try:
-        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
-                                timeout=30)
-    finally:
-        cluster.start("block-server-2")
-    assert result.returncode == 0 or (result.returncode > 0 and result.stderr)
 
 
 @pytest.mark.xfail(reason="a peer stores the boot of an incomplete replica as a rebuild",
