@@ -39,8 +39,11 @@ A process that has inherited the descriptor before the recording, and is neither
 | The parent id in the connector's exit event | Measured with 500 subshells of `bash`: 3 events had the parent id 0. It would only narrow the bug, and double the events that a paused daemon must queue. |
 | Read all processes at the first grant | Exact, but such a scan took [0.1 to 0.6 s](bug-orphan-without-fork-record.md), and each `flock` on a mount without other locks would wait for it. |
 | Read the `children` file of every thread | [Built later](bug-jobs-missing-from-fork-search.md). It still misses an orphan. |
+| Count the process when it closes the locked description | [Built later](bug-open-cases-of-lost-lock-tracking.md#fix). `test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing` passes. |
+| Read the descriptors of all processes at a restart | Not built. It misses a close while no daemon runs, and on a dead mount it cannot distinguish a holder from a waiter. |
 
-The expected failure is `test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing`.
+The bug remains if that close follows the end of the daemon, because a dead mount sends no FLUSH. Only the scan at the first grant would cover that, and 7,000 processes took 2 s on a loaded machine.
+The expected failure is `test_job_of_an_unrecorded_orphan_from_during_a_restart_changes_nothing`.
 
 ## Tests
 

@@ -42,8 +42,10 @@ class LockClient::Implementation : ShardClient::Handler {
 
   Task<Status> set_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
     if (lock.range.is_empty()) co_return make_error(EINVAL, "the range of a lock is empty");
-    if (lock.mode != TokenMode::kNone && !is_held(lock) && lock.family == LockFamily::kFlock)
+    if (lock.mode != TokenMode::kNone && !is_held(lock) && lock.family == LockFamily::kFlock) {
+      if (lock.handle_removal) lock.handle_removal();
       co_await lower_mode(lock, TokenMode::kNone);
+    }
     // A release that crosses the grant, for another call of the owner, removes a part of it.
     while (lock.mode != TokenMode::kNone && !is_held(lock)) {
       const Status status =

@@ -24,6 +24,8 @@ struct FileLock {
   std::shared_ptr<const bool> is_closed = nullptr;
   // If set, LockClient::set_lock calls it when the lock or unlock takes effect.
   std::function<void()> handle_change = nullptr;
+  // If set, LockClient::set_lock calls it when a flock request removes the owner's previous lock.
+  std::function<void()> handle_removal = nullptr;
 };
 
 // Cluster-wide advisory locks, kept by the token servers. They survive a token server failover, and are

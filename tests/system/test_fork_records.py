@@ -3,9 +3,11 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
 import signal
 import socket
+import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -323,3 +325,90 @@ def test_orphan_of_a_child_with_a_reused_id_changes_nothing(cluster, gap):
         if gap == "dropped_events":
             drop_locks_of_first_node(cluster, "termination")
         assert child.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+def continue_in_orphan_that_shares_the_lock(program):
+    """The opener locks the description after the exit of the orphan's parent."""
+    program.run_statements(OPEN_STATEMENT, f"exec({FORK_PROGRAM!r})", "holder_id = os.getpid()",
+                           "grant_pipe = os.pipe()",
+                           f"signal.signal(signal.SIGUSR1, lambda *_: [{LOCK_STATEMENTS['flock']}, "
+                           "os.write(grant_pipe[1], b'1')])", "continue_in_child(os.fork())")
+    continue_in_orphan(program)
+    program.run_statements("os.kill(holder_id, signal.SIGUSR1)", "os.read(grant_pipe[0], 1)")
+
+
+@pytest.mark.parametrize("fault", ["expulsion", "termination"])
+def test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing(cluster, fault):
+    with Interpreter(cluster.mounts[0]) as program, Interpreter(cluster.mounts[0]) as unrelated:
+        continue_in_orphan_that_shares_the_lock(program)
+        program.run_statements("os.close(lock)", *REPARENT_STATEMENTS)
+        unrelated.run_statements(*REPARENT_STATEMENTS)
+        drop_locks_of_first_node(cluster, fault)
+        assert program.get_error(MKDIR_STATEMENT) == errno.EIO
+        unrelated.run_statements(MKDIR_STATEMENT)
+
+
+def test_job_of_a_detached_locker_changes_nothing_after_many_later_locks(cluster):
+    script = """exec 9<"$0/lock"; sleep 0.05
+                ( (read line <"$1"; flock 9; exec 9<&-; run_job & echo >"$1.locked"; wait) &)
+                mkfifo "$1.locked"; sleep 0.05; flock --shared 9; echo >"$1"; read line <"$1.locked"
+                for index in $(seq 40); do flock 9; done"""
+    assert run_job_after_restart(cluster, script) == 1
+
+
+def test_writes_of_a_permitted_job_do_not_read_every_process(cluster):
+    process_count, write_count = 200, 9
+    io_path = Path("/proc") / str(cluster.pids["node-0"]) / "io"
+    with Interpreter(cluster.mounts[0]) as unrelated, Interpreter(cluster.mounts[0]) as job:
+        start_expression = "subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[%s])"
+        unrelated.run_statements(f"children = [{start_expression % ''} for _ in range({process_count})]")
+        job.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        # The start times in /proc have a resolution of 10 ms.
+        time.sleep(0.05)
+        job.run_statements(f"service = {start_expression % 'lock'}", DAEMONIZE_STATEMENT, "os.close(lock)")
+        job.process.wait()
+        drop_locks_of_first_node(cluster, "expulsion")
+        job.run_statements("log = os.open(f'{root}/log', os.O_WRONLY | os.O_APPEND | os.O_CREAT)")
+        read_totals = []
+        for _ in range(write_count):
+            job.run_statements("os.write(log, b'record')")
+            read_totals.append(int(io_path.read_text().partition("syscr:")[2].split()[0]))
+    assert statistics.median(end - start for start, end in itertools.pairwise(read_totals)) < process_count
+
+
+def test_job_is_not_refused_for_the_second_lock_of_its_sibling(cluster):
+    script = """exec 8<"$0/other"; flock 8; exec 9<"$0/lock"
+                (exec 8<&- 9<&-; (read line <"$1"
+                                  (exec 8>"$0/second"; flock 8; touch "$1.locked"; exec sleep 300) &
+                                  until [ -e "$1.locked" ]; do sleep 0.05; done
+                                  run_job & wait) &)
+                sleep 0.05; flock 9; exec 8<&-; echo >"$1" """
+    assert run_job_after_restart(cluster, script) == 0
+
+
+def test_job_of_a_detached_locker_with_two_openers_changes_nothing(cluster):
+    script = """exec 9<"$0/lock"; sleep 0.05
+                (exec 8<"$0/other"; (read line <"$1"; flock 8; flock 9; run_job &) &)
+                echo >"$1" """
+    assert run_job_after_restart(cluster, script) == 1
+
+
+def test_job_of_a_detached_locker_that_upgrades_the_lock_changes_nothing(cluster):
+    script = """exec 9<"$0/lock"; sleep 0.05
+                ( (read line <"$1"; flock 9; exec 9<&-; run_job & wait) &)
+                sleep 0.05; flock --shared 9; echo >"$1" """
+    assert run_job_after_restart(cluster, script) == 1
+
+
+@requires_proc_children
+def test_job_of_a_child_from_the_tick_of_the_open_changes_nothing(cluster):
+    """The loop repeats until the open and the fork are in one clock tick, for at most 200 iterations."""
+    script = """for remaining_count in {199..0}; do
+                    read start_uptime idle_time </proc/uptime; exec 9<"$0/lock"
+                    (exec 9<&-; read line <"$1"; run_job &) &
+                    read end_uptime idle_time </proc/uptime
+                    [[ $end_uptime = $start_uptime || $remaining_count = 0 ]] && break
+                    kill -KILL $!; wait
+                done
+                sleep 0.3; flock 9; echo >"$1"; wait"""
+    assert run_job_after_restart(cluster, script) == 1

@@ -3,10 +3,8 @@
 import contextlib
 import errno
 import fcntl
-import itertools
 import os
 import resource
-import statistics
 import struct
 import time
 from pathlib import Path
@@ -14,9 +12,9 @@ from pathlib import Path
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_fork_records import (FORK_PROGRAM, MKDIR_STATEMENT, REPARENT_STATEMENTS, continue_in_orphan,
+from test_fork_records import (MKDIR_STATEMENT, REPARENT_STATEMENTS, continue_in_orphan_that_shares_the_lock,
                                run_job_after_restart, start_child_with_reused_id, wait_for_start_times)
-from test_lock_owners import MANAGERS, close_descriptor_of_waiter, is_byte_locked, start_second_waiter
+from test_lock_owners import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
                              mount_in_container, skip_without_process_connector, start_programs_in_one_group)
@@ -41,27 +39,10 @@ deadline = time.monotonic() + 10
 while time.monotonic() < deadline and os.fstat(record_file.fileno()).st_nlink:
     time.sleep(0.0001)
 """ + DAEMONIZE_STATEMENT
-# Takes a shared lock on each of `names`. Each element of `threads` repeats or upgrades one of these locks.
-UPGRADE_PROGRAM = """
-import contextlib, threading
-def call_flock(file, operation):
-    with contextlib.suppress(BlockingIOError):
-        fcntl.flock(file, operation | fcntl.LOCK_NB)
-files = {name: open(f"{root}/{name}") for name in names}
-for file in files.values():
-    fcntl.flock(file, fcntl.LOCK_SH)
-threads = [threading.Thread(target=call_flock, args=(file, operation))
-           for file in files.values() for operation in (fcntl.LOCK_SH, fcntl.LOCK_EX)]
-"""
 
 
 def mark_known_issue(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
-
-
-def mark_known_issue_with_any_exception(reason):
-    """Omits `raises`, so that an exception in the setup or the teardown is also an expected failure."""
-    return pytest.mark.xfail(reason=reason, strict=False)
 
 
 @pytest.fixture
@@ -147,18 +128,33 @@ def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
 
 
-@mark_known_issue("neither a record nor /proc links the process to the opener")
-def test_job_of_an_unrecorded_orphan_that_shares_the_lock_changes_nothing(cluster):
+@mark_known_issue("a dead mount reports no close, and no record links the process to the opener")
+def test_job_of_an_unrecorded_orphan_from_during_a_restart_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as program:
-        program.run_statements(OPEN_STATEMENT, f"exec({FORK_PROGRAM!r})", "holder_id = os.getpid()",
-                               "grant_pipe = os.pipe()",
-                               f"signal.signal(signal.SIGUSR1, lambda *_: [{LOCK_STATEMENTS['flock']}, "
-                               "os.write(grant_pipe[1], b'1')])", "continue_in_child(os.fork())")
-        continue_in_orphan(program)
-        program.run_statements("os.kill(holder_id, signal.SIGUSR1)", "os.read(grant_pipe[0], 1)",
-                               "os.close(lock)", *REPARENT_STATEMENTS)
-        drop_locks_of_first_node(cluster, "expulsion")
+        continue_in_orphan_that_shares_the_lock(program)
+        cluster.terminate("node-0")
+        program.get_error("os.close(lock)")
+        cluster.start("node-0")
+        program.run_statements(*REPARENT_STATEMENTS)
         assert program.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+@mark_known_issue("all processes share the cached pages, and a rename leaves the content time")
+@pytest.mark.parametrize("variant", ["sendfile", "renamed_file"])
+def test_holder_of_a_lost_lock_gets_no_later_version_from_pages_or_a_rename(cluster, variant):
+    path, staged_path = cluster.mounts[1] / "data", cluster.mounts[1] / "staged"
+    path.write_bytes(b"old")
+    staged_path.write_bytes(b"new")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        if variant == "sendfile":
+            path.write_bytes(b"new")
+            statement = "os.sendfile(os.pipe()[1], os.open(f'{root}/data', os.O_RDONLY), 0, 3)"
+        else:
+            staged_path.rename(path)
+            statement = "open(f'{root}/data').read()"
+        assert holder.get_error(statement) == errno.EIO
 
 
 @mark_known_issue("nothing shows that the exited launcher had closed its descriptor before the grant")
@@ -167,19 +163,6 @@ def test_job_of_a_launcher_that_detached_without_the_descriptor_is_not_refused(c
                 (exec 8<&- 9<&-; (read line <"$1"; run_job &) &)
                 flock 9; exec 8<&-; echo >"$1" """
     assert run_job_after_restart(cluster, script) == 0
-
-
-@mark_known_issue("only the changes of a holder are refused after the loss of its lock")
-@pytest.mark.parametrize("statement", ["os.read(data, 3)", "open(f'{root}/data').read()"],
-                         ids=["reopened_descriptor", "new_descriptor"])
-def test_holder_of_a_lost_lock_reads_no_later_version(cluster, statement):
-    (cluster.mounts[1] / "data").write_bytes(b"old")
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"],
-                              "data = os.open(f'{root}/data', os.O_RDONLY)")
-        drop_locks_of_first_node(cluster, "expulsion")
-        (cluster.mounts[1] / "data").write_bytes(b"new")
-        assert holder.get_error(statement) == errno.EIO
 
 
 @mark_known_issue("only the start time of a live process shows that its id has been reused")
@@ -269,91 +252,3 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
-
-
-@mark_known_issue_with_any_exception("each change repeats the search for the process of the exited opener")
-def test_writes_of_a_permitted_job_do_not_read_every_process(cluster):
-    process_count, write_count = 200, 9
-    io_path = Path("/proc") / str(cluster.pids["node-0"]) / "io"
-    skip_without_process_connector()
-    with Interpreter(cluster.mounts[0]) as unrelated, Interpreter(cluster.mounts[0]) as job:
-        start_expression = "subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[%s])"
-        unrelated.run_statements(f"children = [{start_expression % ''} for _ in range({process_count})]")
-        job.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
-        # The start times in /proc have a resolution of 10 ms.
-        time.sleep(0.05)
-        job.run_statements(f"service = {start_expression % 'lock'}", DAEMONIZE_STATEMENT, "os.close(lock)")
-        job.process.wait()
-        drop_locks_of_first_node(cluster, "expulsion")
-        job.run_statements(f"log = os.open(f'{{root}}/log', {APPEND_FLAGS})")
-        read_totals = []
-        for _ in range(write_count):
-            job.run_statements("os.write(log, b'record')")
-            read_totals.append(int(io_path.read_text().partition("syscr:")[2].split()[0]))
-    assert statistics.median(end - start for start, end in itertools.pairwise(read_totals)) < process_count
-
-
-@mark_known_issue_with_any_exception("a process has one grant time for all locks")
-def test_job_is_not_refused_for_the_second_lock_of_its_sibling(cluster):
-    script = """exec 8<"$0/other"; flock 8; exec 9<"$0/lock"
-                (exec 8<&- 9<&-; (read line <"$1"
-                                  (exec 8>"$0/second"; flock 8; touch "$1.locked"; exec sleep 300) &
-                                  until [ -e "$1.locked" ]; do sleep 0.05; done
-                                  run_job & wait) &)
-                sleep 0.05; flock 9; exec 8<&-; echo >"$1" """
-    assert run_job_after_restart(cluster, script) == 0
-
-
-@mark_known_issue_with_any_exception("a child from the tick of the open needs the descriptor to get a record")
-def test_job_of_a_child_from_the_tick_of_the_open_changes_nothing(cluster):
-    """The loop repeats until the open and the fork are in one clock tick, for at most 200 iterations."""
-    script = """for remaining_count in {199..0}; do
-                    read start_uptime idle_time </proc/uptime; exec 9<"$0/lock"
-                    (exec 9<&-; read line <"$1"; run_job &) &
-                    read end_uptime idle_time </proc/uptime
-                    [[ $end_uptime = $start_uptime || $remaining_count = 0 ]] && break
-                    kill -KILL $!; wait
-                done
-                sleep 0.3; flock 9; echo >"$1"; wait"""
-    assert run_job_after_restart(cluster, script) == 1
-
-
-@mark_known_issue_with_any_exception("the first lock links the fork records to its own exited opener")
-def test_job_of_a_detached_locker_with_two_openers_changes_nothing(cluster):
-    script = """exec 9<"$0/lock"; sleep 0.05
-                (exec 8<"$0/other"; (read line <"$1"; flock 8; flock 9; run_job &) &)
-                echo >"$1" """
-    assert run_job_after_restart(cluster, script) == 1
-
-
-@mark_known_issue_with_any_exception("only the first locker of a description is recorded")
-def test_job_of_a_detached_locker_that_upgrades_the_lock_changes_nothing(cluster):
-    script = """exec 9<"$0/lock"; sleep 0.05
-                ( (read line <"$1"; flock 9; exec 9<&-; run_job & wait) &)
-                sleep 0.05; flock --shared 9; echo >"$1" """
-    assert run_job_after_restart(cluster, script) == 1
-
-
-@mark_known_issue_with_any_exception("a failed upgrade removes the shared lock, but not its pending grant")
-def test_process_whose_lock_was_released_by_a_failed_upgrade_is_not_refused(make_cluster):
-    cluster = make_cluster(nodes=2)
-    names = [f"lock-{index}" for index in range(16)]
-    with Interpreter(cluster.mounts[0]) as process, contextlib.ExitStack() as stack:
-        contenders = {name: stack.enter_context(open_descriptor(cluster.mounts[1] / name)) for name in names}
-        for contender in contenders.values():
-            fcntl.flock(contender, fcntl.LOCK_SH)
-        process.run_statements(f"{names=}", f"exec({UPGRADE_PROGRAM!r})")
-        cluster.pause(*MANAGERS)
-        try:
-            # Both requests of a description then wait for the renewal of the lease.
-            time.sleep(3.9)
-            process.run_statements("for thread in threads: thread.start()")
-            time.sleep(0.3)
-        finally:
-            cluster.resume(*MANAGERS)
-        process.run_statements("for thread in threads: thread.join()")
-        for name, contender in contenders.items():
-            if not is_successful(fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                process.run_statements(f"files[{name!r}].close()")
-        drop_locks_of_first_node(cluster, "expulsion")
-        assert process.get_error(MKDIR_STATEMENT) == 0

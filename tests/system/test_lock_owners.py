@@ -30,6 +30,18 @@ try:
 except OSError as error:
     sys.exit(error.errno)
 """
+# Takes a shared lock on each of `names`. Each element of `threads` repeats or upgrades one of these locks.
+UPGRADE_PROGRAM = """
+import contextlib, threading
+def call_flock(file, operation):
+    with contextlib.suppress(BlockingIOError):
+        fcntl.flock(file, operation | fcntl.LOCK_NB)
+files = {name: open(f"{root}/{name}") for name in names}
+for file in files.values():
+    fcntl.flock(file, fcntl.LOCK_SH)
+threads = [threading.Thread(target=call_flock, args=(file, operation))
+           for file in files.values() for operation in (fcntl.LOCK_SH, fcntl.LOCK_EX)]
+"""
 # Starts a thread that waits for byte 0 through the descriptor `first`, and stores its errno value.
 WAITER_PROGRAM = """
 import ctypes, pathlib, signal, threading, time
@@ -312,3 +324,29 @@ def test_query_with_f_unlck_fails_for_a_lost_lock(cluster):
         if error.value.errno == errno.EINVAL:
             pytest.skip("F_OFD_GETLK with F_UNLCK needs Linux 6.6")
         assert error.value.errno == errno.EIO
+
+
+def test_process_whose_lock_was_released_by_a_failed_upgrade_is_not_refused(make_cluster):
+    cluster = make_cluster(nodes=2)
+    names = [f"lock-{index}" for index in range(16)]
+    with Interpreter(cluster.mounts[0]) as process, contextlib.ExitStack() as stack:
+        contenders = {name: stack.enter_context(open_descriptor(cluster.mounts[1] / name)) for name in names}
+        for contender in contenders.values():
+            fcntl.flock(contender, fcntl.LOCK_SH)
+        process.run_statements(f"{names=}", f"exec({UPGRADE_PROGRAM!r})")
+        cluster.pause(*MANAGERS)
+        try:
+            # Both requests of a description then wait for the renewal of the lease.
+            time.sleep(3.9)
+            process.run_statements("for thread in threads: thread.start()")
+            time.sleep(0.3)
+        finally:
+            cluster.resume(*MANAGERS)
+        process.run_statements("for thread in threads: thread.join()")
+        for name, contender in contenders.items():
+            try:
+                fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError:
+                process.run_statements(f"files[{name!r}].close()")
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert process.get_error("os.mkdir(f'{root}/directory')") == 0

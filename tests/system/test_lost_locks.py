@@ -574,3 +574,46 @@ def test_failed_descriptor_changes_no_attribute(cluster):
                 with expect_error(errno.EIO):
                     change(failed)
                 change(current)
+
+
+@pytest.mark.parametrize("statement", ["os.read(data, 3)", "open(f'{root}/data').read()"],
+                         ids=["reopened_descriptor", "new_descriptor"])
+def test_holder_of_a_lost_lock_reads_no_later_version(cluster, statement):
+    (cluster.mounts[1] / "data").write_bytes(b"old")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"],
+                              "data = os.open(f'{root}/data', os.O_RDONLY)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        (cluster.mounts[1] / "data").write_bytes(b"new")
+        assert holder.get_error(statement) == errno.EIO
+
+
+@pytest.mark.parametrize(("fault", "family"), [("expulsion", "posix"), ("termination", "flock")])
+def test_only_the_holder_of_a_lost_lock_is_refused_the_read_of_a_changed_file(cluster, fault, family):
+    """The writer changes neither the size nor the name, and keeps its descriptor."""
+    root = cluster.mounts[0]
+    (cluster.mounts[1] / "data").write_bytes(b"old")
+    read_statement = "assert os.pread(data, 3, 0) == %r"
+    with (Interpreter(root) as holder, Interpreter(root) as unrelated,
+          open_on_failing_node(cluster.mounts[1] / "data") as writer):
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS[family])
+        drop_locks_of_first_node(cluster, fault)
+        for program in (holder, unrelated):
+            program.run_statements("data = os.open(f'{root}/data', os.O_RDONLY)", read_statement % b"old")
+        for contents in (b"new", b"end"):
+            os.pwrite(writer, contents, 0)
+            unrelated.run_statements(read_statement % contents)
+            assert holder.get_error("os.pread(data, 3, 0)") == errno.EIO
+        holder.run_statements("assert subprocess.call(['cat', f'{root}/data'], stdout=sys.stderr) == 1")
+        holder.get_error("os.close(lock)")
+        wait_until(lambda: holder.get_error(read_statement % b"end") == 0)
+
+
+def test_holder_of_a_lost_lock_reads_a_changed_file_under_a_new_lock(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        (cluster.mounts[1] / "lock").write_bytes(b"new")
+        holder.run_statements(OPEN_STATEMENT)
+        assert holder.get_error("os.pread(lock, 3, 0)") == errno.EIO
+        holder.run_statements(LOCK_STATEMENTS["flock"], "assert os.pread(lock, 3, 0) == b'new'")

@@ -10,6 +10,7 @@
 #include <set>
 #include <sstream>
 
+#include "runtime/linux/clocks.h"
 #include "runtime/linux/descriptor_table.h"
 #include "runtime/linux/proc_directory.h"
 
@@ -18,6 +19,7 @@ namespace {
 
 // Bounds a chain of parent ids that are reused during the traversal.
 constexpr size_t kMaxAncestorCount = 1024;
+constexpr Duration kNegativeSearchLifetime = 5s;
 
 // The unit of the start time in /proc/PID/stat.
 Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
@@ -176,56 +178,84 @@ bool is_lock_holder(ProcessView& process, const LostLock& lock, uint64_t mount_d
   return is_holder ? *is_holder : process.has_task(holder.locker) || process.has_task(holder.opener);
 }
 
+// What the fork records show about all entries of one lost lock.
+struct LockAncestry {
+  // Returns true if the orphan `process` relies on the lock, provided that an original ancestor has it.
+  bool is_inherited_by(const ProcessView& process, const ForkTable& forks) const {
+    // A zombie is an exited link in the chain of an orphan, whose fork counts instead.
+    return process.is_zombie() || locker_ids.contains(process.get_id()) ||
+           forks.find_fork_time(process.get_id()).value_or(TimePoint::max()) >= grant_time;
+  }
+
+  std::vector<const LostLock*> entries;
+  TimePoint grant_time = TimePoint::max();
+  // Of the holder's first fork that can pass the lock on. A child shares later locks on its inherited open
+  // file descriptions, so for those this is the open.
+  TimePoint min_fork_time;
+  // The lockers of a description, and their ancestors.
+  std::set<uint64_t> locker_ids;
+  // The opener of a description, and the results of find_origin_id.
+  std::set<uint64_t> origin_ids;
+};
+
+std::vector<LockAncestry> collect_ancestries(const LostLocks& locks, const ForkTable& forks) {
+  std::vector<LockAncestry> ancestries;
+  // The opening thread and the time of the open identify a description, also on a dead mount.
+  std::map<std::pair<uint64_t, TimePoint>, size_t> description_indexes;
+  for (const LostLock& lock : locks.entries) {
+    const LockHolder& holder = lock.holder;
+    if (holder.is_process_lock != 0) {
+      ancestries.push_back(
+          {.entries = {&lock}, .grant_time = holder.locker.time, .min_fork_time = holder.locker.time});
+      continue;
+    }
+    const auto [position, is_new] =
+        description_indexes.try_emplace({holder.opener.id, holder.opener.time}, ancestries.size());
+    if (is_new) ancestries.push_back({.min_fork_time = holder.opener.time});
+    LockAncestry& ancestry = ancestries[position->second];
+    ancestry.entries.push_back(&lock);
+    ancestry.grant_time = std::min(ancestry.grant_time, holder.locker.time);
+    ancestry.locker_ids.insert(holder.locker.id);
+    for (const TaskIdentity task : forks.list_ancestors(holder.locker, TimePoint::min()))
+      ancestry.locker_ids.insert(task.id);
+    ancestry.origin_ids.insert({holder.opener.id, find_origin_id(holder, forks)});
+    ancestry.origin_ids.erase(0);
+  }
+  return ancestries;
+}
+
 struct Ancestor {
   ProcessView process;
-  // The descendant relies on the locks that `process` got until this time.
-  TimePoint max_grant_time;
-  // When `process` forked the chain of the descendant. A child shares later locks on its inherited open file
-  // descriptions, so this bounds only the open of those.
-  TimePoint max_open_time;
+  // The locks on which the descendant relies if `process` has them, in the order of their addresses.
+  std::vector<const LockAncestry*> locks;
   // Of the first known fork that has led to `process`, if no live process is known to have caused that.
   // TimePoint::max() if its own fork is not recorded.
   std::optional<TimePoint> unattributed_fork_time = std::nullopt;
-  // The exited process that has made that fork, or 0.
+  // The exited process that has made that fork, or a zombie without a record, or 0.
   uint64_t unrecorded_ancestor_id = 0;
 };
 
-// By process id, the time of the last grant that the process or a descendant has requested.
-using GrantTimes = absl::flat_hash_map<uint64_t, TimePoint>;
-
-GrantTimes collect_grant_times(const LostLocks& locks, const ForkTable& forks) {
-  GrantTimes grant_times;
-  for (const LostLock& lock : locks.entries) {
-    if (lock.holder.is_process_lock != 0) continue;
-    const TaskIdentity locker = lock.holder.locker;
-    std::vector<TaskIdentity> tasks = forks.list_ancestors(locker, TimePoint::min());
-    tasks.push_back(locker);
-    for (const TaskIdentity task : tasks) grant_times[task.id] = std::max(grant_times[task.id], locker.time);
-  }
-  return grant_times;
-}
-
-// Returns the time until which `process` relies on the grants of its original ancestors.
-TimePoint get_max_grant_time(const ProcessView& process, const ForkTable& forks,
-                             const GrantTimes& grant_times) {
-  // A zombie is an exited link in the chain of an orphan, whose fork counts instead.
-  if (process.is_zombie()) return TimePoint::max();
-  const TimePoint fork_time = forks.find_fork_time(process.get_id()).value_or(TimePoint::max());
-  const auto entry = grant_times.find(process.get_id());
-  return entry != grant_times.end() ? std::max(fork_time, entry->second) : fork_time;
+// Returns those of descendant.locks that its process can have inherited through a fork at `fork_time`.
+std::vector<const LockAncestry*> list_inherited_locks(const Ancestor& descendant, TimePoint fork_time,
+                                                      const ForkTable& forks) {
+  std::vector<const LockAncestry*> locks = descendant.locks;
+  std::erase_if(locks, [&](const LockAncestry* lock) {
+    return fork_time < lock->min_fork_time || !lock->is_inherited_by(descendant.process, forks);
+  });
+  return locks;
 }
 
 // Returns the nearest ancestor in `forks` that has not exited, or sets descendant.unattributed_fork_time.
 std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Ancestor& descendant,
-                                               const ForkTable& forks, const GrantTimes& grant_times) {
+                                               const ForkTable& forks) {
   const ProcessView& process = descendant.process;
   TimePoint fork_time = TimePoint::max();
-  uint64_t exited_id = 0;
+  uint64_t exited_id = process.is_zombie() ? process.get_id() : 0;
   for (const TaskIdentity task :
        forks.list_ancestors({process.get_id(), TimePoint::max()}, process.get_start_time())) {
     Result<ProcessView> ancestor = ProcessView::read_process(observer, task.id);
     if (ancestor.ok() && ancestor->get_id() == task.id && ancestor->has_task(task))
-      return Ancestor{*std::move(ancestor), get_max_grant_time(process, forks, grant_times), task.time};
+      return Ancestor{*std::move(ancestor), list_inherited_locks(descendant, task.time, forks)};
     fork_time = task.time;
     exited_id = task.id;
   }
@@ -236,25 +266,23 @@ std::optional<Ancestor> find_original_ancestor(const CallerThread& observer, Anc
 
 // Returns `caller`, its ancestors in /proc, and the original ancestors of each orphan among them.
 std::vector<Ancestor> list_lineage(const CallerThread& observer, ProcessView caller, const ForkTable& forks,
-                                   const GrantTimes& grant_times) {
-  std::vector<Ancestor> lineage{{std::move(caller), TimePoint::max(), TimePoint::max()}};
-  const auto add_ancestor = [&](Ancestor ancestor, size_t descendant_index) {
-    ancestor.max_grant_time = std::min(ancestor.max_grant_time, lineage[descendant_index].max_grant_time);
-    ancestor.max_open_time = std::min(ancestor.max_open_time, lineage[descendant_index].max_open_time);
+                                   const std::vector<LockAncestry>& ancestries) {
+  std::vector<Ancestor> lineage{{std::move(caller), {}}};
+  for (const LockAncestry& ancestry : ancestries) lineage.front().locks.push_back(&ancestry);
+  const auto add_ancestor = [&](Ancestor ancestor) {
     const bool is_listed = std::ranges::any_of(lineage, [&](const Ancestor& other) {
       return other.process.get_id() == ancestor.process.get_id() &&
-             other.max_grant_time >= ancestor.max_grant_time && other.max_open_time >= ancestor.max_open_time;
+             std::ranges::includes(other.locks, ancestor.locks);
     });
     if (!is_listed) lineage.push_back(std::move(ancestor));
   };
   for (size_t index = 0; index < lineage.size() && lineage.size() < kMaxAncestorCount; ++index) {
     if (const uint32_t parent_id = lineage[index].process.get_parent_id(); parent_id != 0) {
       Result<ProcessView> parent = ProcessView::read_process(observer, parent_id);
-      if (parent.ok()) add_ancestor({*std::move(parent), TimePoint::max(), TimePoint::max()}, index);
+      if (parent.ok()) add_ancestor({*std::move(parent), lineage[index].locks});
     }
-    if (std::optional<Ancestor> original =
-            find_original_ancestor(observer, lineage[index], forks, grant_times))
-      add_ancestor(*std::move(original), index);
+    if (std::optional<Ancestor> original = find_original_ancestor(observer, lineage[index], forks))
+      add_ancestor(*std::move(original));
   }
   return lineage;
 }
@@ -321,11 +349,25 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& desce
 // Returns true if a process from before the open has `lock`. It may be that of the exited opening thread.
 bool has_holder_from_before_open(const CallerThread& observer, const LostLock& lock, const LostLocks& locks,
                                  DescriptorCopies& copies) {
-  return std::ranges::any_of(list_holder_candidates(locks), [&](int candidate_id) {
+  if (lock.next_search_time != nullptr && get_boot_time() < lock.next_search_time->load()) return false;
+  const bool has_holder = std::ranges::any_of(list_holder_candidates(locks), [&](int candidate_id) {
+    // DescriptorCopies gives the daemon the descriptors of the processes that it inspects.
+    if (candidate_id == getpid()) return false;
     Result<ProcessView> process = ProcessView::read_process(observer, candidate_id);
     return process.ok() && process->get_start_time() <= lock.holder.opener.time &&
            is_lock_holder(*process, lock, locks.mount_device, copies);
   });
+  if (!has_holder && lock.next_search_time != nullptr)
+    lock.next_search_time->store(get_boot_time() + kNegativeSearchLifetime);
+  return has_holder;
+}
+
+// Returns true if `process` has a descriptor of search.file, or may have closed one.
+bool may_have_had_descriptor(ProcessView& process, const ForkSearch& search) {
+  const auto is_own_thread = [&](uint32_t id) { return process.has_task({id, TimePoint::max()}); };
+  return search.closing_thread_ids.size() > kMaxClosingThreadCount ||
+         std::ranges::any_of(search.closing_thread_ids, is_own_thread) ||
+         process.has_descriptor(search.file).value_or(true);
 }
 
 bool may_follow_open(const ProcessView& process, const ForkSearch& search) {
@@ -355,10 +397,12 @@ void read_missed_descendants(const CallerThread& observer, const std::vector<Pro
       if (forks.find_fork_time(child_id) || !visited_ids.insert(child_id).second) continue;
       Result<ProcessView> child = ProcessView::read_process(observer, child_id);
       if (!child.ok() || !may_follow_open(*child, search)) continue;
-      // Within the tick of the open, only the descriptor shows that a fork has followed it.
+      // Within the tick of the open, only the descriptor shows that a fork, or that of the parent, has
+      // followed it.
+      const bool has_recorded_parent = ancestor_id == parent.get_id();
       const bool follows_open =
-          (ancestor_id == parent.get_id() && child->get_start_time() > search.opener.time) ||
-          child->has_descriptor(search.file).value_or(true);
+          (has_recorded_parent && (index >= roots.size() || child->get_start_time() > search.opener.time)) ||
+          may_have_had_descriptor(*child, search);
       if (follows_open) records.push_back(make_missed_record(*child, ancestor_id, search));
       queue.emplace_back(*std::move(child), follows_open ? child_id : ancestor_id);
     }
@@ -367,23 +411,30 @@ void read_missed_descendants(const CallerThread& observer, const std::vector<Pro
 
 }  // namespace
 
+uint64_t find_origin_id(const LockHolder& holder, const ForkTable& forks) {
+  uint64_t origin_id = holder.locker.id;
+  for (const TaskIdentity task : forks.list_ancestors(holder.locker, TimePoint::min())) {
+    if (origin_id == holder.opener.id || task.time < holder.opener.time) break;
+    origin_id = task.id;
+  }
+  return origin_id;
+}
+
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks,
                                   const ForkTable& forks) {
   ASSIGN_OR_RETURN(ProcessView caller, ProcessView::read_process(thread, thread.get_id()));
   DescriptorCopies copies;
-  const GrantTimes grant_times = collect_grant_times(locks, forks);
-  for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks, grant_times)) {
-    for (const LostLock& lock : locks.entries) {
-      const LockHolder& holder = lock.holder;
-      const TimePoint min_fork_time = holder.is_process_lock != 0 ? holder.locker.time : holder.opener.time;
-      if (holder.locker.time > ancestor.max_grant_time || min_fork_time > ancestor.max_open_time) continue;
-      if (is_lock_holder(ancestor.process, lock, locks.mount_device, copies)) return true;
-      const bool descends_from_exited_opener = holder.is_process_lock == 0 && holder.opener.id != 0 &&
-                                               ancestor.unrecorded_ancestor_id == holder.opener.id &&
-                                               ancestor.unattributed_fork_time >= min_fork_time;
-      if (descends_from_exited_opener &&
-          holder.locker.time <= get_max_grant_time(ancestor.process, forks, grant_times) &&
-          has_holder_from_before_open(thread, lock, locks, copies)) {
+  const std::vector<LockAncestry> ancestries = collect_ancestries(locks, forks);
+  for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks, ancestries)) {
+    const auto is_held = [&](const LostLock* entry) {
+      return is_lock_holder(ancestor.process, *entry, locks.mount_device, copies);
+    };
+    for (const LockAncestry* const lock : ancestor.locks) {
+      if (std::ranges::any_of(lock->entries, is_held)) return true;
+      const bool descends_from_exited_origin = lock->origin_ids.contains(ancestor.unrecorded_ancestor_id) &&
+                                               ancestor.unattributed_fork_time >= lock->min_fork_time;
+      if (descends_from_exited_origin && lock->is_inherited_by(ancestor.process, forks) &&
+          has_holder_from_before_open(thread, *lock->entries.front(), locks, copies)) {
         return true;
       }
     }

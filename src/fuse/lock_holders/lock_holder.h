@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "fuse/caller/caller_thread.h"
@@ -11,7 +12,7 @@ namespace gyrefs::fuse {
 // Identifies the processes that have the locks of one owner on one file. LockHolderFile stores its bytes.
 struct LockHolder {
   FileIdentity file;
-  // The process that has requested the lock, and the thread that has opened the file.
+  // A process that has requested the lock or had its description, and the thread that has opened the file.
   TaskIdentity locker;
   TaskIdentity opener;
   uint32_t user_id = 0;
@@ -26,12 +27,15 @@ struct LostLock {
   LockHolder holder;
   // The number in OpenFileTable of the locked file, if that is on the current mount.
   uint64_t file_number = 0;
+  // Until this time, no process from before the open is assumed to have the lock. May be null.
+  std::shared_ptr<std::atomic<TimePoint>> next_search_time = nullptr;
 };
 
 // By process id.
 using ProcessStartTimes = absl::flat_hash_map<uint64_t, TimePoint>;
 
 struct LostLocks {
+  // A lock has one entry for each of its lockers.
   std::vector<LostLock> entries;
   // Of the current mount. No request reports the close of a file on another device.
   uint64_t mount_device = 0;
@@ -49,12 +53,22 @@ struct ForkSearch {
   TimePoint recording_time;
   // False if an earlier search has recorded the descendants of `opener`.
   bool includes_opener = true;
+  // See OpenFile::closing_thread_ids.
+  std::vector<uint32_t> closing_thread_ids;
 };
+
+// A longer ForkSearch::closing_thread_ids is incomplete, and stands for any thread.
+constexpr size_t kMaxClosingThreadCount = 64;
+
+// Returns the id of the first process in `forks` through which holder.locker can have inherited its
+// descriptor. That is the opener's, unless a fork since the open has no record.
+uint64_t find_origin_id(const LockHolder& holder, const ForkTable& forks);
 
 // Returns true if the process of `thread`, or one of its ancestors, has one of `locks`. An ancestor that only
 // `forks` shows counts if it had the lock at its fork. It also counts if the lock's open precedes that fork,
-// and the orphan follows the grant, or is the locker or an ancestor of it. After a gap in `forks`, so does a
-// holder from which an orphan may descend. Fails if /proc does not show `thread`. Blocks.
+// and the orphan follows the grant, or is a locker or an ancestor of one. The exited origin of a locker
+// stands for the opener. After a gap in `forks`, a holder from which an orphan may descend counts too. Fails
+// if /proc does not show `thread`. Blocks.
 Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& locks, const ForkTable& forks);
 // Returns the records that `forks` lacks for the processes that may have inherited the descriptor of
 // search.opener: the process of `locker`, its ancestors since the open, and the descendants of those and of

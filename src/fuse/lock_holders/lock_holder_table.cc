@@ -11,6 +11,8 @@ namespace gyrefs::fuse {
 namespace {
 
 constexpr Duration kHolderSearchInterval = 5s;
+constexpr size_t kMaxLaterHolderCount = 16;
+constexpr size_t kMaxIndependentReaderCount = 1024;
 
 uint64_t parse_device_number(const std::string& text) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, ':');
@@ -63,15 +65,72 @@ LockHolderTable::LockHolderTable(const Environment& environment, const fs::Node&
 
 void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner) {
   const OpenFileTable::OpenFile* const file = files_.find_file(owner->file_number);
-  if (file == nullptr || entries_.contains(owner->id)) return;
+  if (file == nullptr) return;
   const LockHolder holder{.file = identify_file(request.inode),
                           .locker = {request.get_argument<fuse_lk_in>().lk.pid, get_boot_time()},
                           .opener = file->opener,
                           .user_id = request.header.uid,
                           .is_process_lock = owner->scope == LockScope::kProcess ? 1U : 0U};
-  entries_[owner->id] = {holder, file_.add_holder(holder), owner->incarnation, owner->file_number, owner, {}};
+  if (const auto position = entries_.find(owner->id); position != entries_.end())
+    return add_later_holder(position->second, holder.locker);
+  entries_[owner->id] = {.holder = holder,
+                         .slot_index = file_.add_holder(holder),
+                         .incarnation = owner->incarnation,
+                         .file_number = owner->file_number,
+                         .owner = owner};
   ++entry_counts_[owner->incarnation];
   forks_.start_recording();
+}
+
+void LockHolderTable::add_later_holder(Entry& entry, TaskIdentity locker) {
+  const auto has_locker = [&](const LockHolder& holder) { return holder.locker.id == locker.id; };
+  if (entry.holder.is_process_lock != 0 || locker.id == 0 ||
+      std::ranges::any_of(list_holders(entry), has_locker))
+    return;
+  const std::shared_ptr<const ForkTable> forks = forks_.update_table();
+  const auto find_parent_id = [&](TaskIdentity task) {
+    return forks->find_ancestor(task, TimePoint::min()).value_or(TaskIdentity()).id;
+  };
+  const uint64_t parent_id = find_parent_id(locker);
+  // Only the ancestors of an exited locker matter, so a sibling replaces it.
+  auto replaced = std::ranges::find_if(entry.later_holders, [&](const StoredHolder& other) {
+    return parent_id != 0 && find_parent_id(other.holder.locker) == parent_id &&
+           !is_task_id_in_use(other.holder.locker.id);
+  });
+  if (replaced == entry.later_holders.end() && entry.later_holders.size() == kMaxLaterHolderCount)
+    replaced = entry.later_holders.begin();
+  if (replaced != entry.later_holders.end()) {
+    file_.remove_holder(replaced->slot_index);
+    entry.later_holders.erase(replaced);
+  }
+  LockHolder holder = entry.holder;
+  holder.locker = locker;
+  entry.later_holders.push_back({holder, file_.add_holder(holder)});
+}
+
+void LockHolderTable::record_close(const Request& request) {
+  const uint64_t file_number = request.get_argument<fuse_flush_in>().fh;
+  const uint32_t thread_id = request.header.pid;
+  OpenFileTable::OpenFile* const file = files_.find_file(file_number);
+  if (file == nullptr || thread_id == 0 || thread_id == file->opener.id) return;
+  std::vector<uint32_t>& thread_ids = file->closing_thread_ids;
+  if (thread_ids.size() <= kMaxClosingThreadCount) thread_ids.push_back(thread_id);
+  const LockOwnerTable* const owners = files_.find_lock_owners(request.inode);
+  if (owners == nullptr || !forks_.has_started_after(file->opener.time)) return;
+  for (const LockOwner& owner : owners->list_file_owners(file_number)) {
+    const auto position = entries_.find(owner.id);
+    if (owner.scope != LockScope::kDescription || position == entries_.end()) continue;
+    // The search of the grant misses an orphan, so a caller of another origin counts as a locker.
+    LockHolder closer = position->second.holder;
+    closer.locker = {thread_id, get_boot_time()};
+    const std::shared_ptr<const ForkTable> forks = forks_.update_table();
+    const uint64_t origin_id = find_origin_id(closer, *forks);
+    const auto has_same_origin = [&](const LockHolder& holder) {
+      return find_origin_id(holder, *forks) == origin_id || is_thread_of_process(thread_id, holder.locker.id);
+    };
+    if (origin_id != file->opener.id && std::ranges::none_of(list_holders(position->second), has_same_origin))
+      add_later_holder(position->second, closer.locker);
+  }
 }
 
 Task<> LockHolderTable::record_forks_since_open(const Request& request, LockOwner& owner) {
@@ -84,7 +143,8 @@ Task<> LockHolderTable::record_forks_since_open(const Request& request, LockOwne
   const ForkSearch search{.file = identify_file(request.inode),
                           .opener = file->opener,
                           .recording_time = forks_.get_start_time(),
-                          .includes_opener = owner.searched_recording_time != forks_.get_start_time()};
+                          .includes_opener = owner.searched_recording_time != forks_.get_start_time(),
+                          .closing_thread_ids = file->closing_thread_ids};
   const auto read_forks = [search, forks = forks_.update_table()](const CallerThread& thread) {
     return Result<std::vector<ForkRecord>>(read_forks_since_open(thread, search, *forks));
   };
@@ -99,6 +159,7 @@ void LockHolderTable::remove_holder(uint64_t owner_id) {
   if (position == entries_.end()) return;
   const Entry& entry = position->second;
   file_.remove_holder(entry.slot_index);
+  for (const StoredHolder& later_holder : entry.later_holders) file_.remove_holder(later_holder.slot_index);
   if (--entry_counts_[entry.incarnation] == 0) entry_counts_.erase(entry.incarnation);
   entries_.erase(position);
   // The recording of forks ends, so nothing would show the reuse of an id.
@@ -112,10 +173,7 @@ Task<Status> LockHolderTable::verify_caller(Request& request) {
   if (!has_lost_locks()) co_return Status();
   const LostLocks locks = list_lost_locks();
   if (is_exempt(request, locks)) co_return Status();
-  const auto inspect = [locks, forks = forks_.update_table()](const CallerThread& thread) {
-    return depends_on_lost_lock(thread, locks, *forks);
-  };
-  Result<bool> is_dependent = co_await calls_.inspect_caller(request, inspect);
+  Result<bool> is_dependent = co_await inspect_dependence(request, locks);
   if (has_error(is_dependent, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
   // Only the user id distinguishes the callers that /proc does not show.
   if (!is_dependent.ok()) {
@@ -129,6 +187,57 @@ Task<Status> LockHolderTable::verify_caller(Request& request) {
   co_return calls_.refuse_call(request, EIO,
                                "its process or an ancestor has lost a file lock in an expulsion or a restart "
                                "of the daemon, and has not closed the locked descriptor");
+}
+
+Task<Result<bool>> LockHolderTable::inspect_dependence(const Request& request, LostLocks locks) {
+  const auto inspect = [locks = std::move(locks), forks = forks_.update_table()](const CallerThread& thread) {
+    return depends_on_lost_lock(thread, locks, *forks);
+  };
+  co_return co_await calls_.inspect_caller(request, inspect);
+}
+
+bool LockHolderTable::needs_version_check(const Request& request) const {
+  if (!has_lost_locks() || request.header.pid == 0) return false;
+  const uint64_t file_number = request.get_argument<fuse_read_in>().fh;
+  const OpenFileTable::OpenFile* const file = files_.find_file(file_number);
+  // FileReopener checks the version of a program. After a new lock request, the caller knows whether it has
+  // the lock.
+  return file != nullptr && !file->is_executed && !files_.may_have_locks(file_number) &&
+         file->conflict_incarnation != node_.get_incarnation() &&
+         !file->independent_readers.contains({node_.get_incarnation(), request.header.pid});
+}
+
+Task<Status> LockHolderTable::verify_read_version(const Request& request, WallTime content_time) {
+  const Incarnation incarnation = node_.get_incarnation();
+  const TimePoint change_time =
+      get_boot_time() - Duration(environment_.runtime.get_wall_time() - content_time);
+  LostLocks locks = list_lost_locks();
+  // verify_reader covers the file of a POSIX lock.
+  std::erase_if(locks.entries, [&](const LostLock& lock) {
+    return lock.holder.is_process_lock != 0 && lock.holder.file == identify_file(request.inode);
+  });
+  // The rule for a gap can include unrelated processes.
+  locks.fork_gap_time = TimePoint::max();
+  LostLocks earlier_locks = locks;
+  std::erase_if(earlier_locks.entries,
+                [&](const LostLock& lock) { return lock.holder.locker.time > change_time; });
+  if (earlier_locks.entries.empty()) co_return Status();
+  Result<bool> is_dependent = co_await inspect_dependence(request, locks);
+  if (is_dependent.value_or(false)) {
+    if (earlier_locks.entries.size() < locks.entries.size())
+      is_dependent = co_await inspect_dependence(request, earlier_locks);
+  } else if (OpenFileTable::OpenFile* const file = files_.find_file(request.get_argument<fuse_read_in>().fh);
+             file != nullptr && !has_error(is_dependent, ETIMEDOUT)) {
+    if (file->independent_readers.size() == kMaxIndependentReaderCount) file->independent_readers.clear();
+    file->independent_readers.emplace(incarnation, request.header.pid);
+  }
+  if (has_error(is_dependent, ETIMEDOUT)) co_return make_error(EIO, "the caller's inspection timed out");
+  if (!is_dependent.value_or(false)) co_return Status();
+  environment_.count_event("lost_lock_refusal_count");
+  co_return calls_.refuse_call(
+      request, EIO,
+      "its process or an ancestor has lost a file lock, and the file that it reads has "
+      "changed since the grant of that lock");
 }
 
 Status LockHolderTable::verify_reader(const Request& request) {
@@ -149,8 +258,11 @@ Status LockHolderTable::verify_reader(const Request& request) {
   return calls_.refuse_call(request, EIO, "its process has lost a POSIX lock on that file in an expulsion");
 }
 
-void LockHolderTable::record_conflict(const Request& request, const token::FileLock& lock) {
+void LockHolderTable::record_conflict(const Request& request, const token::FileLock& lock, LockScope scope) {
   if (!has_lost_locks()) return;
+  if (OpenFileTable::OpenFile* const file = files_.find_file(request.get_argument<fuse_lk_in>().fh))
+    file->conflict_incarnation = node_.get_incarnation();
+  if (scope == LockScope::kDescription) return;
   for (auto& [owner_id, entry] : entries_) {
     if (is_lost(entry.incarnation) && is_lock_of_caller(entry, request) &&
         entry.owner->locks.get_ranges(lock.mode).contains(lock.range)) {
@@ -162,6 +274,12 @@ void LockHolderTable::record_conflict(const Request& request, const token::FileL
 bool LockHolderTable::is_lock_of_caller(const Entry& entry, const Request& request) {
   return entry.owner != nullptr && entry.owner->scope != LockScope::kDescription &&
          entry.holder.file.inode == request.inode && is_from_locker(request, entry.holder);
+}
+
+std::vector<LockHolder> LockHolderTable::list_holders(const Entry& entry) {
+  std::vector<LockHolder> holders{entry.holder};
+  for (const StoredHolder& later_holder : entry.later_holders) holders.push_back(later_holder.holder);
+  return holders;
 }
 
 bool LockHolderTable::is_lost(Incarnation incarnation) const {
@@ -176,7 +294,9 @@ LostLocks LockHolderTable::list_lost_locks() const {
   LostLocks locks{
       .mount_device = device_, .fork_gap_time = forks_.get_gap_time(), .start_times = start_times_};
   for (const auto& [owner_id, entry] : entries_) {
-    if (is_lost(entry.incarnation)) locks.entries.push_back({entry.holder, entry.file_number});
+    if (!is_lost(entry.incarnation)) continue;
+    for (const LockHolder& holder : list_holders(entry))
+      locks.entries.push_back({holder, entry.file_number, entry.next_search_time});
   }
   return locks;
 }
@@ -184,7 +304,8 @@ LostLocks LockHolderTable::list_lost_locks() const {
 std::vector<TaskIdentity> LockHolderTable::list_lockers() const {
   std::vector<TaskIdentity> lockers;
   for (const auto& [owner_id, entry] : entries_) {
-    if (entry.holder.is_process_lock == 0) lockers.push_back(entry.holder.locker);
+    if (entry.holder.is_process_lock != 0) continue;
+    for (const LockHolder& holder : list_holders(entry)) lockers.push_back(holder.locker);
   }
   return lockers;
 }

@@ -22,6 +22,9 @@ class LockHolderTable {
   // Follows add_holder. If the open of the locked description precedes the recording of forks, reads the
   // forks since that open from /proc.
   Task<> record_forks_since_open(const Request& request, LockOwner& owner);
+  // For a FLUSH, which shows that its caller has had the description, and thereby its flock and OFD locks. It
+  // reads nothing from /proc, which would wait for a caller in execve.
+  void record_close(const Request& request);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // Fails with EIO if the caller of `request`, which changes or opens for writing, relies on a lost lock.
@@ -30,12 +33,22 @@ class LockHolderTable {
   // Fails with EIO if the process of the READ `request` has lost a POSIX lock on its file, and has not
   // requested those ranges again. Such a lock covers each descriptor of the process, also a later one.
   Status verify_reader(const Request& request);
-  // For a `lock` that fails with EAGAIN. If a lost lock of its process covers it, that error reports the
-  // loss.
-  void record_conflict(const Request& request, const token::FileLock& lock);
+  // Returns true if the data that the READ `request` has found needs verify_read_version.
+  bool needs_version_check(const Request& request) const;
+  // Fails with EIO if the caller of the READ `request` is known to rely on a lost lock whose grant precedes
+  // `content_time`, which is that of its file after the read. The next holder may have written that data.
+  Task<Status> verify_read_version(const Request& request, WallTime content_time);
+  // For a `lock` that fails with EAGAIN, which shows its caller that the file has another holder. If a lost
+  // POSIX lock of its process covers it, that error reports the loss.
+  void record_conflict(const Request& request, const token::FileLock& lock, LockScope scope);
   FileIdentity identify_file(InodeId inode) const { return {device_, inode}; }
 
  private:
+  struct StoredHolder {
+    LockHolder holder;
+    size_t slot_index = 0;
+  };
+
   struct Entry {
     LockHolder holder;
     size_t slot_index = 0;
@@ -46,10 +59,17 @@ class LockHolderTable {
     std::shared_ptr<const LockOwner> owner;
     // Those of record_conflict.
     RangeSet reported_ranges;
+    // The other lockers of a description, oldest first.
+    std::vector<StoredHolder> later_holders;
+    // See LostLock.
+    std::shared_ptr<std::atomic<TimePoint>> next_search_time = std::make_shared<std::atomic<TimePoint>>();
   };
 
   // Returns true if `entry` may be a POSIX lock of the process of `request` on its file.
   static bool is_lock_of_caller(const Entry& entry, const Request& request);
+  static std::vector<LockHolder> list_holders(const Entry& entry);
+  void add_later_holder(Entry& entry, TaskIdentity locker);
+  Task<Result<bool>> inspect_dependence(const Request& request, LostLocks locks);
   bool is_lost(Incarnation incarnation) const;
   bool has_lost_locks() const;
   LostLocks list_lost_locks() const;

@@ -225,6 +225,7 @@ token::FileLock add_grant_handler(token::FileLock lock, const std::shared_ptr<Lo
     if (mode == token::TokenMode::kRead) owner->lower_mode(range, mode);
     grant->raise_mode(range, mode);
   };
+  lock.handle_removal = [owner, range = lock.range] { owner->lower_mode(range, token::TokenMode::kNone); };
   return lock;
 }
 
@@ -300,12 +301,11 @@ Task<Reply> LockRequests::set_lock(Request& request) {
     if (!grant->is_empty()) context_.lock_holders.add_holder(request, owner);
   } else if (has_error(status, EIO) || has_error(status, EINTR) || has_error(status, EBADF)) {
     withdraw_grant(file, lock, *owner, removes_shared_lock);
-  } else if (has_error(status, EAGAIN) && owner->scope != LockScope::kDescription) {
-    context_.lock_holders.record_conflict(request, lock);
+  } else if (has_error(status, EAGAIN)) {
+    context_.lock_holders.record_conflict(request, lock, owner->scope);
   }
-  if (removes_shared_lock && (has_error(status, EAGAIN) || has_error(status, EINTR)) &&
-      !owner->locks.get_ranges(lock.mode).contains(lock.range)) {
-    owner->locks = {};
+  if (lock.family == token::LockFamily::kFlock && (has_error(status, EAGAIN) || has_error(status, EINTR))) {
+    if (removes_shared_lock && !owner->locks.get_ranges(lock.mode).contains(lock.range)) owner->locks = {};
     remove_holder_without_locks(*owner);
   }
   std::erase(owner->pending_grants, grant);

@@ -244,6 +244,7 @@ Task<Reply> handle_opendir(const HandlerContext& context, const Request& request
 Task<Reply> handle_flush(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_flush_in>();
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
+  context.lock_holders.record_close(request);
   Status status = co_await context.call(request, &fs::FileSystem::flush, file);
   const LockOwnerName name{file.incarnation, token::LockFamily::kFcntl, input.lock_owner, input.fh};
   LockOwnerTable* const owners = context.files.find_lock_owners(file.inode);
