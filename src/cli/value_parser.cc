@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
+#include <arpa/inet.h>
 #include <spdlog/fmt/fmt.h>
 
 #include <charconv>
@@ -22,6 +23,14 @@ std::optional<uint64_t> get_unit_size(std::string_view unit) {
   uint64_t size = 1;
   for (size_t power = 0; power <= index; ++power) size *= suffix == "B" ? 1000 : kKiB;
   return size;
+}
+
+// Like the resolver, it accepts short forms such as "0".
+bool is_wildcard_host(const std::string& host) {
+  in_addr ipv4{};
+  in6_addr ipv6{};
+  return (inet_aton(host.c_str(), &ipv4) != 0 && ipv4.s_addr == INADDR_ANY) ||
+         (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1 && IN6_IS_ADDR_UNSPECIFIED(&ipv6));
 }
 
 }  // namespace
@@ -75,7 +84,7 @@ Result<Address> parse_address(std::string_view text, bool requires_port) {
 
 Result<Address> parse_advertised_address(std::string_view text, bool requires_port) {
   ASSIGN_OR_RETURN(Address address, parse_address(text, requires_port));
-  if (address.host == "0.0.0.0" || address.host == "::")
+  if (is_wildcard_host(address.host))
     return make_error(EINVAL,
                       fmt::format("other processes cannot connect to a wildcard address such as {}", text));
   return address;
