@@ -3,6 +3,7 @@
 #include "base/console_output.h"
 #include "cli/command.h"
 #include "proto/block.pb.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::cli {
@@ -52,6 +53,26 @@ std::string describe_metadata_loss(const Config& config) {
       "gyrefs fsck --repair, check for missing or outdated files, and then run gyrefs "
       "acknowledge-metadata-loss",
       config.fault_tolerance);
+}
+
+Task<Status> wait_for_metadata_repair(AdminClient client, const DiskTable& disks, Duration timeout) {
+  const TimePoint deadline = client.runtime.get_time() + timeout;
+  for (Backoff backoff(client.runtime, kSlowRetry);; co_await backoff.wait_for_retry()) {
+    const auto replies = co_await call_metadata_servers<proto::BlockServerStatusReply>(
+        client, disks, proto::BlockServerStatusRequest());
+    std::vector<std::string> pending_servers;
+    for (DiskId disk = 0; disk < replies.size(); ++disk) {
+      // The empty reply of a disk without metadata has no boot id.
+      if (!replies[disk].ok() || replies[disk]->boot_id() == 0) continue;
+      if (replies[disk]->needs_salvage()) co_return make_error(EIO, kDamagedMetadataProblem);
+      if (!replies[disk]->is_caught_up()) pending_servers.push_back(disks.entries[disk].name);
+    }
+    if (pending_servers.empty()) co_return Status();
+    if (client.runtime.get_time() >= deadline) {
+      co_return make_error(ETIMEDOUT, fmt::format("the metadata of {} is not repaired yet; see gyrefs status",
+                                                  fmt::join(pending_servers, ", ")));
+    }
+  }
 }
 
 Task<bool> is_metadata_loss_reported(AdminClient client, const DiskTable& disks) {

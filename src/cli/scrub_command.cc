@@ -2,6 +2,7 @@
 #include "base/range.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/metadata_loss.h"
 #include "cli/report_format.h"
 #include "proto/block.pb.h"
 #include "proto/space.pb.h"
@@ -36,6 +37,8 @@ class ScrubDriver {
     CO_RETURN_IF_ERROR(co_await scrub_data());
     co_return std::move(report_);
   }
+
+  const DiskTable& get_disk_table() const { return view_.disk_table; }
 
  private:
   void add_count(const char* key, uint64_t count) { report_[key] = report_[key].get<uint64_t>() + count; }
@@ -118,7 +121,8 @@ class ScrubDriver {
 };
 
 Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
-  CO_ASSIGN_OR_RETURN(const Json report, co_await ScrubDriver(client).run());
+  ScrubDriver driver(client);
+  CO_ASSIGN_OR_RETURN(const Json report, co_await driver.run());
   if (options.prints_json) {
     print_json(report);
   } else {
@@ -145,7 +149,11 @@ Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
         EIO, fmt::format("the scrub is incomplete: {} regions have a shard that cannot be read or repaired",
                          report["failed_region_count"].dump()));
   }
-  co_return Status();
+  // A block server drops its corrupt entries, and then copies them from the other replicas.
+  const bool has_dropped_entries = report["corrupt_metadata_entry_count"] != 0;
+  const Status repair = co_await wait_for_metadata_repair(client, driver.get_disk_table(),
+                                                          has_dropped_entries ? kRetryTimeout : Duration());
+  co_return has_error(repair, ETIMEDOUT) && !has_dropped_entries ? Status() : repair;
 }
 
 }  // namespace

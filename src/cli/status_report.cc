@@ -213,8 +213,7 @@ class StatusCollector {
       add_critical_problem(describe_metadata_loss(config_));
     }
     if (std::ranges::any_of(disks_, [](const auto& disk) { return disk.ok() && disk->needs_salvage(); }))
-      add_critical_problem(
-          "every replica of some metadata is damaged, so it is unavailable; run gyrefs fsck --repair");
+      add_critical_problem(kDamagedMetadataProblem);
     report_["placement_groups"] = {
         {"count", disk_table_.groups.size()},
         {"moving_count", std::ranges::count_if(disk_table_.groups,

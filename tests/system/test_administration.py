@@ -374,6 +374,22 @@ def test_scrub_repairs_metadata(make_cluster):
     cluster.start("block-server-1")
 
 
+def test_scrub_fails_if_every_replica_of_an_entry_is_corrupt(make_cluster):
+    cluster = make_cluster(**SMALL_CLUSTER, scrub_interval="0s")
+    store_directory_entry(cluster, "block-server-0")
+    server_names = [f"block-server-{index}" for index in range(3)]
+    for name in server_names[1:]:
+        cluster.terminate(name)
+        cluster.start(name)
+        wait_for_health(cluster, "healthy")
+    for name in server_names:
+        corrupt_directory_entry(cluster.get_disk_path(name))
+    cluster.expects_clean_fsck = False
+    # The damaged replica set also has the cluster record, so the leader can resign during the scrub.
+    assert re.search("every replica of some metadata is damaged|no answer from a cluster manager",
+                     get_error_message("scrub", cluster.config_path))
+
+
 def test_background_scrub_repairs_what_nobody_reads(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER, **DIRECT_SHARD_WRITES, scrub_interval="1s")
     data_disk, metadata_disk = (cluster.get_disk_path(f"block-server-{index}") for index in range(2))
