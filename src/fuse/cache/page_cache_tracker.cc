@@ -23,9 +23,10 @@ Range round_to_pages(Range range) {
           range.end > fs::kMaxFileSize ? kInfinity : divide_rounding_up(range.end, page_size) * page_size};
 }
 
-bool PageCacheTracker::InodeState::is_invalidating(Range range) const {
-  return std::ranges::any_of(invalidations,
-                             [&](const Invalidation& other) { return other.range.overlaps(range); });
+const PageCacheTracker::Invalidation* PageCacheTracker::InodeState::find_invalidation(Range range) const {
+  const auto found = std::ranges::find_if(
+      invalidations, [&](const Invalidation& other) { return other.range.overlaps(range); });
+  return found == invalidations.end() ? nullptr : &*found;
 }
 
 void PageCacheTracker::InodeState::finish_read(PendingRead& read, Result<BufferList> result) {
@@ -61,6 +62,7 @@ Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   const StateReference state = acquire_state(inode);
   // No READ may start under the old token before the return to the caller.
   Invalidation invalidation;
+  invalidation.start_time = environment_.runtime.get_time();
   invalidation.range = range;
   state->invalidations.push_back(invalidation);
   const absl::Cleanup resume_reads = [&state] { state->changed.notify_all(); };
@@ -145,9 +147,20 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
   state->changed.notify_all();
 
   while (!pending.result) {
+    if (const Invalidation* const invalidation = state->find_invalidation(range)) {
+      // The kernel repeats a failed READ, so the timeout counts from the start of the invalidation.
+      const TimePoint deadline = std::max(invalidation->start_time + environment_.config.operation_timeout,
+                                          pending.start_time + kStalledReadDuration);
+      if (environment_.runtime.get_time() < deadline) {
+        co_await state->changed.wait_until(deadline);
+      } else {
+        state->finish_read(pending, make_error(EIO, "an invalidation has exceeded operation_timeout"));
+      }
+      continue;
+    }
     TaskGroup attempt(environment_.runtime);
-    pending.is_running = !state->is_invalidating(range);
-    if (pending.is_running) attempt.spawn(run_read(*state, pending, read));
+    pending.is_running = true;
+    attempt.spawn(run_read(*state, pending, read));
     do co_await state->changed.wait();
     while (pending.is_running);
   }

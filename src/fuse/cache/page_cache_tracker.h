@@ -40,7 +40,8 @@ class PageCacheTracker {
   // The kernel may fill pages of `range` for `node_id` without a READ.
   void record_unrequested_pages(InodeId inode, NodeId node_id, Range range);
 
-  // Serves a READ that fills the pages of `range`. The caller replies without a suspension.
+  // Serves a READ that fills the pages of `range`. The caller replies without a suspension. Fails with EIO
+  // while an invalidation of `range` has lasted for operation_timeout.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   bool has_pending_reads(InodeId inode) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.
@@ -74,11 +75,13 @@ class PageCacheTracker {
   };
 
   struct Invalidation : ListHook {
+    TimePoint start_time;
     Range range;
   };
 
   struct InodeState {
-    bool is_invalidating(Range range) const;
+    // Returns the oldest invalidation that overlaps `range`, or nullptr.
+    const Invalidation* find_invalidation(Range range) const;
     // Ends `read` with `result`.
     void finish_read(PendingRead& read, Result<BufferList> result);
     // Returns the parts of `range` in which the kernel may have valid pages for `node_id`.

@@ -162,6 +162,27 @@ TEST(PageCacheTrackerTest, WaitsForReadersOfAShortPageThatAnEarlierChangeHasDrop
   });
 }
 
+TEST(PageCacheTrackerTest, ReadsBehindAStalledBarrierFailAtTheOperationTimeout) {
+  CacheModel model;
+  model.version = 10;
+  const Duration timeout = model.simulator.get_environment().config.operation_timeout;
+  model.barrier_duration = 2 * timeout;
+  model.simulator.run([&]() -> Task<> {
+    Runtime& runtime = model.simulator.get_driver();
+    co_await model.fault_page(0);
+    const TimePoint deadline = runtime.get_time() + timeout;
+    TaskGroup append(runtime);
+    append.spawn(model.tracker.invalidate_pages(kInode, {10, 11}));
+    co_await model.simulator.sleep_for(10ms);
+    for (int attempt = 0; attempt < 2; ++attempt) co_await model.fault_page(0);
+    EXPECT_FALSE(model.pages[0].version);
+    EXPECT_THAT(runtime.get_time() - deadline, testing::AllOf(testing::Ge(0s), testing::Lt(1s)));
+    co_await append.join();
+    co_await model.fault_page(0);
+    EXPECT_TRUE(model.pages[0].version);
+  });
+}
+
 TEST(PageCacheTrackerTest, ForgetsPagesOfClosedFile) {
   CacheModel model;
   model.simulator.run([&]() -> Task<> {
