@@ -210,3 +210,14 @@ def test_sparse_archive_of_unaligned_records_is_valid(cluster, tmp_path, archive
         assert archive.getnames() == names
         for name in names:
             assert archive.extractfile(name).read() == (cluster.mounts[0] / name).read_bytes()
+
+
+@pytest.mark.parametrize("gap_size", [1, 1000, BLOCK_SIZE - 1])
+def test_file_with_a_gap_below_one_block_is_not_sparse(cluster, gap_size):
+    with open_on_both_nodes(cluster, "file") as (writer, reader):
+        os.pwrite(writer, b"h" * KIB, 0)
+        os.pwrite(writer, b"b" * (64 * KIB), KIB + gap_size)
+        os.fsync(writer)
+        status = os.fstat(reader)
+        assert os.lseek(reader, 0, os.SEEK_HOLE) == status.st_size
+        assert status.st_size <= status.st_blocks * 512 < status.st_size + 512
