@@ -13,7 +13,7 @@
 | Also refuse if the file is shorter | Without the agent the cached size stays, so no repetition would succeed. |
 
 The first fix (17a69e3) failed `test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring`, its mirror image: an overwrite beside a finished append in an idle queue.
-The daemon cannot tell the two apart. So a process with several queues and both kinds of entry is not refused, and its append can still be stored in the hole.
+So a process with several queues and both kinds of entry was not refused. [The counters of the queues](bug-unused-queue-lets-append-into-hole.md) now tell the two apart.
 
 **Cost:** such a write fetches the attributes. An overwrite at that offset also gets the EINTR, if its queue has an append of the same data to that file.
 

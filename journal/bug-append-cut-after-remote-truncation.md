@@ -53,6 +53,10 @@ See `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
 or the reply to an append in progress restores the size. We built a loop of up to 16 rounds of `fstat`, a wait for the inode lock through `/proc`, and a check of the cached size. 5 of 100 appends still failed in one run,
 and a stalled write would block that agent for all files, so it was dropped. An `fstat` while a second agent holds the inode lock is left to try. See `test_append_beside_a_second_appender_is_not_cut_without_the_agent`.
 
+**A design for the reader and the second appender, neither built nor run:** `name_to_handle_at` needs no capability, and shows which node id a descriptor has. During a remote truncation, the agents
+could open that node through `/proc/TID/fd` instead of `open_by_handle_at`. The ordinary corrections would then run, with their handling of pages and of the inode lock, and replace the `fstat`.
+A pin must keep the marker away meanwhile. The untraceable writer would stay open: by reading, a lookup by path gives a file whose cached size is too high a new id, and so does not reach the open one.
+
 ## Test
 
 `tests/system/test_limited_appends.py`. Its first version appended through `printf`, and passed without the fix, because that program's `fstat` refreshes the size.

@@ -37,7 +37,17 @@ It passed that test, `test_first_lock_of_an_untraceable_child_omits_the_bytes_be
 | The same, in CPU seconds of the daemons | 2.98, 1.78 | 4.38, 2.72 |
 
 It was not merged. Each commit of a shared log would wait for the kernel of every appender's node, and only the marker releases it from a slow one. That was not measured with 700 nodes,
-and the handling of late leases assumes that each watcher counts in `reader_count`. So this is a possible fix of both `SEEK_END` bugs, whose effect under faults and at scale is unknown.
+and the handling of late leases assumes that each watcher counts in `reader_count`.
+
+That watch was built again, and passed both `SEEK_END` tests. Three nodes then appended to one log, the third became idle with its descriptor open, and the other two appended for 6 s during its fault.
+
+| Fault of the idle node, in two runs on a loaded machine | Appends without the watch | Longest, in seconds | Appends with it | Longest, in seconds |
+|---|---|---|---|---|
+| Paused until its expulsion | 6,850 and 4,168 | 0.02 and 0.03 | 1,466 and 1,664 | 4.02 and 4.08 |
+| Paused for 1 s at a time, so that it keeps its lease | 4,914 and 38 | 0.03 and 1.02 | 32 and 28 | 1.03 and 1.02 |
+
+So with the watch, one slow node that only has the log open stalls the appends of all others, for as long as it is slow. Without it, that happened in one run of four; we assume that the node had a role for the file.
+No append failed. The watch was dropped for good: an extension must wait for each watcher or its marker, and the marker kills an appender with an `RLIMIT_FSIZE`.
 
 ## `l_pid`
 

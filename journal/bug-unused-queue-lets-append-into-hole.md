@@ -1,14 +1,21 @@
 # An unused io_uring queue lets an append be stored in a hole
 
-Found by an independent test of the fix, model-labelled. The bug is open.
+Found by an independent test of the fix, model-labelled.
 
 One queue had a finished overwrite, and then an `RWF_APPEND` write of the same buffer. Another node had extended the file to 100 bytes with `truncate`.
 If the process had a second, unused queue, 20 of 20 appends were stored at offset 0. With one queue, none was.
 
-**Cause:** `identify_ring_entry` clears `has_appending_entry` if `queue_count > 1`, even if both entries are in one queue.
+**Cause:** `identify_ring_entry` cleared `has_appending_entry` if the process had several queues, even if both entries were in one.
 
 **Regression:** of `86573bd`, which narrowed [the first fix](bug-ambiguous-append-stored-in-hole.md). The code before that fix also misplaced 20 of 20. No released binary was run.
 
-No fix was attempted, for lack of time. **Left to try:** compare the queues of the two entries, and clear the flag only if they differ.
+**Fix:** an appending entry beside an overwriting one counts if both are in one queue, or if its queue is active: the tail of the submissions differs from that of the completions.
+The first idea was only the comparison of the queues. By reading, that misses an append beside a finished overwrite of another queue, which a new test then showed on the old code.
+Both conditions can only refuse a write, with EINTR.
 
-`test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole` is the expected failure.
+**Cost:** an overwrite at a stale cached size now also gets that EINTR beside a finished append of the same data, if the queue of that append has any pending entry, such as a poll.
+
+**Limit:** older kernels pad the counters of a queue, so the daemon finds no active one there, and only compares the queues. Multishot completions can also make the two tails equal by chance. Neither was run.
+
+**Tests:** `test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole` and `test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole` fail without the fix.
+`test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring` checks the opposite case.

@@ -8,6 +8,7 @@ import mmap
 import os
 import random
 import re
+import struct
 import subprocess
 import sys
 import threading
@@ -549,6 +550,30 @@ def append_after_remote_hole(cluster):
 def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
     assert append_after_remote_hole(cluster)[-1] == 6
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+
+def test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole(cluster):
+    with Ring():
+        assert append_after_remote_hole(cluster)[-1] == len(LOCAL_DATA)
+    assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+
+def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole(cluster, request):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as idle_ring, Ring() as ring:
+        # struct io_uring begins with the addresses of the head and the tail of its submission queue.
+        head_address, tail_address = struct.unpack_from("PP", ring.ring)
+        if tail_address - head_address > 4:
+            request.applymarker(pytest.mark.xfail(
+                reason="the kernel pads the counters of a queue, so the daemon detects no active one",
+                raises=AssertionError, strict=False))
+        idle_ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        os.ftruncate(descriptor, 0)
+        os.truncate(remote, 100)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        if ring.run_entries(append) == [-errno.EINTR]:
+            assert ring.run_entries(append) == [len(LOCAL_DATA)]
+    assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
 
 
 def test_ambiguous_append_is_not_stored_in_a_hole_during_stat(cluster):

@@ -9,11 +9,11 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_timeouts
-from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from inode_locks import hold_inode_lock
 from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
                           submit_io_uring)
@@ -334,44 +334,3 @@ def test_short_stalls_of_a_path_with_parent_components_share_its_timeout(make_cl
         test_timeouts.run_with_alternating_stalls(cluster, path.stat)
     # The timeout is 2 s.
     assert time.monotonic() - start_time < 4
-
-
-@mark_known_issue("with several queues, an appending entry beside an overwriting one counts as finished")
-def test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole(cluster):
-    with Ring():
-        assert append_after_remote_hole(cluster)[-1] == len(LOCAL_DATA)
-    assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
-
-
-def is_disjoint_overwrite_blocked(cluster, local):
-    """Returns whether a write at offset 0 of `local` waits for the paused node-1, which wrote at 16 MiB."""
-    extender_path, paused_path = cluster.get_paths(local.name)
-    with (open_on_failing_node(extender_path, os.O_WRONLY | os.O_CREAT) as extender,
-          open_on_failing_node(local, os.O_RDWR) as descriptor,
-          open_on_failing_node(paused_path, os.O_WRONLY) as paused_descriptor,
-          ThreadPoolExecutor(3) as executor):
-
-        def submit_write(target, offset):
-            return executor.submit(os.pwrite, target, b"x", offset)
-
-        writes = [(extender, 64 * MIB), (descriptor, 0), (paused_descriptor, 16 * MIB)]
-        for target, offset in writes * 2 + writes[:1]:
-            assert submit_write(target, offset).exception() is None
-        try:
-            cluster.pause("node-1")
-            wait([submit_write(descriptor, 16 * MIB)], timeout=0.2)
-            if wait([submit_write(extender, 64 * MIB + 1)], timeout=1).not_done:
-                # The extension itself waits for node-1, so no raise of the cached size has started.
-                return False
-            time.sleep(0.2)
-            return bool(wait([submit_write(descriptor, 0)], timeout=5).not_done)
-        finally:
-            cluster.resume("node-1")
-
-
-@mark_known_issue("the agent waits for the exclusive inode lock, and later writes queue behind it")
-def test_disjoint_overwrite_does_not_wait_for_a_paused_node_after_a_remote_extension(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="10s")
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        for index in range(4):
-            assert not is_disjoint_overwrite_blocked(cluster, local / f"file-{index}")

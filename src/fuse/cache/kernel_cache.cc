@@ -154,6 +154,11 @@ Task<> KernelCache::set_event_after_unlock(NodeId node_id, std::shared_ptr<Event
 Task<> KernelCache::raise_locked_size(NodeReference node) {
   const uint64_t generation = node->size.get_generation();
   const uint64_t size = std::min(node->size.get_stable_lower_bound(), node->size.get_size());
+  // A pending overwrite excludes an append. If it stalls, later writes would queue behind the agent.
+  if (node->pending_overwrite_count > 0 && node->size.replaced_upper_bound == 0) {
+    node->size.record_locked_size(generation, size);
+    co_return;
+  }
   const uint64_t replaced_bound_count = node->size.replaced_bound_count;
   if ((co_await kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, node->id)).ok())
     node->size.record_locked_size(generation, size);

@@ -109,6 +109,14 @@ class KernelCache {
   }
   // True if the kernel may have chosen `offset` for an append. `opening_size` is get_minimum_size at OPEN.
   bool may_be_append_offset(const KernelNode& node, uint64_t opening_size, uint64_t offset) const;
+  bool is_below_locked_size(const KernelNode& node, uint64_t offset) const {
+    return offset < node.size.get_locked_size();
+  }
+  // Follows finish_extension for a WRITE that is the last of its call, so that no append continues at its
+  // end.
+  void finish_write_call(KernelNode& node) const {
+    node.size.record_locked_size(node.size.get_generation(), node.size.exceeded_sizes.end);
+  }
   // True if an append may have taken `offset` before a truncation lowered the cached size below it.
   bool may_be_obsolete_append_offset(const KernelNode& node, uint64_t offset) const {
     return offset > node.size.get_upper_bound() && offset <= node.size.get_max_append_offset();

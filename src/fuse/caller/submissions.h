@@ -32,6 +32,10 @@ struct Submission {
   bool is_deferred = false;
   // The members of each iovec have 32 bits.
   bool has_32_bit_pointers = false;
+  // Identifies the io_uring queue within one RingContents.
+  uint32_t queue_index = 0;
+  // That queue is known to have an entry without a completion.
+  bool is_in_active_queue = false;
 };
 
 // Returns nullopt unless `call` belongs to the read or write family of `direction`.
@@ -49,7 +53,6 @@ struct RingContents {
   bool is_submitting = false;
   // At least one queue is readable.
   bool has_entries = false;
-  size_t queue_count = 0;
   // The thread has no address space, so the kernel itself reads or writes.
   bool is_kernel_thread = false;
 };

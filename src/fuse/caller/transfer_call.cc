@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 #include <cstring>
+#include <set>
 
 #include "base/types.h"
 
@@ -329,17 +330,23 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
   if (call.is_identified && candidates[0].match == MatchLevel::kExact)
     call.remaining_entry_size = std::ranges::min_element(candidates, {}, &Candidate::size)->size;
-  call.has_overwriting_entry = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-    return candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
-           !is_appending(candidate, transfer);
-  });
-  call.has_appending_entry =
-      std::ranges::any_of(candidates,
-                          [&](const Candidate& candidate) {
-                            return candidate.match == MatchLevel::kExact && is_appending(candidate, transfer);
-                          }) &&
-      std::ranges::none_of(candidates,
-                           [&](const Candidate& entry) { return begins_earlier(entry, transfer); });
+  std::set<uint32_t> overwriting_queue_indexes;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
+        !is_appending(candidate, transfer))
+      overwriting_queue_indexes.insert(candidate.queue_index);
+  }
+  call.has_overwriting_entry = !overwriting_queue_indexes.empty();
+  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue.
+  const auto may_be_pending_append = [&](const Candidate& candidate) {
+    return candidate.match == MatchLevel::kExact && is_appending(candidate, transfer) &&
+           (!call.has_overwriting_entry || candidate.is_in_active_queue ||
+            overwriting_queue_indexes.contains(candidate.queue_index));
+  };
+  call.has_appending_entry = std::ranges::any_of(candidates, may_be_pending_append) &&
+                             std::ranges::none_of(candidates, [&](const Candidate& entry) {
+                               return begins_earlier(entry, transfer);
+                             });
   // A read that is longer may be the one that this request continues.
   if (call.is_identified && transfer.direction == Direction::kRead)
     call.is_identified = candidates[0].match == MatchLevel::kExact;
@@ -352,8 +359,6 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
   if (rings.is_kernel_thread)
     return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
   TransferCall call = match_ring_entries(thread, rings.submissions, transfer);
-  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue.
-  if (rings.queue_count > 1 && call.has_overwriting_entry) call.has_appending_entry = false;
   if (!transfer.has_offset_defect) return call;
 
   call.has_replaced_entry = rings.has_entries && !call.is_identified;

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <climits>
+
 #include "base/timeouts.h"
 #include "fuse/requests/handlers.h"
 #include "runtime/combinators.h"
@@ -216,6 +218,13 @@ Task<Reply> handle_write(const HandlerContext& context, Request& request) {
       context.cache.may_be_append_offset(*request.node, file->minimum_cached_size, input.offset);
   transfer.may_be_overtaken_append = context.cache.may_be_obsolete_append_offset(*request.node, input.offset);
   if ((input.flags & kLargeFileFlag) == 0) transfer.max_file_size = INT32_MAX;
+  const bool is_overwrite =
+      !transfer.has_append_descriptor && context.cache.is_below_locked_size(*request.node, input.offset);
+  if (is_overwrite) ++request.node->pending_overwrite_count;
+  const absl::Cleanup end_overwrite = [&] {
+    if (is_overwrite) --request.node->pending_overwrite_count;
+  };
+  const bool is_last_request = !transfer.limit.can_be_filled_by(input.size, IOV_MAX);
   CO_ASSIGN_OR_RETURN(std::optional<CommittedWrite> write,
                       co_await context.calls.continue_write(request, transfer));
   if (!write) {
@@ -223,6 +232,7 @@ Task<Reply> handle_write(const HandlerContext& context, Request& request) {
   }
   CO_RETURN_IF_ERROR(co_await context.cache.finish_extension(request, request.node, write->generation,
                                                              input.offset + input.size, write->append_end));
+  if (is_last_request) context.cache.finish_write_call(*request.node);
   const bool is_overtaken = write->generation < request.node->get_generation();
   if (write->append_end && (*write->append_end < input.offset + input.size || is_overtaken) &&
       request.node->reader_count == 0)
