@@ -22,6 +22,17 @@ It also used the only retry of the first call on every renamed file, with or wit
 ## Not tried
 
 An exact fix needs a watch for each cached file, because no request reports a mount. Each first lookup would request a token, and each rename of such a file would take the cluster-wide permit.
-The agent would also need a mount namespace of its own.
+The agent would also need an [empty mount namespace](bug-exchanged-mount-point-temporary-name.md), which it can now enter.
+
+A later review measured the price on directories, which have that protocol. Three nodes each renamed 100 entries in their own directory, all of which a fourth had looked up. The load was about 200 on 32 cores.
+
+| Entries | Renames per second, three runs |
+|---|---|
+| Files, without a watch | 1,128, 842, 686 |
+| Directories, with a watch and the permit | 154, 135, 150 |
+
+The price would not be speed alone. `vfs_rename` (`fs/namei.c`, Linux 6.12) takes the inode lock of a file, which each local append, truncation and `fsync` holds until its reply.
+The remote rename would wait for that call with the cluster-wide permit, so one stalled append would block such renames on all nodes. Renames of files would also get the ESTALE of that permit.
+We judged that worse than the bug, which needs a mount on a single file, and did not build it.
 
 `test_mount_follows_a_remote_rename_of_its_file` is the expected failure.

@@ -55,3 +55,14 @@ directories, but a paused metanode of the second stalls the path resolution befo
 
 FUSE reports no watch, and no notification raises an event, so the daemon reports no remote change. The agent could raise one by repeating the call without effect, as it does for a renamed directory.
 That needs a notice of each change to each node that caches the inode, and was not tried. Local events were also missed once a file had got a new node id. It now [keeps its id](bug-detached-mounts.md) unless the agent fails.
+
+A later review checked this against the source of Linux 6.12. No fix exists within the present mechanisms.
+
+| Question | Source |
+|---|---|
+| Can the daemon raise `IN_CREATE`? | No. `fs/fuse` calls no `fsnotify` function. `fsnotify_create` and `fsnotify_mkdir` follow a creating call in `fs/namei.c`. |
+| Does any of the seven notifications raise an event? | Only indirectly. `FUSE_NOTIFY_DELETE` clears the link count, so `dentry_unlink_inode` (`fs/dcache.c`) reports `IN_DELETE_SELF`. The parent gets no event. |
+| Can the daemon see a watch? | No request shows it. `inotify_find_inode` resolves the path and checks the read permission, as `access` does. |
+| Can it refuse the watch, so that programs poll? | Only in `security_path_notify`, a hook of security modules. That would also end the local events, which work. |
+
+What remains is a new feature: each change is sent to each node that caches the directory, whose agent repeats the call under the lock of that directory.

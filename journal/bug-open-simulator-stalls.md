@@ -44,3 +44,21 @@ The limit on whole operations demands more than P5, because an operation has any
 A change of the system was tried and undone. Once a node had not reached a disk that is up for four base periods, each write waited only one base period, unless the data mover was recovering space.
 Seed 17300459 then passed, but 14100841 still failed, and the cause of that was not found. A unit test with one partitioned link wrote all of `df`
 even without the change, so it did not reproduce the ENOSPC.
+
+## A second attempt
+
+A temporary build logged each refusal and each request for reclamation. Both seeds wait for the same deadline, but for different reasons.
+
+| Seed | Log |
+|---|---|
+| 14100841 | From 40 s on, a write needs 458,759 bytes, and the reachable disks have less. `create_regions` makes such a write wait for the missing disk. Its request for reclamation names only 1 byte, so no reply says that the disks are full. |
+| 17300459 | No node reaches the disk, and `df` is 0. Each write of 1,500 bytes waits for 32 s, and its last attempt then succeeds. One operation has 24 of them. |
+
+The trial ended the wait after one request for reclamation, once a disk had been unreachable for four base periods, unless the reply said that the data mover was recovering space.
+
+| Seed | Result |
+|---|---|
+| 14100841 | It passes. The last attempt of the write is refused at 44 s. |
+| 17300459 | It still fails. One write is refused from 55 s to 87 s. We infer that the replies reported a recovery, and did not trace that. |
+
+It was undone. It passes one seed by returning ENOSPC to a write that is within `df`, and that now succeeds if the disk returns within 32 s. No call of either seed exceeds the limit of P5.

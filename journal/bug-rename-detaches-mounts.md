@@ -92,7 +92,7 @@ By reading, a thread without an id still detaches a mount if it is preempted bet
 | Trial | Result |
 |---|---|
 | ENOMEM for each racing lookup of a thread without an id | The mount in an invisible namespace followed. But directories without a mount gave ENOMEM, which fails `test_lookup_during_a_rename_ignores_a_chroot_in_another_file_system`. Dropped. |
-| After EBUSY, the agent repeats the exchange in a private mount namespace, from which it has detached GyreFS | `test_exchanged_mount_point_has_no_temporary_name` passed in 3 of 3 runs. It needs `CAP_SYS_ADMIN`, and leaves the other causes of a temporary name. Not merged, only because no time was left to test it further. |
+| After EBUSY, the agent repeats the exchange in a private mount namespace, from which it has detached GyreFS | `test_exchanged_mount_point_has_no_temporary_name` passed in 3 of 3 runs. It needs `CAP_SYS_ADMIN`, and leaves the other causes of a temporary name. Not merged, only because no time was left to test it further. A [variant](bug-exchanged-mount-point-temporary-name.md) was merged later. |
 
 ## Tests
 

@@ -22,3 +22,16 @@ Tests: `test_rollback_is_reported_after_the_current_replica_has_moved` and `Move
 If all replicas of the *restored* disk move before the records arrive, as in `gyrefs disk remove`, its boot history is gone, and a record proves nothing without it.
 The successor cannot simply inherit that history: it is a different disk with its own boots, and each further move would add another history to a state that is stored without a reservation of space.
 That was not built. The expected failure is `RollbackOfARemovedDiskIsReported`.
+
+## A design that was not tried
+
+A later review found a bound for that state, so a fix seems possible. It was neither built nor tested, for lack of time.
+
+| Part | Design |
+|---|---|
+| State | A successor stores one history: that of the earlier replica of its slot with the highest `last_timeout_time`, and none if that is 0. Only such a history can prove a loss. |
+| Transfer | The learner compares with the source beside its copy. Today the copy and the catch-up can both end without the source. |
+| Delivery | A dropped replica also sends the records of earlier terms. A member keeps such a record until the successor has reported the loss. |
+| False reports | The copy can be older than a record. It must come from a complete source, and ignore the records of a later rebuild. |
+
+A restored disk that fails before its move would still take its history with it.

@@ -6,9 +6,9 @@ import functools
 import os
 import time
 
+from delayed_processes import occupy_processor, run_delayed_process
 from fault_support import SHORT_LEASE
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
-from system_calls import RENAME_EXCHANGE, rename_with_flags
+from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
 from test_authorization import verify_group_member_is_not_refused
 from test_concurrent_exchanges import verify_mount_follows_exchanges
 from test_directory_moves import get_cached_path, verify_equal_renames_are_exclusive
@@ -56,20 +56,31 @@ def test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups(make_cl
         assert read_in_namespace(namespace, local / "old/file") == MOUNTED_DATA
 
 
-@mark_known_issue("the kernel exchanges no mount points, so the agent moves one to a third name")
-def test_exchanged_mount_point_has_no_temporary_name(make_cluster):
-    local, remote = make_cluster(nodes=2).mounts
+@mark_known_issue("no system call rotates three entries, so the agent moves one to a fourth name")
+def test_rotation_during_an_expulsion_shows_no_temporary_name(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration=SHORT_LEASE)
+    local, remote = cluster.mounts
     names = set()
 
-    def exchange_directories():
-        for _ in range(50):
-            rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
+    def read_names():
+        current_names = [os.path.basename(get_cached_path(descriptor)) for descriptor in descriptors]
+        names.update(current_names)
+        return current_names
 
-    with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
-        for name in ("first", "second"):
-            with contextlib.chdir(local / name):
-                run_concurrently([exchange_directories], [lambda: names.add(os.path.basename(os.getcwd()))])
-    assert names <= {"first", "second"}
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for name in "abc":
+            (local / name).mkdir()
+            stack.enter_context(mount_tmpfs(local / name / "scratch"))
+            descriptors.append(stack.enter_context(open_descriptor(local / name, os.O_PATH)))
+        cluster.pause("node-0")
+        try:
+            for source, target in ("cd", "bc", "ab", "da"):
+                (remote / source).rename(remote / target)
+        finally:
+            cluster.resume("node-0")
+        run_concurrently([functools.partial(wait_until, lambda: read_names() == list("bca"))], [read_names])
+    assert names == set("abc")
 
 
 @mark_known_issue("a node watches only directories")
@@ -119,6 +130,24 @@ def test_mount_follows_concurrent_exchanges_from_outside_the_pid_namespace(make_
     cluster = make_cluster(nodes=1)
     with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
         verify_mount_follows_exchanges(local, cluster.mounts[0], ["a", "first/b", "second/c"])
+
+
+@mark_known_issue("the daemon cannot wait for a preempted thread without an id")
+def test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace(make_cluster, tmp_path):
+    def rename_during_lookups():
+        with contextlib.suppress(OSError):
+            collect_lookup_errors(functools.partial(rename_repeatedly, *paths, 5), paths)
+
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        paths = [local / "old", local / "new"]
+        (local / "old").mkdir()
+        with (mount_tmpfs(local / "old/scratch"),
+              run_delayed_process(max(os.sched_getaffinity(0)), rename_during_lookups) as process):
+            # The busy loops end first, so that they do not delay the exit of `process`.
+            with occupy_processor(), occupy_processor():
+                process.join(5)
+            assert len(list_mount_points(local)) == 2
 
 
 @mark_known_issue("the handle that retains the removed directory belongs to the expelled incarnation")

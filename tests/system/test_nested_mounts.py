@@ -322,6 +322,22 @@ def test_mounts_follow_a_remote_exchange_of_their_mount_points(make_cluster):
         assert [(local / name / "file").read_text() for name in ("first", "second")] == ["second", "first"]
 
 
+def test_exchanged_mount_point_has_no_temporary_name(make_cluster):
+    local, remote = make_cluster(nodes=2).mounts
+    names = set()
+
+    def exchange_directories():
+        for _ in range(10):
+            rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
+
+    with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):
+        for name in ("first", "second"):
+            with contextlib.chdir(local / name):
+                run_concurrently([exchange_directories], [lambda: names.add(os.path.basename(os.getcwd()))])
+            assert (local / name / "file").read_text() == name
+    assert names <= {"first", "second"}
+
+
 def test_mounts_follow_a_cycle_of_renames_during_an_expulsion(make_cluster, bind_file):
     cluster = make_cluster(nodes=2, lease_duration=SHORT_LEASE)
     local, remote = cluster.mounts

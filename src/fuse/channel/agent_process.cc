@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -202,6 +204,27 @@ Status stat_descriptors(const AgentEntry& entry) {
   return {};
 }
 
+// Moves the process into a new mount namespace with only an empty tmpfs. Its descriptors stay usable. A step
+// runs only after the success of the previous one, so no change propagates to another namespace.
+bool enter_empty_mount_namespace() {
+  return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+         mount("gyrefs-agent", "/proc", "tmpfs", 0, nullptr) == 0 && chdir("/proc") == 0 &&
+         syscall(SYS_pivot_root, ".", ".") == 0 && umount2(".", MNT_DETACH) == 0;
+}
+
+// vfs_rename fails with EBUSY only for the mount points of the caller's namespace.
+Status exchange_entries(int parent, const char* name, int target_parent, const char* target_name,
+                        AgentResult& result) {
+  const auto call_exchange = [&] {
+    return renameat2(parent, name, target_parent, target_name, RENAME_EXCHANGE) == 0 ? Status()
+                                                                                     : make_error(errno);
+  };
+  Status status = call_exchange();
+  if (!has_error(status, EBUSY)) return status;
+  result.is_process_exiting = true;
+  return enter_empty_mount_namespace() ? call_exchange() : status;
+}
+
 Status execute_command(const AgentCommand& command, AgentResult& result) {
   if (command.operation == AgentOperation::kStatDescriptors) return stat_descriptors(command.entry);
   if (command.operation == AgentOperation::kDrop)
@@ -214,9 +237,9 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
   if (command.operation == AgentOperation::kRename || is_exchange) {
     ASSIGN_OR_RETURN(const int target, open_directory(command.target));
     const absl::Cleanup close_target = [target] { close(target); };
-    const unsigned flags = is_exchange ? RENAME_EXCHANGE : 0;
-    return renameat2(node, name, target, command.target.name.data(), flags) == 0 ? Status()
-                                                                                 : make_error(errno);
+    const char* const target_name = command.target.name.data();
+    if (is_exchange) return exchange_entries(node, name, target, target_name, result);
+    return renameat2(node, name, target, target_name, 0) == 0 ? Status() : make_error(errno);
   }
   struct stat ignored{};
   if (command.operation == AgentOperation::kStat &&
@@ -244,6 +267,8 @@ void run_agent_process(const std::string& mount_path, const std::string& device)
     result.sequence = command.sequence;
     result.error_number = get_error_number(status);
     send(STDIN_FILENO, &result, sizeof(result), MSG_NOSIGNAL);
+    // The exit handlers of the sanitizers need /proc.
+    if (result.is_process_exiting) _exit(0);
   }
 }
 

@@ -31,7 +31,8 @@ enum class AgentOperation : uint8_t {
   kDrop,
   // Takes and releases the inode lock, and causes a REMOVEXATTR that has no effect.
   kWaitForInodeLock,
-  // Like kRename, with RENAME_EXCHANGE.
+  // Like kRename, with RENAME_EXCHANGE. Fails with EBUSY for a mount point, unless the agent can enter an
+  // empty mount namespace.
   kExchange,
   // Causes a GETATTR through each descriptor in the /proc directory entry.name that has the inode
   // entry.directory_inode. Needs no CAP_DAC_READ_SEARCH, and returns no attributes.
@@ -54,6 +55,8 @@ struct AgentResult {
   uint32_t group_id = 0;
   uint64_t size = 0;
   WallTime access_time = 0;
+  // The process may have left the daemon's mount namespace, so it executes no further command.
+  bool is_process_exiting = false;
 };
 
 // Executes the commands that arrive on the standard input, a socket, until it is closed. `device` is the

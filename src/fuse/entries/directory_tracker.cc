@@ -317,8 +317,8 @@ Task<> DirectoryTracker::vacate_location(NodeReference node, Location target) {
   if (other_node == nullptr) co_return;
   co_await wait_for_replies_(*other_node);
   if (node != nullptr && (co_await exchange_entries(node, other_node, target)).ok()) co_return;
-  // The kernel exchanges no mount points, and the renames that an expelled node has missed can form any
-  // cycle.
+  // The exchange of a mount point needs CAP_SYS_ADMIN, and the renames that an expelled node has missed can
+  // form any cycle.
   environment_.count_event("probe_directory_moved_to_temporary_name");
   const Location location = make_temporary_location(target.parent, *other_node);
   temporary_move_ = {.node = other_node, .target = location};
