@@ -55,7 +55,9 @@ and a stalled write would block that agent for all files, so it was dropped. An 
 
 **A design for the reader and the second appender, neither built nor run:** `name_to_handle_at` needs no capability, and shows which node id a descriptor has. During a remote truncation, the agents
 could open that node through `/proc/TID/fd` instead of `open_by_handle_at`. The ordinary corrections would then run, with their handling of pages and of the inode lock, and replace the `fstat`.
-A pin must keep the marker away meanwhile. The untraceable writer would stay open: by reading, a lookup by path gives a file whose cached size is too high a new id, and so does not reach the open one.
+A pin must keep the marker away meanwhile. The untraceable writer would stay open.
+
+**Tried for that writer:** a `stat` by path after the truncation returned 5,000, but the open descriptor kept the cached size 1,048,575, in 2 of 2 runs. A lookup gives a file whose cached size is too high a new id, and so does not reach the open one.
 
 ## Test
 
