@@ -12,8 +12,11 @@ from pathlib import Path
 import pytest
 from harness import MIB, open_descriptor, wait_until
 from system_calls import get_cached_size
-from test_fork_records import (MKDIR_STATEMENT, REPARENT_STATEMENTS, continue_in_orphan_that_shares_the_lock,
-                               run_job_after_restart, start_child_with_reused_id, wait_for_start_times)
+from test_fork_records import (FORK_PROGRAM, MKDIR_STATEMENT, REPARENT_STATEMENTS, continue_in_orphan,
+                               continue_in_orphan_that_shares_the_lock, run_job_after_restart,
+                               start_child_with_reused_id, wait_for_start_times)
+from test_hidden_lock_holders import (expel_contained_daemon, expel_daemon, get_error_of_another_user,
+                                      manage_daemons, unmount_lazily)
 from test_lock_owners import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from test_lost_locks import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
                              Interpreter, drop_locks_of_first_node, lock_after_starting_job,
@@ -252,3 +255,57 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
+
+
+@mark_known_issue("no request links the two user ids of a caller without a process id")
+def test_job_of_another_user_outside_the_pid_namespace_changes_nothing(cluster):
+    assert get_error_of_another_user(cluster, []) == errno.EIO
+
+
+@mark_known_issue("the holder file does not show whether the lease of its daemon is valid")
+def test_holder_of_a_valid_lock_on_a_lazily_unmounted_daemon_is_not_refused(cluster):
+    with manage_daemons(cluster) as (root, start_daemon), Interpreter(root) as holder:
+        start_daemon()
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        unmount_lazily(root)
+        start_daemon()
+        assert holder.get_error(MKDIR_STATEMENT) == 0
+
+
+@mark_known_issue("the holder file does not show whether the lease of its daemon is valid")
+def test_later_holder_of_a_lazily_unmounted_daemon_changes_nothing_after_its_expulsion(cluster):
+    with manage_daemons(cluster) as (root, start_daemon), Interpreter(root) as holder:
+        first_daemon = start_daemon()
+        holder.run_statements(OPEN_STATEMENT)
+        unmount_lazily(root)
+        start_daemon()
+        holder.run_statements(LOCK_STATEMENTS["flock"])
+        expel_daemon(cluster, first_daemon.send_signal)
+        assert holder.get_error(MKDIR_STATEMENT) == errno.EIO
+
+
+@mark_known_issue("the daemon sees neither the descriptors of the job nor its fork")
+def test_untraceable_job_of_an_exited_opener_changes_nothing_without_a_fork_record(cluster):
+    with mount_in_container(cluster, "--mount-proc") as (container, start_program), start_program() as job:
+        container.run_statements("daemon.terminate()", "daemon.wait()", f"command[:0] = {WITHOUT_TRACING!r}",
+                                 START_DAEMON_STATEMENT)
+        wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+        job.run_statements(f"exec({FORK_PROGRAM!r})", "continue_in_child(os.fork())", OPEN_STATEMENT,
+                           LOCK_STATEMENTS["flock"])
+        continue_in_orphan(job)
+        expel_contained_daemon(cluster, container)
+        error_number = job.get_error(MKDIR_STATEMENT)
+    assert error_number == errno.EIO
+
+
+@mark_known_issue("the daemon cannot see that the job has closed its inherited descriptor")
+def test_untraceable_job_without_the_descriptor_is_not_refused_after_the_exit_of_the_holder(cluster):
+    skip_without_process_connector()
+    cluster.restart_without_tracing("node-0")
+    with Interpreter(cluster.mounts[0]) as job:
+        job.run_statements(f"exec({FORK_PROGRAM!r})", "continue_in_child(os.fork())", OPEN_STATEMENT,
+                           LOCK_STATEMENTS["flock"])
+        continue_in_orphan(job)
+        cluster.restart_without_tracing("node-0")
+        job.get_error("os.close(lock)")
+        assert job.get_error(MKDIR_STATEMENT) == 0

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <map>
@@ -20,6 +21,8 @@ namespace {
 // Bounds a chain of parent ids that are reused during the traversal.
 constexpr size_t kMaxAncestorCount = 1024;
 constexpr Duration kNegativeSearchLifetime = 5s;
+// The ids of two processes of one tick differ by less, unless the ids have wrapped around.
+constexpr uint32_t kMaxIdCountPerTick = 4096;
 
 // The unit of the start time in /proc/PID/stat.
 Duration get_tick_duration() { return Duration(1s) / sysconf(_SC_CLK_TCK); }
@@ -109,6 +112,14 @@ class ProcessView {
     return result;
   }
 
+  // A mapping retains its open file description after the last close.
+  bool has_mapping(const CallerThread& observer, FileIdentity file) {
+    if (!mappings_) mappings_ = read_thread_file(observer, thread_id_, "maps").value_or("");
+    return mappings_->find(absl::StrCat(" ", absl::Hex(major(file.device), absl::kZeroPad2), ":",
+                                        absl::Hex(minor(file.device), absl::kZeroPad2), " ", file.inode,
+                                        " ")) != std::string::npos;
+  }
+
  private:
   using DescriptorList = std::multimap<FileIdentity, int>;
 
@@ -160,13 +171,32 @@ class ProcessView {
   std::string session_id_;
   std::optional<std::set<uint64_t>> thread_ids_;
   std::optional<Result<DescriptorList>> descriptors_;
+  std::optional<std::string> mappings_;
   // By descriptor.
   std::map<int, Result<uint64_t>> file_numbers_;
 };
 
+// Returns true if `process` is the opener or locker of `holder`, or descends from one through a recorded fork
+// since the open.
+bool may_share_description(ProcessView& process, const LockHolder& holder, const ForkTable& forks) {
+  if (process.has_task(holder.locker) || process.has_task(holder.opener)) return true;
+  if (process.is_zombie()) return false;
+  const uint64_t origin_id = find_origin_id(holder, forks);
+  const auto is_source = [&](TaskIdentity task) {
+    if (task.time < holder.opener.time ||
+        (task.id != holder.opener.id && task.id != holder.locker.id && task.id != origin_id))
+      return false;
+    // A process that was forked after the grant has only reused the id.
+    const std::optional<TaskIdentity> parent = forks.find_ancestor(task, TimePoint::min());
+    return !parent || parent->time <= holder.locker.time + get_tick_duration();
+  };
+  return std::ranges::any_of(
+      forks.list_ancestors({process.get_id(), TimePoint::max()}, process.get_start_time()), is_source);
+}
+
 // A dead mount answers no ioctl, so each descriptor of the locked file on it counts.
-bool is_lock_holder(ProcessView& process, const LostLock& lock, uint64_t mount_device,
-                    DescriptorCopies& copies) {
+bool is_lock_holder(const CallerThread& observer, ProcessView& process, const LostLock& lock,
+                    uint64_t mount_device, const ForkTable& forks, DescriptorCopies& copies) {
   const LockHolder& holder = lock.holder;
   const bool is_on_current_mount = holder.file.device == mount_device;
   if (holder.is_process_lock != 0) {
@@ -175,7 +205,9 @@ bool is_lock_holder(ProcessView& process, const LostLock& lock, uint64_t mount_d
   }
   const std::optional<bool> is_holder =
       is_on_current_mount ? process.has_description(lock, copies) : process.has_descriptor(holder.file);
-  return is_holder ? *is_holder : process.has_task(holder.locker) || process.has_task(holder.opener);
+  if (is_holder.value_or(false)) return true;
+  return may_share_description(process, holder, forks) &&
+         (!is_holder.has_value() || process.has_mapping(observer, holder.file));
 }
 
 // What the fork records show about all entries of one lost lock.
@@ -310,10 +342,17 @@ TimePoint get_origin_start_time(const Ancestor& descendant, const LostLocks& loc
   return entry != locks.start_times->end() ? std::min(entry->second, start_time) : start_time;
 }
 
+// The ids order the processes of one tick.
+bool may_precede_process(const ProcessView& first, const ProcessView& second) {
+  if (first.get_start_time() != second.get_start_time())
+    return first.get_start_time() < second.get_start_time();
+  return first.get_id() < second.get_id() || first.get_id() > second.get_id() + kMaxIdCountPerTick;
+}
+
 // Returns true if the origin of `descendant` has started after the grant of one of `locks`, and its process
 // shares a membership with the holder that it cannot have inherited from its present parent.
 bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& descendant, const LostLocks& locks,
-                             DescriptorCopies& copies) {
+                             const ForkTable& forks, DescriptorCopies& copies) {
   const ProcessView& process = descendant.process;
   const TimePoint origin_time = get_origin_start_time(descendant, locks) + get_tick_duration();
   const auto precedes_process = [&](const LostLock& lock) { return lock.holder.locker.time < origin_time; };
@@ -325,13 +364,10 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& desce
   if (memberships == parent_memberships) return false;
   for (const int candidate_id : list_holder_candidates(locks)) {
     Result<ProcessView> holder = ProcessView::read_process(observer, candidate_id);
-    // The ids order the processes of one tick.
-    if (!holder.ok() || std::pair(holder->get_start_time(), holder->get_id()) >=
-                            std::pair(process.get_start_time(), process.get_id())) {
-      continue;
-    }
+    if (!holder.ok() || !may_precede_process(*holder, process)) continue;
     const auto has_earlier_lock = [&](const LostLock& lock) {
-      return precedes_process(lock) && is_lock_holder(*holder, lock, locks.mount_device, copies);
+      return precedes_process(lock) &&
+             is_lock_holder(observer, *holder, lock, locks.mount_device, forks, copies);
     };
     const auto holder_memberships = holder->read_memberships(observer);
     for (size_t index = 0; index < memberships.size(); ++index) {
@@ -348,14 +384,14 @@ bool may_be_orphan_of_holder(const CallerThread& observer, const Ancestor& desce
 
 // Returns true if a process from before the open has `lock`. It may be that of the exited opening thread.
 bool has_holder_from_before_open(const CallerThread& observer, const LostLock& lock, const LostLocks& locks,
-                                 DescriptorCopies& copies) {
+                                 const ForkTable& forks, DescriptorCopies& copies) {
   if (lock.next_search_time != nullptr && get_boot_time() < lock.next_search_time->load()) return false;
   const bool has_holder = std::ranges::any_of(list_holder_candidates(locks), [&](int candidate_id) {
     // DescriptorCopies gives the daemon the descriptors of the processes that it inspects.
     if (candidate_id == getpid()) return false;
     Result<ProcessView> process = ProcessView::read_process(observer, candidate_id);
     return process.ok() && process->get_start_time() <= lock.holder.opener.time &&
-           is_lock_holder(*process, lock, locks.mount_device, copies);
+           is_lock_holder(observer, *process, lock, locks.mount_device, forks, copies);
   });
   if (!has_holder && lock.next_search_time != nullptr)
     lock.next_search_time->store(get_boot_time() + kNegativeSearchLifetime);
@@ -427,20 +463,20 @@ Result<bool> depends_on_lost_lock(const CallerThread& thread, const LostLocks& l
   const std::vector<LockAncestry> ancestries = collect_ancestries(locks, forks);
   for (Ancestor& ancestor : list_lineage(thread, std::move(caller), forks, ancestries)) {
     const auto is_held = [&](const LostLock* entry) {
-      return is_lock_holder(ancestor.process, *entry, locks.mount_device, copies);
+      return is_lock_holder(thread, ancestor.process, *entry, locks.mount_device, forks, copies);
     };
     for (const LockAncestry* const lock : ancestor.locks) {
       if (std::ranges::any_of(lock->entries, is_held)) return true;
       const bool descends_from_exited_origin = lock->origin_ids.contains(ancestor.unrecorded_ancestor_id) &&
                                                ancestor.unattributed_fork_time >= lock->min_fork_time;
       if (descends_from_exited_origin && lock->is_inherited_by(ancestor.process, forks) &&
-          has_holder_from_before_open(thread, *lock->entries.front(), locks, copies)) {
+          has_holder_from_before_open(thread, *lock->entries.front(), locks, forks, copies)) {
         return true;
       }
     }
     const bool may_follow_gap =
         locks.fork_gap_time != TimePoint::max() && ancestor.unattributed_fork_time >= locks.fork_gap_time;
-    if (may_follow_gap && may_be_orphan_of_holder(thread, ancestor, locks, copies)) return true;
+    if (may_follow_gap && may_be_orphan_of_holder(thread, ancestor, locks, forks, copies)) return true;
   }
   return false;
 }
@@ -485,7 +521,8 @@ Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer)
   return start_times;
 }
 
-LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders) {
+LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders,
+                                      const ForkTable& forks) {
   if (access(get_proc_directory().c_str(), F_OK) != 0) {
     std::erase_if(holders, [](const auto& entry) {
       return is_task_id_in_use(entry.second.locker.id) || is_task_id_in_use(entry.second.opener.id);
@@ -497,8 +534,9 @@ LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersB
     if (holders.empty()) return;
     Result<ProcessView> process = ProcessView::read_process(observer, process_id);
     if (!process.ok()) return;
-    std::erase_if(holders,
-                  [&](const auto& entry) { return is_lock_holder(*process, {entry.second}, 0, copies); });
+    std::erase_if(holders, [&](const auto& entry) {
+      return is_lock_holder(observer, *process, {entry.second}, 0, forks, copies);
+    });
   };
   std::set<uint64_t> known_ids;
   for (const auto& [owner_id, holder] : holders) known_ids.insert({holder.locker.id, holder.opener.id});

@@ -78,6 +78,7 @@ std::vector<ForkRecord> read_forks_since_open(const CallerThread& locker, const 
 // Reads all processes in /proc. Blocks.
 Result<ProcessStartTimes> read_process_start_times(const CallerThread& observer);
 // Returns those of `holders`, which are on dead mounts, whose lock no process of the machine has. Blocks.
-LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders);
+LockHoldersByOwner find_ended_holders(const CallerThread& observer, LockHoldersByOwner holders,
+                                      const ForkTable& forks);
 
 }  // namespace gyrefs::fuse

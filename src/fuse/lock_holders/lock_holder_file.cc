@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/fmt/fmt.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -46,25 +47,48 @@ LockHolderFile::LockHolderFile(const std::string& mount_path, spdlog::logger& lo
     : logger_(logger),
       directory_(create_runtime_directory()),
       name_prefix_(make_holder_file_prefix(mount_path)),
-      path_(directory_ / fmt::format("{}{}", name_prefix_, get_boot_time().time_since_epoch().count())) {}
+      path_(directory_ / fmt::format("{}{}", name_prefix_, get_boot_time().time_since_epoch().count())) {
+  open_own_file();
+  open_previous_files();
+}
 
 LockHolderFile::~LockHolderFile() {
+  for (const PreviousFile& file : previous_files_) close(file.descriptor);
   if (descriptor_ < 0) return;
   if (free_slot_indexes_.size() == slot_count_) unlink(path_.c_str());
   close(descriptor_);
 }
 
-void LockHolderFile::take_previous_holders(const std::function<void(const LockHolder&)>& adopt) {
+void LockHolderFile::open_own_file() {
+  if (descriptor_ >= 0 || directory_.empty()) return;
+  descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor_ >= 0) flock(descriptor_, LOCK_EX | LOCK_NB);
+}
+
+void LockHolderFile::open_previous_files() {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error); !error && entry != end(entry);
        entry.increment(error)) {
     if (entry->path() == path_ || !entry->path().filename().string().starts_with(name_prefix_)) continue;
-    std::ifstream file(entry->path(), std::ios::binary);
-    for (LockHolder holder; file.read(reinterpret_cast<char*>(&holder), sizeof(holder));) {
+    const int descriptor = open(entry->path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor >= 0) previous_files_.push_back({entry->path(), descriptor});
+  }
+}
+
+void LockHolderFile::take_previous_holders(const std::function<void(const LockHolder&)>& adopt) {
+  for (PreviousFile& file : previous_files_) {
+    const bool is_daemon_running = flock(file.descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+    if (std::exchange(file.is_read, true) && is_daemon_running) continue;
+    LockHolder holder;
+    for (off_t offset = 0; pread(file.descriptor, &holder, sizeof(holder), offset) == sizeof(holder);
+         offset += sizeof(holder)) {
       if (holder.file.inode != 0) adopt(holder);
     }
-    unlink(entry->path().c_str());
+    if (is_daemon_running) continue;
+    unlink(file.path.c_str());
+    close(std::exchange(file.descriptor, -1));
   }
+  std::erase_if(previous_files_, [](const PreviousFile& file) { return file.descriptor < 0; });
 }
 
 size_t LockHolderFile::add_holder(const LockHolder& holder) {
@@ -86,8 +110,7 @@ std::filesystem::path LockHolderFile::get_fork_file_path() const {
 }
 
 void LockHolderFile::write_slot(size_t slot_index, const LockHolder& holder) {
-  if (descriptor_ < 0 && !directory_.empty())
-    descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  open_own_file();
   const auto offset = static_cast<off_t>(slot_index * sizeof(holder));
   if (descriptor_ >= 0 && pwrite(descriptor_, &holder, sizeof(holder), offset) == sizeof(holder)) return;
   if (std::exchange(has_logged_failure_, true)) return;

@@ -18,7 +18,9 @@ class LockHolderFile {
   // Removes the file if it has no holder.
   ~LockHolderFile();
 
-  // Calls `adopt` for each holder that earlier daemons have left, and then removes their files.
+  // Calls `adopt` for each holder that earlier daemons have left, and then removes their files. The first
+  // call includes the daemons that are still running, but leaves their files. The first call after the exit
+  // of such a daemon reads its file again.
   void take_previous_holders(const std::function<void(const LockHolder&)>& adopt);
   // Returns the slot index.
   size_t add_holder(const LockHolder& holder);
@@ -27,6 +29,14 @@ class LockHolderFile {
   std::filesystem::path get_fork_file_path() const;
 
  private:
+  struct PreviousFile {
+    std::filesystem::path path;
+    int descriptor = -1;
+    bool is_read = false;
+  };
+
+  void open_own_file();
+  void open_previous_files();
   void write_slot(size_t slot_index, const LockHolder& holder);
 
   spdlog::logger& logger_;
@@ -35,8 +45,9 @@ class LockHolderFile {
   // Common to the files of all daemons on the mount point.
   std::string name_prefix_;
   std::filesystem::path path_;
-  // The file is created for the first holder.
+  // Has an exclusive flock lock, which shows a successor that this daemon is running.
   int descriptor_ = -1;
+  std::vector<PreviousFile> previous_files_;
   size_t slot_count_ = 0;
   std::vector<size_t> free_slot_indexes_;
   bool has_logged_failure_ = false;

@@ -50,6 +50,12 @@ LockHolderTable::LockHolderTable(const Environment& environment, const fs::Node&
       device_(parse_device_number(device)),
       file_(mount_path, environment.logger),
       tasks_(environment.tasks) {
+  std::vector<uint64_t> owner_ids = adopt_previous_holders();
+  forks_.resume_recording();
+  tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
+}
+
+std::vector<uint64_t> LockHolderTable::adopt_previous_holders() {
   std::vector<uint64_t> owner_ids;
   file_.take_previous_holders([&](const LockHolder& holder) {
     // The kernel reuses a device number only after the last close. Nothing shows the end of a process without
@@ -59,8 +65,7 @@ LockHolderTable::LockHolderTable(const Environment& environment, const fs::Node&
     entries_[owner_ids.back()] = {.holder = holder, .slot_index = file_.add_holder(holder)};
     ++entry_counts_[kNoIncarnation];
   });
-  forks_.resume_recording();
-  tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
+  return owner_ids;
 }
 
 void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner) {
@@ -108,11 +113,23 @@ void LockHolderTable::add_later_holder(Entry& entry, TaskIdentity locker) {
   entry.later_holders.push_back({holder, file_.add_holder(holder)});
 }
 
+void LockHolderTable::record_closing_user(const Request& request, uint64_t file_number) {
+  const LockOwnerTable* const owners = files_.find_lock_owners(request.inode);
+  if (owners == nullptr) return;
+  for (const LockOwner& owner : owners->list_file_owners(file_number)) {
+    const auto position = entries_.find(owner.id);
+    if (position != entries_.end() && position->second.holder.locker.id == 0 &&
+        request.header.uid != position->second.holder.user_id)
+      position->second.closing_user_ids.insert(request.header.uid);
+  }
+}
+
 void LockHolderTable::record_close(const Request& request) {
   const uint64_t file_number = request.get_argument<fuse_flush_in>().fh;
   const uint32_t thread_id = request.header.pid;
+  if (thread_id == 0) return record_closing_user(request, file_number);
   OpenFileTable::OpenFile* const file = files_.find_file(file_number);
-  if (file == nullptr || thread_id == 0 || thread_id == file->opener.id) return;
+  if (file == nullptr || thread_id == file->opener.id) return;
   std::vector<uint32_t>& thread_ids = file->closing_thread_ids;
   if (thread_ids.size() <= kMaxClosingThreadCount) thread_ids.push_back(thread_id);
   const LockOwnerTable* const owners = files_.find_lock_owners(request.inode);
@@ -167,6 +184,10 @@ void LockHolderTable::remove_holder(uint64_t owner_id) {
 }
 
 Task<Status> LockHolderTable::verify_caller(Request& request) {
+  if (std::vector<uint64_t> owner_ids = adopt_previous_holders(); !owner_ids.empty()) {
+    forks_.start_recording();
+    tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
+  }
   const Incarnation incarnation = node_.get_incarnation();
   const bool has_valid_locks = incarnation != kNoIncarnation && entry_counts_.contains(incarnation);
   request.lock_incarnation = has_valid_locks ? incarnation : kNoIncarnation;
@@ -297,6 +318,10 @@ LostLocks LockHolderTable::list_lost_locks() const {
     if (!is_lost(entry.incarnation)) continue;
     for (const LockHolder& holder : list_holders(entry))
       locks.entries.push_back({holder, entry.file_number, entry.next_search_time});
+    for (const uint32_t user_id : entry.closing_user_ids) {
+      locks.entries.push_back({entry.holder, entry.file_number, entry.next_search_time});
+      locks.entries.back().holder.user_id = user_id;
+    }
   }
   return locks;
 }
@@ -305,6 +330,7 @@ std::vector<TaskIdentity> LockHolderTable::list_lockers() const {
   std::vector<TaskIdentity> lockers;
   for (const auto& [owner_id, entry] : entries_) {
     if (entry.holder.is_process_lock != 0) continue;
+    lockers.push_back(entry.holder.opener);
     for (const LockHolder& holder : list_holders(entry)) lockers.push_back(holder.locker);
   }
   return lockers;
@@ -342,8 +368,8 @@ Task<> LockHolderTable::remove_ended_holders(std::vector<uint64_t> owner_ids) {
   while (!owner_ids.empty()) {
     LockHoldersByOwner holders;
     for (const uint64_t owner_id : owner_ids) holders[owner_id] = entries_.at(owner_id).holder;
-    const auto search = [holders](const CallerThread& observer) {
-      return Result<LockHoldersByOwner>(find_ended_holders(observer, holders));
+    const auto search = [holders, forks = forks_.update_table()](const CallerThread& observer) {
+      return Result<LockHoldersByOwner>(find_ended_holders(observer, holders, *forks));
     };
     const Result<LockHoldersByOwner> ended_holders =
         co_await calls_.inspect_thread(geteuid(), getpid(), TimePoint::max(), search);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fs/node.h"
 #include "fuse/caller/call_tracker.h"
 #include "fuse/lock_holders/fork_recorder.h"
@@ -61,6 +63,8 @@ class LockHolderTable {
     RangeSet reported_ranges;
     // The other lockers of a description, oldest first.
     std::vector<StoredHolder> later_holders;
+    // Of the callers outside the PID namespace that have closed a descriptor of the description.
+    std::set<uint32_t> closing_user_ids;
     // See LostLock.
     std::shared_ptr<std::atomic<TimePoint>> next_search_time = std::make_shared<std::atomic<TimePoint>>();
   };
@@ -68,12 +72,15 @@ class LockHolderTable {
   // Returns true if `entry` may be a POSIX lock of the process of `request` on its file.
   static bool is_lock_of_caller(const Entry& entry, const Request& request);
   static std::vector<LockHolder> list_holders(const Entry& entry);
+  // Returns the owner ids of the new entries.
+  std::vector<uint64_t> adopt_previous_holders();
+  void record_closing_user(const Request& request, uint64_t file_number);
   void add_later_holder(Entry& entry, TaskIdentity locker);
   Task<Result<bool>> inspect_dependence(const Request& request, LostLocks locks);
   bool is_lost(Incarnation incarnation) const;
   bool has_lost_locks() const;
   LostLocks list_lost_locks() const;
-  // Of the flock and OFD locks.
+  // Of the flock and OFD locks. Includes their openers.
   std::vector<TaskIdentity> list_lockers() const;
   bool is_exempt(const Request& request, const LostLocks& locks) const;
   bool has_expired_handle(uint64_t file_number) const;
