@@ -29,12 +29,13 @@ class ExtentStore {
   ~ExtentStore();
 
   // Writes `data` durably, with full redundancy, and returns its extents in order. Retries on other disks
-  // until it succeeds. Fails only with ENOSPC: after reclamation across the cluster, or, without
+  // until it succeeds. Fails with ENOSPC: after reclamation across the cluster, or, without
   // `wait_for_space`, as soon as the space manager has none or does not answer promptly. A write that takes
   // preallocated space may omit its last partial row, so that its padding stays within what the
-  // preallocation has paid for.
+  // preallocation has paid for. A write that still waits for space after `call_deadline` fails with EIO.
   Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true,
-                                          PreallocationCheck check = {});
+                                          PreallocationCheck check = {},
+                                          TimePoint call_deadline = TimePoint::max());
   // Succeeds if this node has, or can reserve, `size` unwritten bytes. Sends no message in the common case.
   Task<Status> ensure_space(uint64_t size, PreallocationCheck check = {});
   // Durably keeps `size` bytes free for writes whose PreallocationCheck covers them, until the result is
