@@ -31,13 +31,27 @@ Deferring compaction failed `WideRecordRecoveryTest`, because the compactor rest
 The first version deferred the reconciliation only for a damaged table. With the record's disks swapped, 4 of 10 files were still lost, probably because the table lacked the changes
 in the leader's lost log. With the wider condition, all files were intact in 4 of 4 runs. The first version ran only once, so chance is not ruled out.
 
+## An outdated table without a damage report
+
+This was suspected from reading, and then reproduced in the simulator. The three disks of the table started on older snapshots. Their replica set was consistent,
+so nothing was reported, and the reconciliation trimmed the newer shards on the other disks. The files were lost although the current disks were put back.
+
+A shard is allocated only after its record is durable. So a shard of an earlier leader with an id from `next_region` on proves that the table is outdated. The reconciler
+now lists that range first, and records damage, which defers the trims until a repair. The salvage raises `next_region` to the leader's first id, so the
+remaining shards do not cause a second report after the repair. Cost: at most one more listing for each reconciliation.
+
+By reading, a table that lacks only moves, and no new region, is still not detected.
+
+Test: `FilesSurviveAStartWithAnOutdatedRegionTable`, which fails without the fix.
+
 ## Open
 
-In `test_files_survive_a_start_with_swapped_disks`:
+Both were reproduced in the simulator, and pass without their trigger.
 
-- `node_log` still fails in 4 of 4 runs with the deferred reconciliation. By reading, recovery replays and retires the logs of a dead node during the swap, while those logs or their objects are absent.
-  Left to try: store the damage in the seal, and keep such logs until a repair.
-- The other three cases passed in 4 of 4 runs each. They stay expected failures, because the earlier loss in 2 of 54 runs of `no_logs` is not explained.
+- A compaction before the repair trims the shards that the original table refers to. Deferring compaction has failed, see above. Deferring only its trims was not tried:
+  the ledger counts trimmed sectors as free, so each copy would take space that `df` still shows. Test: `FilesSurviveACompactionDuringTheSwap`.
+- A salvage while more than `f` failure groups are down leaves records lost, and the repair then frees their shards although the disks are back.
+  No fix was tried. A salvage that waits for the disks would stall the cluster if they are destroyed. Left to try: recover the records of unknown shards again before
+  the repair reconciles the disks. Test: `RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn`.
 
-By reading, and not reproduced: a rebuild, a drain, or a compaction still trims its source shards before a repair.
-An outdated table that causes no damage report is still reconciled at once. A record that a salvage could not recover is not recovered again when its disks return.
+The loss of a dead node's changes is in [the first journal file](bug-swapped-disks-trim-all-data.md#open).

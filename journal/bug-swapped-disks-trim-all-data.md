@@ -15,16 +15,36 @@ The leader found no region table, and created an empty one. Its reconciliation t
 If the table is absent and its replica set has a loss count, the leader logs an error, and waits until a node joins. Meanwhile `status` shows no usage, and commands that need the table wait.
 Test: `SwappedDiskTest.FileDataSurvivesAStartWithoutTheReplicasOfTheRegionTable`, which fails without the fix.
 
+[A later fix](bug-lost-region-table-trims-intact-shards.md) covers a mount during the swap, and the disks of the cluster record.
+
+## A node that was not yet recovered
+
+With that fix, the files were still lost if the cluster had crashed with a mounted node. The wait had two faults. It came after the recovery, which replayed and retired
+the logs while they or their objects were absent. And the dead node counted as joined, because it stays active until its lease ends.
+
+| Attempt | Result with a killed node and no mount, for the six replica sets of six disks |
+|---|---|
+| Wait before the recovery, if the region table is lost, until a node answers a probe | Only two sets passed. The logs and inodes are in every set. |
+| Also wait if the view has a node, and any set has lost every complete replica | No file was lost. But two runs waited after the disks were back: their young table was only in the manager's log, and the set kept its loss count. |
+| Consider only losses without any complete replica, which the original disks do not report | All six pass. Chosen. |
+
+A node that answers ends the wait at once, so an ordinary failover does not depend on the reads. Cost: one probe at the start of a leader, or one read for each
+replica set if no node runs. After such a loss, dead nodes are recovered only at the first mount or `fsck`, until the loss is acknowledged.
+
+Tests: the case `node_log` of `test_files_survive_a_start_with_swapped_disks`, which fails without the fix, and `SwapWithDeadNodeTest`.
+
+## The loss in 2 of 54 runs
+
+With only the first fix, 2 of 54 runs of the case `no_logs` had rows that could not be recovered. It did not recur in 72 runs each of `no_logs`, `mounted` and `other_disks`
+with the deferred reconciliation, on an overloaded machine. So those cases are ordinary tests now, but the cause is not proven.
+
+The guess was that the replay of the manager's log created a root block, and so bypassed the wait. The order of the joins varies, and with it the set of that log.
+Six runs with the log in another set did not confirm it: the table was reported lost in each. The wait now precedes that replay in any case.
+
 ## Open
 
-[A later fix](bug-lost-region-table-trims-intact-shards.md) addresses the cases `mounted` and `other_disks`. Before it, these were the cases of the expected failure `test_files_survive_a_start_with_swapped_disks`.
+A mount or `fsck` during the swap still starts the recovery of a dead node, which loses its last changes. That was so for five of the six sets.
+The leader cannot tell this from a real loss, after which the cluster must mount, and a log cannot be replayed after later changes of its objects.
+A fix would have to refuse mounts until `fsck --repair`. That was tried with the first fix, and failed `RandomDamageTest`, which uses the file system before the repair.
 
-- With the fix, all files were intact in 52 of 54 runs of the case `no_logs`. In the other two, the table survived, but its regions had rows that could not be recovered after the
-  disks were back, and the repair made that final. The cause is not known, for lack of time.
-- A mount, or a command that joins as a node, during the swap still frees the data (case `mounted`). A wait for `fsck --repair` was tried. It failed two seeds of `RandomDamageTest`, which
-  uses the file system before the repair. Left to try: defer the trims until a repair, and recover the records from the shards.
-- If a node was not yet recovered, and its log is on the swapped disks, its open regions are lost (case `node_log`). By reading, the log is sealed as empty during the swap, and
-  looks intact afterwards. A first version of the test did not wait for that recovery after the unmount, and lost all files in 15 of 42 runs. Left to try: store the damage in the seal.
-- With the disks 1, 2 and 3, the recovery of a manager does not end after the disks are back, and nothing mounts (case `other_disks`). They hold the cluster record. The original one
-  returns without a loss count, and the other block servers refuse its incarnations, which the restored record had fenced. The wait does not change that.
-  No other fix was tried, for lack of time. Left to try: restore the record whenever a block server reports a fence epoch above that of the view.
+Test: `FilesOfADeadNodeSurviveAMountDuringTheSwap`, an expected failure.

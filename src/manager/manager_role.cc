@@ -2,6 +2,7 @@
 
 #include "fs/node.h"
 #include "manager/recovery.h"
+#include "manager/swapped_disks.h"
 #include "proto/manager.pb.h"
 #include "space/server/space_manager.h"
 #include "token/token_server.h"
@@ -62,6 +63,7 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     gauges.add("damaged_objects", damage.damaged_objects.size());
     gauges.add("damaged_logs", damage.damaged_logs.size());
   });
+  co_await wait_while_disks_may_be_swapped(context);
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
   const Recovery recovery(node, manager);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);

@@ -2,6 +2,7 @@
 
 #include "cluster/damage_reporting.h"
 #include "runtime/backoff.h"
+#include "space/region_table_format.h"
 
 namespace gyrefs::space {
 namespace {
@@ -25,6 +26,8 @@ bool is_awaiting_repair(const cluster::ClusterView& view) {
 DiskReconciler::DiskReconciler(const MoverContext& context)
     : context_(context),
       blocks_(context.environment, context.membership.get_rpc_client()),
+      unused_region_ids_{context.table.get_next_region(),
+                         get_first_table_number(context.membership.get_incarnation())},
       tasks_(context.environment.tasks) {
   tasks_.spawn(watch_disks());
 }
@@ -58,6 +61,7 @@ Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
     CO_RETURN_IF_ERROR(co_await blocks_.complete_shard_table(disk, table_instance, 0));
     CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {}));
   }
+  CO_RETURN_IF_ERROR(co_await detect_outdated_table(disk, list));
   if (is_awaiting_repair(context_.get_view())) {
     while (is_awaiting_repair(context_.get_view())) co_await context_.membership.get_view_condition().wait();
     co_return make_error(EAGAIN, "the shard list predates the repair of the region table");
@@ -77,6 +81,20 @@ Task<Status> DiskReconciler::reconcile_disk(DiskId disk, uint64_t boot_id) {
   CO_RETURN_IF_ERROR(co_await context_.table.commit());
   context_.environment.count_event("probe_space_disk_reconciled");
   co_return co_await blocks_.complete_shard_table(disk, table_instance, reconciliation_id);
+}
+
+// A shard is allocated only after the record of its region is durable (I10).
+Task<Status> DiskReconciler::detect_outdated_table(DiskId disk, block::ShardList list) {
+  if (!list.shards.empty() && list.shards.back().id.region < unused_region_ids_.begin) {
+    CO_ASSIGN_OR_RETURN(list, co_await blocks_.list_shards(disk, {unused_region_ids_.begin, 0}));
+  }
+  for (const block::ShardRows& shard : list.shards) {
+    if (shard.id.region < unused_region_ids_.begin || shard.id.region >= unused_region_ids_.end) continue;
+    co_return context_.table.record_damage(
+        make_error(EIO, fmt::format("it is outdated: next_region is {}, but disk {} has a shard of region {}",
+                                    unused_region_ids_.begin, disk, shard.id.region)));
+  }
+  co_return Status();
 }
 
 Task<Status> DiskReconciler::adopt_format_1_shards(DiskId disk) {

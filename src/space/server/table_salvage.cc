@@ -60,7 +60,9 @@ Task<Status> salvage_region_table(Environment environment, cluster::Membership& 
   Runtime& runtime = environment.runtime;
   const auto old_header = parse_table_header(object.get_header()).value_or(make_empty_table_header());
   proto::SpaceTableHeader header;
-  header.set_next_region(old_header.next_region());
+  // Shards of lost regions remain until a repair, and must not count as proof of a further loss.
+  header.set_next_region(
+      std::max(old_header.next_region(), get_first_table_number(membership.get_incarnation())));
   header.set_move_count(old_header.move_count());
   header.set_table_id(runtime.get_random_number());
   header.set_needs_salvage(true);

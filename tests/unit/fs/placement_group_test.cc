@@ -345,7 +345,8 @@ class SwappedDiskTest : public PlacementGroupTest {
   }
 
   PlacementGroup get_region_table_group() const {
-    return get_table().groups[block::get_replica_set(block::KeySpace::kObject, kRegionTableObject, 6)];
+    const std::vector<PlacementGroup>& groups = get_table().groups;
+    return groups[block::get_replica_set(block::KeySpace::kObject, kRegionTableObject, groups.size())];
   }
 
   // The first call swaps in zeroed disks, and the second the original ones.
@@ -439,6 +440,109 @@ TEST_F(SwappedDiskTest, RepairFreesTheShardsOfLostRecords) {
   start_node();
   for (int index = 0; index < kLargeFileCount; ++index)
     EXPECT_TRUE(nodes_.back().read_file(write_file(fmt::format("new-{}", index), contents_)) == contents_);
+}
+
+class SwapWithFilesTest : public SwappedDiskTest {
+ protected:
+  void write_closed_files() {
+    for (int index = 0; index < 8; ++index) {
+      const InodeId inode = large_inodes_.emplace_back(write_file(fmt::format("large-{}", index), contents_));
+      const FileHandle file = nodes_.back().get_handle(inode);
+      ASSERT_OK(nodes_.back().run([file](FileSystem& file_system) { return file_system.flush(file); }));
+    }
+  }
+
+  size_t count_lost_files_after_repair() {
+    run_repair();
+    start_node();
+    return std::ranges::count_if(large_inodes_, [this](InodeId inode) {
+      return nodes_.back().try_to_read(inode).value_or("") != contents_;
+    });
+  }
+
+  std::vector<InodeId> large_inodes_;
+};
+
+// The parameter is the replica set whose disks are swapped.
+class SwapWithDeadNodeTest : public SwapWithFilesTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SwapWithDeadNodeTest, FilesSurviveAStartWithoutAMount) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_table().groups.at(GetParam());
+  nodes_.back().get_process().crash();
+  swap_disks(group);
+  swap_disks(group);
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaSets, SwapWithDeadNodeTest, testing::Range<size_t>(0, 6));
+
+// An open bug: the mount starts the recovery, which ends without the absent log.
+TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAMountDuringTheSwap) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_region_table_group();
+  nodes_.back().get_process().crash();
+  swap_disks(group);
+  start_node();
+  stop_node();
+  swap_disks(group);
+  const size_t lost_count = count_lost_files_after_repair();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// An open bug: the compactor trims the shards that the original table refers to.
+TEST_F(SwapWithFilesTest, FilesSurviveACompactionDuringTheSwap) {
+  simulator_.get_config().max_data_shards = 2;
+  start_cluster(1, 12);
+  write_closed_files();
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  // The recovered regions become candidates for a wider stripe.
+  simulator_.get_config().max_data_shards = 4;
+  swap_disks(group);
+  start_node();
+  stop_node();
+  simulator_.run_for(2min);
+  swap_disks(group);
+  const size_t lost_count = count_lost_files_after_repair();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+TEST_F(SwapWithFilesTest, FilesSurviveAStartWithAnOutdatedRegionTable) {
+  start_cluster(1, 6);
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  for (const ReplicaSlot& slot : group.slots) snapshots_[slot.disk] = disks_[slot.disk]->take_snapshot();
+  start_node();
+  write_closed_files();
+  stop_node();
+  swap_disks(group);
+  swap_disks(group);
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
+}
+
+// An open bug: only the salvage recovers records, and it skips the disks that are down.
+TEST_F(SwapWithFilesTest, RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn) {
+  start_cluster(1, 3);
+  for (int count = 0; count < 3; ++count) add_disk(/*is_data_only=*/true);
+  simulator_.run_for(10s);
+  write_closed_files();
+  stop_node();
+  run_checker(simulator_, /*repairs=*/false);
+  start_node();
+  for (const DiskId disk : {4, 5}) servers_[disk]->crash();
+  simulator_.run_for(20s);
+  for (SimulatedProcess* process : cluster_->managers) process->crash();
+  nodes_.back().exchange_root_block(kRegionTableObject, "malformed");
+  for (SimulatedProcess* process : cluster_->managers) process->restart();
+  simulator_.run_for(1min);
+  for (const DiskId disk : {4, 5}) servers_[disk]->restart();
+  simulator_.run_for(30s);
+  stop_node();
+  const size_t lost_count = count_lost_files_after_repair();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 // One disk is wiped while its intact neighbor is down for so long that the replicas of that one move.
