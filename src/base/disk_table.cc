@@ -47,4 +47,20 @@ bool DiskTable::apply_config(const Config& config) {
   return true;
 }
 
+Status DiskDirectory::adopt_instance_id(uint64_t instance_id) {
+  if (instance_id_.value_or(instance_id) != instance_id) {
+    return make_error(
+        EXDEV,
+        "the disk belongs to another cluster of the same name: the instance ids differ, as after "
+        "`gyrefs format --force`; provide the current disk or a zeroed one");
+  }
+  instance_id_ = instance_id;
+  return {};
+}
+
+void DiskDirectory::set_instance_id(uint64_t instance_id) {
+  if (instance_id_ != instance_id) table_ = committed_table_ = {};
+  instance_id_ = instance_id;
+}
+
 }  // namespace gyrefs::inline base

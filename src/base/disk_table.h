@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/config.h"
+#include "base/result.h"
 
 namespace gyrefs::inline base {
 
@@ -77,6 +78,9 @@ struct DiskTable {
   std::vector<DiskEntry> entries;
   // Indexed by replica set. Empty, until a leader has committed them, for those of the configuration.
   std::vector<PlacementGroup> groups;
+  // Distinguishes the clusters that formats under one name have created, whose epochs are not comparable. The
+  // first leader chooses it at random. 0 if that leader predates this field.
+  uint64_t instance_id = 0;
 
   size_t count_replicas(DiskId disk) const;
   // Ignores removed disks.
@@ -103,13 +107,21 @@ class DiskDirectory {
  public:
   // Has no entries until the process has heard from a cluster manager.
   const DiskTable& get_table() const { return table_; }
-  // Ignores a table that is not newer.
+  // The DiskTable::instance_id of this process's cluster, once that is known.
+  std::optional<uint64_t> get_instance_id() const { return instance_id_; }
+  // Takes `instance_id` if none is known. Fails with EXDEV if another one is.
+  Status adopt_instance_id(uint64_t instance_id);
+  // Drops the table of another instance. A block server never changes its instance.
+  void set_instance_id(uint64_t instance_id);
+  // For the table of a leader. Ignores one of the same instance that is not newer.
   void adopt_table(const DiskTable& table) {
+    set_instance_id(table.instance_id);
     if (table.epoch > table_.epoch) table_ = committed_table_ = table;
   }
   // The same for a table that a block server has stored, which may precede the address_generation of
-  // `config`. get_table then has the addresses of `config`.
+  // `config`. get_table then has the addresses of `config`. Ignores a table of another instance.
   void adopt_stored_table(const DiskTable& table, const Config& config) {
+    if (table.epoch == 0 || !adopt_instance_id(table.instance_id).ok()) return;
     adopt_table(table);
     if (!table_.entries.empty()) table_.apply_config(config);
   }
@@ -126,6 +138,7 @@ class DiskDirectory {
   }
 
  private:
+  std::optional<uint64_t> instance_id_;
   DiskTable table_;
   DiskTable committed_table_;
   std::vector<DiskId> unavailable_disks_;

@@ -44,6 +44,7 @@ proto::ClusterDiskTable encode_disk_table(const DiskTable& table) {
   proto::ClusterDiskTable message;
   message.set_epoch(table.epoch);
   message.set_address_generation(table.address_generation);
+  message.set_instance_id(table.instance_id);
   for (const DiskEntry& entry : table.entries) *message.add_entries() = encode_disk_entry(entry);
   for (const PlacementGroup& group : table.groups) {
     proto::ClusterPlacementGroup& encoded_group = *message.add_groups();
@@ -79,7 +80,7 @@ Result<DiskEntry> decode_disk_entry(const proto::ClusterDiskEntry& message) {
 }
 
 Result<DiskTable> decode_disk_table(const proto::ClusterDiskTable& message) {
-  DiskTable table{message.epoch(), message.address_generation(), {}, {}};
+  DiskTable table{message.epoch(), message.address_generation(), {}, {}, message.instance_id()};
   for (const proto::ClusterDiskEntry& entry : message.entries()) {
     ASSIGN_OR_RETURN(table.entries.emplace_back(), decode_disk_entry(entry));
   }

@@ -43,6 +43,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     proto::RenewDiskLeaseRequest request;
     *request.mutable_disk() = encode_disk_entry(settings);
     request.set_disk_table_epoch(table_epoch);
+    request.set_instance_id(environment.disk_directory.get_instance_id().value_or(0));
     request.set_boot_id(block_server.get_boot_id());
     request.set_latency(block_server.get_disk_latency().count());
     request.set_write_counter(block_server.get_write_counter());
@@ -62,6 +63,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
         co_await leader.call<proto::RenewDiskLeaseReply>(make_request, period.renewal_interval);
     if (reply.has_disk_table()) {
       CO_ASSIGN_OR_RETURN(const DiskTable table, decode_disk_table(reply.disk_table()));
+      CO_RETURN_IF_ERROR(environment.disk_directory.adopt_instance_id(table.instance_id));
       CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(table, settings));
       if (disk != served_disk.value_or(disk)) {
         co_return make_error(ClusterError::kSuperseded,

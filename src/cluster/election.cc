@@ -28,8 +28,11 @@ Task<> Election::run_table_fetches() {
     // The last term may have ended before any block server received its table. After a split, the replica set
     // of the record exists only once they have it.
     if (may_lack_disk_table_ && get_serving_term() == nullptr) {
-      co_await block::fetch_disk_table(environment_, rpc_, environment_.runtime.get_random_number(),
-                                       /*sends_table=*/true);
+      const std::optional<uint64_t> instance_id =
+          co_await block::fetch_disk_table(environment_, rpc_, environment_.runtime.get_random_number(),
+                                           /*sends_table=*/true);
+      // The table of another instance may name other replicas of the record.
+      if (instance_id && term_ == nullptr) environment_.disk_directory.set_instance_id(*instance_id);
     }
     co_await environment_.runtime.sleep_for(timing_.disk_table_poll_interval / 2);
   }
@@ -144,20 +147,31 @@ Task<> Election::wait_for_longer_leases(const RecordValue& record, const DiskTab
   }
 }
 
+Task<Status> Election::validate_record(RecordValue& record, Epoch table_epoch,
+                                       std::optional<uint64_t> instance_id) {
+  DiskDirectory& directory = environment_.disk_directory;
+  if (record.view.epoch != 0) directory.set_instance_id(record.view.disk_table.instance_id);
+  if (!instance_id) instance_id = directory.get_instance_id();
+  // Only committed tables are published, so a record with an older one has been lost.
+  const bool may_be_lost = record.may_be_outdated || record.view.disk_table.epoch < table_epoch ||
+                           record.view.epoch < min_record_epoch_;
+  if (may_be_lost && instance_id == directory.get_instance_id() && GYREFS_GUARD(record_restoration))
+    CO_RETURN_IF_ERROR(co_await restore_cluster_record(environment_, rpc_, table_epoch, record));
+  if (!instance_id || instance_id == directory.get_instance_id()) co_return Status();
+  co_return make_error(ClusterError::kUnavailable, "it was read with the disk table of another instance id");
+}
+
 Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   // These votes keep other candidates from outbidding the reserve.
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
   const Epoch table_epoch = environment_.disk_directory.get_table().epoch;
+  const std::optional<uint64_t> instance_id = environment_.disk_directory.get_instance_id();
   std::optional<Result<RecordValue>> record =
       co_await run_with_timeout(environment_.runtime, timing_.base_period, record_.reserve());
   if (!record) co_return nullptr;
-  // Only committed tables are published, so a record with an older one has been lost.
-  if (record->ok() &&
-      ((*record)->may_be_outdated || (*record)->view.disk_table.epoch < table_epoch ||
-       (*record)->view.epoch < min_record_epoch_) &&
-      GYREFS_GUARD(record_restoration)) {
-    if (const Status status = co_await restore_cluster_record(environment_, rpc_, table_epoch, **record);
-        !status.ok())
+  const bool is_record_empty = record->ok() && (*record)->view.epoch == 0;
+  if (record->ok()) {
+    if (const Status status = co_await validate_record(**record, table_epoch, instance_id); !status.ok())
       record = status;
   }
   if (!record->ok()) {
@@ -179,6 +193,10 @@ Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
   if (is_record_owner_) environment_.count_event("probe_leader_role_regained");
   if (needs_certain_votes_) environment_.count_event("probe_leader_replaced");
   needs_certain_votes_ = false;
+  // The voters may belong to an instance that has lost its record. A candidate id is random, and not 0.
+  if (is_record_empty)
+    (*record)->view.disk_table.instance_id =
+        environment_.disk_directory.get_instance_id().value_or(candidate_.id);
   co_return std::make_shared<LeaderTerm>(environment_, candidate_, **std::move(record), tally.lease_end);
 }
 

@@ -38,6 +38,9 @@ class Election {
   // If lease_duration has been lowered since `record` was written, keeps the votes until every lease of the
   // earlier setting has ended.
   Task<> wait_for_longer_leases(const RecordValue& record, const DiskTable& disks);
+  // Takes the instance id of `record`, and restores `record` if it is outdated. `table_epoch` and
+  // `instance_id` are those of the DiskDirectory before the record was read. Fails if it must be read again.
+  Task<Status> validate_record(RecordValue& record, Epoch table_epoch, std::optional<uint64_t> instance_id);
   // Returns nullptr if the campaign has failed.
   Task<std::shared_ptr<LeaderTerm>> run_campaign();
   Task<> serve_term(std::shared_ptr<LeaderTerm> term);

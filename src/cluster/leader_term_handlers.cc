@@ -86,7 +86,8 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
 Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDiskLeaseRequest& request) {
   caller_server_names_.insert(request.disk().name());
   proto::RenewDiskLeaseReply reply;
-  if (request.disk_table_epoch() < view_.disk_table.epoch) {
+  if (request.disk_table_epoch() < view_.disk_table.epoch ||
+      request.instance_id() != view_.disk_table.instance_id) {
     *reply.mutable_disk_table() = encode_disk_table(view_.disk_table);
     co_return reply;
   }

@@ -88,6 +88,9 @@ Task<> VoteClient::ask_replica(rpc::Peer replica, Voters voters, const proto::Le
   --round.pending_count;
   round.changed.notify_all();
   if (!reply.ok()) co_return;
+  // The record decides between different ids.
+  if (reply->has_instance_id())
+    environment_.disk_directory.adopt_instance_id(reply->instance_id()).IgnoreError();
   round.replies.add(voters);
   if (reply->is_available()) round.available_votes.add(voters);
   if (reply->is_available() && reply->is_certain()) {

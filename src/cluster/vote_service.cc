@@ -7,6 +7,7 @@ namespace gyrefs::cluster {
 VoteService::VoteService(const Environment& environment, rpc::RpcServer& server)
     : runtime_(environment.runtime),
       config_(environment.config),
+      disk_directory_(environment.disk_directory),
       vote_duration_(add_drift_margin(LeaseTiming(environment.config).leader.duration)),
       uncertainty_end_(runtime_.get_time() +
                        (GYREFS_GUARD(vote_uncertainty) ? vote_duration_ : Duration::zero())),
@@ -27,6 +28,7 @@ Task<Result<proto::LeaderVoteReply>> VoteService::handle_vote(const proto::Leade
   const bool is_holder = request.candidate() == holder_;
   const bool is_available = is_holder || now >= vote_end_;
   proto::LeaderVoteReply reply;
+  if (const auto instance_id = disk_directory_.get_instance_id()) reply.set_instance_id(*instance_id);
   reply.set_is_available(is_available);
   reply.set_is_certain(now >= uncertainty_end_);
   reply.set_remaining_time((std::max(uncertainty_end_, is_available ? now : vote_end_) - now).count());

@@ -18,6 +18,7 @@ class VoteService {
 
   Runtime& runtime_;
   const Config& config_;
+  const DiskDirectory& disk_directory_;
   const Duration vote_duration_;
   const TimePoint uncertainty_end_;
   CandidateId holder_ = kNoCandidate;

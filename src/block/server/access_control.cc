@@ -27,11 +27,13 @@ Task<> AccessControl::load_fence_table() {
   if (!entry || !stored.ParseFromString(entry->value())) co_return;
   table_ = {stored.epoch(), stored.next_incarnation(), {stored.active().begin(), stored.active().end()}};
   applied_table_ = table_;
+  if (stored.epoch() != 0) environment_.disk_directory.set_instance_id(stored.instance_id());
 }
 
 void AccessControl::store_fence_table() {
   proto::StoredFenceTable stored;
   stored.set_epoch(table_.epoch);
+  stored.set_instance_id(environment_.disk_directory.get_instance_id().value_or(0));
   stored.set_next_incarnation(table_.next_incarnation);
   stored.mutable_active()->Add(table_.active.begin(), table_.active.end());
   store_.write_local(kFenceTableKey, stored.SerializeAsString());

@@ -44,6 +44,8 @@ Task<> Replica::load_state(uint64_t cluster_id, uint32_t initial_slot, uint32_t 
     state_.set_cluster_id(cluster_id);
     state_.set_integrity(store_.get_log().get_initial_integrity());
   }
+  if (state_.has_instance_id())
+    environment_.disk_directory.adopt_instance_id(state_.instance_id()).IgnoreError();
   if (is_stored != is_loaded || store_.has_lost_records()) {
     // Lost tombstones may have uncovered deleted values, so the purge round no longer holds.
     if (state_.integrity() != proto::ReplicaState::INCOMING) set_integrity(proto::ReplicaState::DAMAGED);
@@ -266,6 +268,8 @@ bool Replica::detect_rollback(const proto::ReplicaState& peer) {
 }
 
 Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
+  if (peer.has_instance_id())
+    RETURN_IF_ERROR(environment_.disk_directory.adopt_instance_id(peer.instance_id()));
   if (peer.boot_numbers_size() != state_.boot_numbers_size()) {
     return make_error(EINVAL, fmt::format("the peer has {} replicas instead of {}", peer.boot_numbers_size(),
                                           state_.boot_numbers_size()));
@@ -273,6 +277,11 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
   if (peer.set_count() != state_.set_count())
     return make_error(ClusterError::kUnavailable, "one of the replicas has not been split yet");
   bool is_changed = false;
+  if (const auto instance_id = environment_.disk_directory.get_instance_id();
+      instance_id && !state_.has_instance_id()) {
+    state_.set_instance_id(*instance_id);
+    is_changed = true;
+  }
   if (peer.cluster_id() != 0 && peer.cluster_id() != state_.cluster_id()) {
     if (state_.cluster_id() != 0) {
       return make_error(EXDEV, "the disk belongs to another cluster than its peers: the cluster ids differ");

@@ -65,8 +65,9 @@ class Replica {
   void set_salvage(Salvage salvage) {
     if (std::exchange(salvage_, salvage) != salvage) changed_.notify_all();
   }
-  // Learns the cluster id, boot numbers and losses from a peer. Fails with EXDEV if it belongs to another
-  // cluster. If the peer proves a rollback of this replica, makes the replica incomplete and starts a boot.
+  // Learns the cluster and instance ids, boot numbers and losses from a peer. Fails with EXDEV if it belongs
+  // to another cluster. If the peer proves a rollback of this replica, makes the replica incomplete and
+  // starts a boot.
   Status merge_peer_state(const proto::ReplicaState& peer);
   // True if the state has a boot record of the disk that is now in `slot`.
   bool has_current_peer_record(size_t slot) const;

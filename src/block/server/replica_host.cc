@@ -157,6 +157,8 @@ Task<Result<proto::FetchDiskTableReply>> ReplicaHost::fetch_table(const proto::F
                              table_.epoch));
   }
   proto::FetchDiskTableReply reply;
+  if (const auto instance_id = environment_.disk_directory.get_instance_id())
+    reply.set_instance_id(*instance_id);
   if (request.known_epoch() < table_.epoch) *reply.mutable_table() = encode_disk_table(table_);
   co_return reply;
 }

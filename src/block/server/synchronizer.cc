@@ -373,6 +373,8 @@ Task<Result<Synchronizer::PeerReport>> Synchronizer::send_state(size_t slot) {
   proto::CompareReplicaRequest request;
   request.set_replica_set(replica_.get_set());
   *request.mutable_state() = replica_.get_state();
+  if (const auto instance_id = environment_.disk_directory.get_instance_id())
+    request.mutable_state()->set_instance_id(*instance_id);
   request.set_is_caught_up(replica_.is_caught_up());
   request.set_digest(replica_.get_digest());
   const BlockServerConfig& server = environment_.config.block_servers[config_index_];
