@@ -7,6 +7,15 @@
 #include "cluster/waiting_node_reporter.h"
 
 namespace gyrefs::cluster {
+namespace {
+
+// The sender of a request may get its reply from another manager. A later execution of one of these types
+// could then undo a subsequent change, so a manager without a term refuses them at once.
+template <typename Request>
+constexpr bool kIsOrderDependent =
+    std::is_same_v<Request, proto::ChangeDiskRequest> || std::is_same_v<Request, proto::UpdateDamageRequest>;
+
+}  // namespace
 
 // Routes requests to the current LeaderTerm.
 class ClusterManager::Implementation {
@@ -67,7 +76,7 @@ class ClusterManager::Implementation {
       const TimePoint deadline =
           environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period / 10;
       election_.poll_votes_until(deadline);
-      term = co_await election_.wait_for_term(deadline);
+      if (!kIsOrderDependent<Request>) term = co_await election_.wait_for_term(deadline);
     }
     if (term == nullptr) co_return make_not_leader_error();
     co_return co_await term->handle(request);

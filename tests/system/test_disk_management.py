@@ -7,6 +7,7 @@ import socket
 import subprocess
 
 import pytest
+from fault_support import get_leader
 from harness import MIB, get_error_message, make_command, run_gyrefs, wait_until
 from test_restart import CheckpointWriters
 
@@ -350,6 +351,22 @@ def test_virtual_block_device_gets_no_nowait_transfers(loop_device, make_cluster
     run_and_start_server(cluster, "replace", "block-server-0")
     with open(f"/proc/{cluster.pids['block-server-0']}/maps") as mappings:
         assert "[aio]" not in mappings.read()
+
+
+def test_next_leader_does_not_repeat_a_finished_addition(make_cluster):
+    """The leader stops within the 0.8 s for which a standby manager holds the requests of a member."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=2)
+    initial_config = cluster.config_path.read_text()
+    leader = get_leader(cluster)
+    append_server(cluster)
+    run_gyrefs("format", cluster.config_path, ADDED)
+    run_disk_command(cluster, "add", ADDED, "--no-wait")
+    run_disk_command(cluster, "remove", ADDED)
+    cluster.config_path.write_text(initial_config)
+    cluster.terminate(leader)
+    wait_until(lambda: get_leader(cluster) != leader)
+    cluster.start(leader)
+    assert ADDED not in get_disk_states(cluster.config_path)
 
 
 def test_raw_device_is_formatted_and_added(loop_device, make_cluster):
