@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include "fuse/channel/agent_process.h"
 #include "fuse/channel/request.h"
 #include "runtime/environment.h"
@@ -17,7 +19,7 @@ class AgentLauncher {
  public:
   struct Agent {
     // The process ends when this is closed.
-    Descriptor socket;
+    mutable Descriptor socket;
     uint32_t process_id = 0;
   };
 
@@ -60,7 +62,10 @@ class KernelAgent {
       : environment_(environment), launcher_(launcher) {}
 
   bool is_sender_of(const Request& request) const {
-    return process_ && request.header.pid == process_->process_id;
+    if (!process_ || request.header.pid != process_->process_id) return false;
+    // The socket of a killed agent hangs up before another process can get its id.
+    pollfd socket{.fd = process_->socket.native_handle()};
+    return poll(&socket, 1, 0) <= 0;
   }
   // False while a command is queued or runs, even if its caller was cancelled.
   bool is_idle();
