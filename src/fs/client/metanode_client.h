@@ -18,7 +18,9 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
   bool is_in_doubt = false;
   Backoff backoff(context.runtime, kRedirectRetry);
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    if (inode.metanode == kNoIncarnation) inode.metanode = co_await context.tokens.locate_metanode(inode.id);
+    // A call to an incarnation that has ended fails only after a retry delay.
+    if (inode.metanode == kNoIncarnation || !context.is_active(inode.metanode))
+      inode.metanode = co_await context.tokens.locate_metanode(inode.id);
     const Incarnation metanode = inode.metanode;
     remote_wait->peer = metanode;
     prepare_attempt(request, is_in_doubt);
