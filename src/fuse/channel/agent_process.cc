@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
@@ -23,6 +24,7 @@
 #include "base/result.h"
 #include "fuse/caller/caller_thread.h"
 #include "fuse/channel/mount_point.h"
+#include "fuse/channel/process_paths.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -55,16 +57,6 @@ Status enter_mount_at(const std::string& mount_path, const std::string& device) 
   return fchdir(root) == 0 ? Status() : make_error(errno);
 }
 
-// The mount may have been moved, or be left only as a bind mount.
-Status enter_mount(const std::string& mount_path, const std::string& device) {
-  if (enter_mount_at(mount_path, device).ok()) return {};
-  std::ifstream table("/proc/self/mountinfo");
-  for (const std::string& path : list_mount_paths(table, device)) {
-    if (enter_mount_at(path, device).ok()) return {};
-  }
-  return make_error(ENODEV);
-}
-
 // Sends no request, and takes no lock. Fails with EBADF if the kernel has no inode for `node_id`.
 Result<int> open_node(uint64_t node_id) {
   const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
@@ -77,6 +69,32 @@ Result<int> open_node(uint64_t node_id) {
   const int descriptor = open_by_handle_at(AT_FDCWD, handle, O_PATH);
   if (descriptor < 0) return make_error(errno == ESTALE ? EBADF : errno);
   return descriptor;
+}
+
+// Like enter_mount_at, but `path` may be any directory of the mount.
+Status enter_root_through(const std::string& path, const std::string& device) {
+  RETURN_IF_ERROR(enter_mount_at(path, device));
+  ASSIGN_OR_RETURN(const struct statx status, get_cached_status(AT_FDCWD));
+  if (status.stx_ino == kRootInode) return {};
+  ASSIGN_OR_RETURN(const int root, open_node(FUSE_ROOT_ID));
+  const absl::Cleanup close_root = [root] { close(root); };
+  return fchdir(root) == 0 ? Status() : make_error(errno);
+}
+
+// The mount may have been moved, be left only as a bind mount, or have left this namespace. In the last case,
+// `process_path` caches the result of the search of all processes.
+Status enter_mount(const std::string& mount_path, const std::string& device, std::string& process_path) {
+  if (enter_mount_at(mount_path, device).ok()) return {};
+  std::ifstream table("/proc/self/mountinfo");
+  for (const std::string& path : list_mount_paths(table, device)) {
+    if (enter_mount_at(path, device).ok()) return {};
+  }
+  if (enter_root_through(process_path, device).ok()) return {};
+  for (const std::string& path : list_paths_through_processes(device)) {
+    process_path = path;
+    if (enter_root_through(path, device).ok()) return {};
+  }
+  return make_error(ENODEV);
 }
 
 // Fails with EBADF if the path of `entry` is outdated, and with EXDEV if it leads into another mount.
@@ -258,9 +276,10 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
 }  // namespace
 
 void run_agent_process(const std::string& mount_path, const std::string& device) {
+  std::string process_path;
   for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
     AgentResult result;
-    Status status = enter_mount(mount_path, device);
+    Status status = enter_mount(mount_path, device, process_path);
     if (status.ok()) status = execute_command(command, result);
     // An idle agent must not keep the mount busy.
     std::ignore = chdir("/");

@@ -55,7 +55,7 @@ void run_agent_launcher(const std::function<void()>& run_agent);
 // process could be neither stopped nor killed.
 //
 // The calls fail with EBADF if the kernel has no inode for a node id, with EPERM if that has no path and the
-// daemon lacks CAP_DAC_READ_SEARCH, and with ENODEV if the mount has left the daemon's mount namespace.
+// daemon lacks CAP_DAC_READ_SEARCH, and with ENODEV if no path leads into the mount, even through /proc.
 class KernelAgent {
  public:
   KernelAgent(const Environment& environment, AgentLauncher& launcher)

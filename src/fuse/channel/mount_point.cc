@@ -2,6 +2,7 @@
 
 #define FUSE_USE_VERSION 35
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -9,6 +10,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -129,12 +131,19 @@ std::optional<MountTableEntry> find_mount(std::istream& table, const std::string
   return result;
 }
 
-std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device) {
+std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device,
+                                          bool includes_subtrees) {
   std::vector<std::string> paths;
   visit_mounts(table, [&](const std::string& path, const MountTableEntry& entry, bool is_whole) {
-    if (entry.device == device && is_whole) paths.push_back(path);
+    if (entry.device == device && (is_whole || includes_subtrees)) paths.push_back(path);
   });
   return paths;
+}
+
+std::string read_cached_device(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) return {};
+  return absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
 }
 
 Status check_mount_point(const std::string& path, spdlog::logger& logger) {

@@ -24,8 +24,12 @@ struct MountTableEntry {
 
 // Returns the topmost mount at the canonical `path`. `table` has the format of /proc/self/mountinfo.
 std::optional<MountTableEntry> find_mount(std::istream& table, const std::string& path);
-// Returns the paths at which the root of the file system `device` is mounted.
-std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device);
+// Returns the paths at which the root of the file system `device` is mounted, or with `includes_subtrees`
+// any part of it.
+std::vector<std::string> list_mount_paths(std::istream& table, const std::string& device,
+                                          bool includes_subtrees = false);
+// Returns the "MAJOR:MINOR" of `path`, or an empty string after an error. Causes no GETATTR.
+std::string read_cached_device(const std::string& path);
 
 // Runs the checks of MountPoint::create, so that a daemon can fail before it waits for its cluster.
 Status check_mount_point(const std::string& path, spdlog::logger& logger);

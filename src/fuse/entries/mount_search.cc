@@ -5,13 +5,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 #include <set>
 #include <sstream>
 
+#include "fuse/channel/mount_point.h"
 #include "fuse/entries/mount_namespaces.h"
 #include "runtime/linux/descriptor_table.h"
 
@@ -39,12 +38,7 @@ std::string read_link(const std::string& path) {
 
 // Returns an empty string if the daemon may not follow the link. Sends no request to a FUSE daemon.
 std::string read_root_directory_device(int process_id) {
-  struct statx status{};
-  if (statx(AT_FDCWD, absl::StrCat("/proc/", process_id, "/root").c_str(),
-            AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) {
-    return {};
-  }
-  return absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
+  return read_cached_device(absl::StrCat("/proc/", process_id, "/root"));
 }
 
 Result<std::vector<MountRecords>> read_process_tables(const std::vector<int>& process_ids,

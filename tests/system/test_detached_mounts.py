@@ -1,0 +1,58 @@
+"""Programs that keep using a mount after its removal from the mount namespace of its daemon."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+from test_lost_locks import Interpreter
+
+CONTAINER_PREFIX = ["unshare", "--mount"]
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1)
+
+
+@contextlib.contextmanager
+def detach_mount_of_program(cluster, statement, command_prefix=()):
+    """Yields a program on node-0 that has run `statement` before a lazy unmount. The node ends with it."""
+    with Interpreter(cluster.mounts[0], command_prefix) as program:
+        program.run_statements(statement)
+        subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
+        yield program
+    cluster.wait_for_exit("node-0")
+
+
+def check_sendfile_after_truncation(cluster, statement, command_prefix=()):
+    remote = cluster.mounts[1] / "file"
+    remote.write_bytes(b"x" * 10000)
+    statement = f"descriptor = os.open(f'{{root}}/file', os.O_RDONLY); {statement}"
+    with detach_mount_of_program(cluster, statement, command_prefix) as program:
+        os.truncate(remote, 100)
+        error = program.get_error("assert os.sendfile(os.memfd_create('copy'), descriptor, 0, 20000) == 100")
+    assert error == 0
+
+
+@pytest.mark.parametrize("command_prefix", [[], CONTAINER_PREFIX], ids=["host", "container"])
+def test_parent_directory_follows_a_remote_rename(cluster, command_prefix):
+    remote = cluster.mounts[1]
+    (remote / "old/job").mkdir(parents=True)
+    (remote / "new").mkdir()
+    with detach_mount_of_program(cluster, "os.chdir(f'{root}/old/job')", command_prefix) as program:
+        (remote / "old/job").rename(remote / "new/job")
+        program.run_statements("os.mkdir('../result')")
+    assert list(remote.glob("*/result")) == [remote / "new/result"]
+
+
+def test_sendfile_in_a_container_follows_a_remote_truncation(cluster):
+    check_sendfile_after_truncation(cluster, "pass", CONTAINER_PREFIX)
+
+
+def test_sendfile_beside_a_bind_mount_of_a_subtree_follows_a_remote_truncation(cluster):
+    (cluster.mounts[1] / "subtree").mkdir()
+    target = cluster.directory / "target"
+    target.mkdir()
+    command = f"mount --bind {{root}}/subtree {target} && umount --lazy {{root}}"
+    check_sendfile_after_truncation(cluster, f"assert os.system(f'{command}') == 0", CONTAINER_PREFIX)
