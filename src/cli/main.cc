@@ -1,5 +1,6 @@
 #include <sys/resource.h>
 
+#include <csignal>
 #include <cstdio>
 #include <filesystem>
 
@@ -52,6 +53,8 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   raise_descriptor_limit();
+  // With an inherited SIG_IGN, waitpid would not report the exit of a child.
+  std::ignore = std::signal(SIGCHLD, SIG_DFL);
   try {
     if (argument_count > 0 &&
         std::filesystem::path(arguments[0]).filename() == gyrefs::cli::kMountHelperName) {

@@ -117,6 +117,13 @@ def test_mount_without_netdev_fails_after_its_timeout(helper):
     assert not helper.is_mounted()
 
 
+def test_exit_of_the_daemon_is_reported_if_the_caller_ignores_sigchld(helper):
+    options = f"{helper.options},_netdev,listen=0.0.0.0"
+    result = subprocess.run(["env", "--ignore-signal=CHLD", helper.program, helper.cluster_name,
+                             helper.mount_point, "-o", options], capture_output=True, text=True, timeout=30)
+    assert (result.returncode, "the daemon has exited" in result.stderr) == (32, True), result.stderr
+
+
 def test_agent_starts_after_an_upgrade_has_replaced_a_library(helper, tmp_path, monkeypatch):
     [library] = re.findall(r"/\S*libfuse3\S*", subprocess.check_output(["ldd", BINARY], text=True))
     bundled_library = Path(shutil.copy(library, tmp_path))
