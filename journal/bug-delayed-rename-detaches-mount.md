@@ -1,17 +1,30 @@
-# A delayed rename from outside the PID namespace detaches a mount
+# A delayed rename from outside the PID namespace detached a mount (partly open)
 
-Found by `test_mount_follows_a_rename_during_lookups_of_the_old_name[local-pid_namespace]`, which failed once at a load of about 210 on 32 cores. The bug is open.
+Found by `test_mount_follows_a_rename_during_lookups_of_the_old_name[local-pid_namespace]`, which failed three times at a load of about 200 on 32 cores.
 
 A caller outside the daemon's PID namespace renamed a directory with a nested mount, while other threads looked up its names. The path of the mount then led to the covered file.
-With those threads at nice 12 and a load of about 150, the test failed in 6 of 9 runs on the code before the [fix of exchanges](bug-exchanged-mount-point-temporary-name.md).
+All these threads have the id 0, so the daemon cannot wait for one of them. It had taken the next GETATTR of the parent, and 200 ms after it, for the end of the race.
 
-We did not trace it. All these threads have the id 0, so the daemon cannot wait for one of them, and the code has two gaps.
-
-| Preempted thread | Gap |
+| Gap | Fix |
 |---|---|
-| The renaming one, before it applies its reply | `has_unapplied_rename` is set only for a thread with an id. A later lookup finds the old entry, and its ENOENT drops it. |
-| One that has found the old entry, before it sends its LOOKUP | It is covered for [at most 200 ms](bug-rename-detaches-mounts.md#left). |
+| A LOOKUP had arrived, but its handler checked for a move only after that GETATTR. | Each request has an arrival sequence, which the move compares with that of the GETATTR. |
+| The renaming thread had not applied its reply, so a later lookup still found the old entry. | The GETATTR waits until the agent has got the lock of the parent, for at most 2 s. It does so only for a directory with a mount. |
+| No lookup had arrived during the rename, so nothing waited. | A directory that had a mount at the last search is checked again. |
 
-No fix was tried. For the first gap, the agent could wait for the inode lock of the old parent, which the renaming thread holds until the entry has moved.
+We first guessed that the first gap was the cause. A unit test confirmed it, but the system test was no better. It has one process with a low priority beside two busy loops.
 
-`test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` is the expected failure, and often passes.
+| Build | Runs that lost the mount |
+|---|---|
+| Without a fix | 8 of 16 |
+| The arrival sequence | 8 of 16 |
+| **All three** | 0 of 32 |
+
+Waiting for the lock after every such rename was rejected without a build. A second renamer sends its GETATTR under that lock, so each concurrent rename would stall, also without any mount.
+The cost is up to 2 s for such a pair of renames if the directory has a mount, and a mount search after each of its renames.
+
+`PendingLookupWithoutAThreadIdOverlapsAnExchangeAfterALaterPathStep` and `PathStepWithoutAThreadIdWaitsUntilSuchAnExchangeIsApplied` fail without the first two fixes. The third has no test of its own.
+
+## Open
+
+The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP. The same holds at a first rename that meets no lookup.
+No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` stays as the expected failure, and usually passes.

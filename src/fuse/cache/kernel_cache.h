@@ -132,6 +132,10 @@ class KernelCache {
   // would undo an earlier correction. Has no timeout. Returns false if a raise stays unapplied, because its
   // thread waits for a page.
   Task<bool> wait_for_unapplied_replies(KernelNode& node, SizeEffect minimum_effect);
+  // Returns once the agent has acquired and released the inode lock of `id`. Has no timeout.
+  Task<Result<AgentResult>> wait_for_inode_lock(NodeId id) {
+    return kernel_.run_agent_command(AgentOperation::kWaitForInodeLock, id);
+  }
   // Returns once the kernel's mode and owner of `node` are the newest known ones.
   Task<Status> synchronize_permissions(NodeReference node, TimePoint deadline);
   // Calls synchronize_size for each id of `inode` that is open for reading, or for appending with a size

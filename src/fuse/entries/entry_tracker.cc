@@ -453,6 +453,7 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
       directories_.start_update(directory->attributes.inode, {directory->location.name});
     for (const std::shared_ptr<DirectoryMove>& move : nodes_.finish_moves(*directory)) {
       move->has_unapplied_rename = request.header.pid != 0;
+      move->has_foreign_rename = request.header.pid == 0;
       move->has_concurrent_lookup |= directory->lookup_count != lookup_count;
     }
   }

@@ -87,6 +87,7 @@ void MountGuard::add_path_nodes(const std::string& path, Search& search) const {
       for (const std::shared_ptr<DirectoryMove>& move : nodes_.get_moves()) {
         const bool is_overlapping =
             move->has_unapplied_rename ||
+            (move->has_foreign_rename && move->foreign_step_sequence > search.start_sequence) ||
             std::max(move->end_sequence, move->applied_sequence) > search.start_sequence;
         if (is_overlapping && move->location == location) ids.insert(move->id);
       }
@@ -111,7 +112,7 @@ std::vector<std::shared_ptr<DirectoryMove>> MountGuard::find_overlapping_moves(c
   std::vector<std::shared_ptr<DirectoryMove>> moves;
   for (const std::shared_ptr<DirectoryMove>& move : nodes_.get_moves()) {
     const bool is_overlapping = request.header.pid == 0
-                                    ? move->overlaps_threads_without_id
+                                    ? request.arrival_sequence <= move->foreign_step_sequence
                                     : move->end_sequence > request.thread->path_step_sequence;
     if (is_overlapping && move->location.parent == request.header.nodeid &&
         move->location.name == request.get_string()) {
@@ -152,6 +153,17 @@ Task<Status> MountGuard::verify_lookup(const Request& request, NodeReference cac
   co_return Status();
 }
 
+// The thread holds the lock of the parent until the entry has moved. The wait has a timeout, because the
+// sender of the GETATTR may be the next holder of that lock.
+Task<> MountGuard::wait_for_foreign_rename(DirectoryMove& move) {
+  if (move.parent_unlocked == nullptr) {
+    move.parent_unlocked = std::make_shared<Event>();
+    move.unlock_deadline = environment_.runtime.get_time() + kMaxGracePeriod;
+    tasks_.spawn(set_event_after(cache_.wait_for_inode_lock(move.location.parent), move.parent_unlocked));
+  }
+  co_await move.parent_unlocked->wait_until(move.unlock_deadline);
+}
+
 Task<> MountGuard::begin_path_step(const Request& request) {
   Runtime& runtime = environment_.runtime;
   uint64_t sequence = nodes_.advance_sequence();
@@ -159,7 +171,7 @@ Task<> MountGuard::begin_path_step(const Request& request) {
   std::vector<std::shared_ptr<DirectoryMove>> moves;
   std::ranges::copy_if(nodes_.get_moves(), std::back_inserter(moves), [&](const auto& move) {
     return move->location.parent == request.header.nodeid && move->is_finished() &&
-           (move->has_unapplied_rename || (!has_thread_id && move->overlaps_threads_without_id));
+           (move->has_unapplied_rename || (!has_thread_id && move->foreign_step_sequence == UINT64_MAX));
   });
   for (const std::shared_ptr<DirectoryMove>& move : moves) {
     const NodeReference directory = nodes_.find_node(move->id);
@@ -174,11 +186,14 @@ Task<> MountGuard::begin_path_step(const Request& request) {
     }
     if (std::exchange(move->has_unapplied_rename, false)) move->applied_sequence = nodes_.advance_sequence();
     if (has_thread_id) continue;
-    if (move->has_concurrent_lookup && co_await may_have_mount(request, *move)) {
+    const bool had_mount =
+        last_successful_search_ != nullptr && last_successful_search_->node_ids.contains(move->id);
+    if ((move->has_concurrent_lookup || had_mount) && co_await may_have_mount(request, *move)) {
+      if (move->has_foreign_rename) co_await wait_for_foreign_rename(*move);
       move->grace_end_time = std::min(move->grace_end_time, runtime.get_time() + kMoveGracePeriod);
       co_await runtime.sleep_until(move->grace_end_time);
     }
-    move->overlaps_threads_without_id = false;
+    move->foreign_step_sequence = std::min(move->foreign_step_sequence, nodes_.advance_sequence());
   }
   request.thread->path_step_sequence = sequence;
 }

@@ -27,6 +27,8 @@ class MountGuard {
   // mounts of a renamed directory. `cached` is the node that had the name at the arrival of `request`, or
   // null.
   Task<Status> verify_lookup(const Request& request, NodeReference cached, InodeId inode);
+  // Returns the arrival_sequence for the request that has just been read.
+  uint64_t record_arrival() { return nodes_.advance_sequence(); }
   // Precedes each GETATTR. The kernel sends one for a directory before it looks for a cached entry in it.
   Task<> begin_path_step(const Request& request);
 
@@ -48,6 +50,7 @@ class MountGuard {
   Task<> run_search(uint32_t user_id, std::shared_ptr<Search> search);
   void add_path_nodes(const std::string& path, Search& search) const;
   Task<bool> may_have_mount(const Request& request, const DirectoryMove& move);
+  Task<> wait_for_foreign_rename(DirectoryMove& move);
 
   Environment environment_;
   fs::Node& node_;

@@ -87,6 +87,7 @@ void RequestServer::dispatch_request(Request request) {
         .IgnoreError();
   }
   request.inode = request.node->attributes.inode;
+  request.arrival_sequence = context_.entries.get_mounts().record_arrival();
   request.is_from_agent = context_.cache.is_agent_request(request) ||
                           context_.entries.get_directories().is_agent_request(request);
   // These requests hold the kernel's inode lock, so an answered FALLOCATE or SETATTR has finished.

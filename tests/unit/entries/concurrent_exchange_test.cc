@@ -39,10 +39,10 @@ class ConcurrentExchangeTest : public fs::FileSystemFixture {
     return request;
   }
   // Sends the two lookups that precede the request.
-  Request make_exchange_request() {
-    for (const Location& location : {first_, second_}) EXPECT_OK(look_up_entry(location, kRenameThreadId));
+  Request make_exchange_request(uint32_t thread_id = kRenameThreadId) {
+    for (const Location& location : {first_, second_}) EXPECT_OK(look_up_entry(location, thread_id));
     const fuse_rename2_in input{.newdir = FUSE_ROOT_ID, .flags = RENAME_EXCHANGE};
-    return make_request(FUSE_RENAME2, kRenameThreadId, FUSE_ROOT_ID,
+    return make_request(FUSE_RENAME2, thread_id, FUSE_ROOT_ID,
                         std::string(get_structure_bytes(input)) + first_.name + '\0' + second_.name);
   }
   // Exchanges first_ and second_.
@@ -137,6 +137,31 @@ TEST_F(ConcurrentExchangeTest, PathStepsOverlapAnExchangeUntilItIsApplied) {
   kernel_.rename_applied.set();
   begin_path_step();
   EXPECT_OK(look_up_entry(first_));
+}
+
+TEST_F(ConcurrentExchangeTest, PendingLookupWithoutAThreadIdOverlapsAnExchangeAfterALaterPathStep) {
+  exchange_locally();
+  set_mount_location(second_);
+  kernel_.rename_applied.set();
+  Request request = make_lookup_request(first_, 0);
+  request.arrival_sequence = entries_.get_mounts().record_arrival();
+  begin_path_step(0);
+  EXPECT_ERROR(ENOMEM, process_.run(entries_.look_up_entry(request)).status());
+  EXPECT_OK(look_up_entry(first_, 0));
+}
+
+TEST_F(ConcurrentExchangeTest, PathStepWithoutAThreadIdWaitsUntilSuchAnExchangeIsApplied) {
+  ASSERT_OK(process_.run(entries_.rename_entry(make_exchange_request(0))));
+  EXPECT_ERROR(ENOMEM, look_up_entry(first_, 0));
+  const Request request = make_request(FUSE_GETATTR, 0, FUSE_ROOT_ID);
+  Event answered;
+  process_.spawn(set_event_after(entries_.get_mounts().begin_path_step(request), &answered));
+  simulator_.run_for(1s);
+  EXPECT_FALSE(answered.is_set());
+  set_mount_location(second_);
+  kernel_.rename_applied.set();
+  wait_until([&] { return answered.is_set(); });
+  EXPECT_OK(look_up_entry(first_, 0));
 }
 
 TEST_F(ConcurrentExchangeTest, MountStaysProtectedAfterALookupHasReplacedItsDirectoryInTheTable) {

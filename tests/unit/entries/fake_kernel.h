@@ -15,7 +15,8 @@ class FakeKernel final : public KernelInterface {
   ~FakeKernel() override;
 
   Task<> send_notification(Notification) override { co_return; }
-  Task<Result<AgentResult>> run_agent_command(AgentOperation, NodeId) override {
+  Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
+    if (operation == AgentOperation::kWaitForInodeLock) co_await rename_applied.wait();
     co_return make_error(EPERM);
   }
   bool can_drop_attribute_replies() const override { return true; }
