@@ -37,10 +37,25 @@ void collect_member_gauges(const cluster::ClusterView& view, GaugeList& gauges) 
   }
 }
 
+// A standby has written no record: only a leader does, and only after its predecessors are fenced. A restored
+// member has no join id, and may be a node.
+Task<> stamp_standby_logs(fs::NodeInstance& leader) {
+  const cluster::Membership& membership = leader.get_context().membership;
+  std::vector<Incarnation> standbys;
+  for (const auto& [incarnation, member] : membership.get_view().members) {
+    if (member.role == cluster::MemberRole::kManager && member.state == cluster::MemberState::kActive &&
+        member.join_id != 0 && incarnation != membership.get_incarnation())
+      standbys.push_back(incarnation);
+  }
+  for (const Incarnation standby : standbys) co_await leader.stamp_logs(standby);
+}
+
 // Brings the stored metadata up to date for fsck.
 struct Quiescer {
   Task<Result<proto::QuiesceReply>> quiesce(const proto::QuiesceRequest&, rpc::CallContext&) {
     co_await node.store_all_changes();
+    co_await node.restore_logs_after_loss();
+    co_await stamp_standby_logs(node);
     co_return proto::QuiesceReply();
   }
 

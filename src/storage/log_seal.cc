@@ -93,9 +93,13 @@ Task<uint32_t> find_unstamped_loss(block::VersionedStore& store, block::KeySpace
 
 }  // namespace
 
-Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner) {
-  if (const uint32_t loss_count = co_await find_unstamped_loss(store, ring, owner); loss_count != 0)
-    co_await store.write({ring, owner, kLossStampBlock}, {0, loss_count}, "");
+Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner,
+                 std::function<Task<>()> restore_ring) {
+  // The count is read first, so the stamp does not cover a further loss during `restore_ring`.
+  const uint32_t loss_count = co_await find_unstamped_loss(store, ring, owner);
+  if (loss_count == 0) co_return;
+  if (restore_ring) co_await restore_ring();
+  co_await store.write({ring, owner, kLossStampBlock}, {0, loss_count}, "");
 }
 
 Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,

@@ -159,6 +159,7 @@ class ObjectStore {
   Task<> wait_until_durable();
   // Checkpoints every open object and trims the ring.
   Task<> checkpoint_all();
+  Task<> restore_log_after_loss() { return log_.restore_after_loss(); }
 
   // The cleanup set holds ids with unfinished background work, open or not. It survives trimming, and
   // read_cleanup_set returns it. Removal is lazy, so that may return removed ids as well.

@@ -102,16 +102,34 @@ void RecoveryLog::mark_block_durable(uint64_t block_index) {
 }
 
 Task<> RecoveryLog::trim(LogPosition position, std::string snapshot) {
+  const Mutex::Permit permit = co_await trim_mutex_.acquire();
+  snapshot_ = std::move(snapshot);
+  co_await write_header(position);
+}
+
+Task<> RecoveryLog::restore_after_loss() {
+  return stamp_log(store_, ring_, owner_, [this] { return rewrite_header(); });
+}
+
+// Without its header, a ring whose first blocks are trimmed would look empty.
+Task<> RecoveryLog::rewrite_header() {
+  const LogPosition position = get_last_position();
+  while (trimmed_position_ < position) co_await trimmed_.wait();
+  const Mutex::Permit permit = co_await trim_mutex_.acquire();
+  if (header_counter_ > 0) co_await write_header(trimmed_position_);
+}
+
+Task<> RecoveryLog::write_header(LogPosition position) {
   GYREFS_CHECK(trimmed_position_ <= position && position <= durable_position_);
   const auto first_kept_block = std::ranges::partition_point(
       blocks_, [&](const Block& block) { return block.last_position <= position; });
   const size_t trimmed_block_count = first_kept_block - blocks_.begin();
-  const size_t snapshot_block_count = snapshot.empty() ? 0 : (snapshot.size() - 1) / block_size_;
+  const size_t snapshot_block_count = snapshot_.empty() ? 0 : (snapshot_.size() - 1) / block_size_;
 
   proto::LogHeader header;
   header.set_trimmed_position(position);
   header.set_begin_block(begin_block_ + trimmed_block_count);
-  header.set_snapshot_prefix(snapshot.substr(0, block_size_));
+  header.set_snapshot_prefix(snapshot_.substr(0, block_size_));
   header.set_snapshot_begin_block(next_snapshot_block_);
   next_snapshot_block_ += snapshot_block_count;
   header.set_snapshot_end_block(next_snapshot_block_);
@@ -119,7 +137,7 @@ Task<> RecoveryLog::trim(LogPosition position, std::string snapshot) {
   co_await run_for_each_index(
       environment_.runtime, snapshot_block_count, kMaxBlocksInFlight, [&](size_t index) {
         return store_.write({ring_, owner_, header.snapshot_begin_block() + index}, kBlockVersion,
-                            snapshot.substr((index + 1) * block_size_, block_size_));
+                            snapshot_.substr((index + 1) * block_size_, block_size_));
       });
   co_await store_.write({ring_, owner_, kLogHeaderBlock}, {0, ++header_counter_}, header.SerializeAsString());
 

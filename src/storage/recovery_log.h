@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,9 @@ class RecoveryLog {
   // Durably discards the records up to and including the durable `position`, and stores `snapshot` (of any
   // size) atomically with that. One call at a time.
   Task<> trim(LogPosition position, std::string snapshot);
+  // Like stamp_log, for a ring in use. After a loss, it first waits until the present records are trimmed,
+  // and writes the header and the snapshot again. May overlap with trim.
+  Task<> restore_after_loss();
 
  private:
   struct Block {
@@ -45,6 +49,9 @@ class RecoveryLog {
     bool is_durable = false;
   };
 
+  // Trims to `position` with `snapshot_`. The caller holds `trim_mutex_`.
+  Task<> write_header(LogPosition position);
+  Task<> rewrite_header();
   void start_writer();
   Task<> write_pending_records();
   // Moves pending records into a new entry of `blocks_`, and returns the serialized block.
@@ -72,6 +79,9 @@ class RecoveryLog {
   uint64_t durable_end_block_;
   uint64_t next_snapshot_block_;
   uint64_t header_counter_ = 0;
+  // Of the last trim.
+  std::string snapshot_;
+  Mutex trim_mutex_;
 
   size_t writer_count_ = 0;
   bool is_writer_scheduled_ = false;
@@ -108,9 +118,10 @@ Task<> trim_sealed_log(block::VersionedStore& store, block::KeySpace ring, Incar
                        size_t record_count, std::string snapshot_suffix);
 
 // After a loss that left the replica set of a ring without a complete replica, seal_log takes the ring for
-// damaged, because an absent block may be a lost one. Its owner prevents that by this call, while it needs
-// none of its records.
-Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner);
+// damaged, because an absent block may be a lost one. This call prevents that. The owner must need none of
+// its records, or else `restore_ring` must replace what is lost. That runs only after a loss.
+Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner,
+                 std::function<Task<>()> restore_ring = nullptr);
 
 // Deletes a ring that no recovery will read again. Repeatable.
 Task<> delete_log(block::VersionedStore& store, block::KeySpace ring, Incarnation owner);

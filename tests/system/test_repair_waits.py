@@ -82,3 +82,39 @@ def test_commands_report_a_rebuild_without_progress(cluster, tmp_path):
             process = stack.enter_context(subprocess.Popen(make_command(*arguments), stderr=log))
             stack.callback(process.kill)
         wait_until(lambda: all("has made no progress" in log_path.read_text() for log_path in commands))
+
+
+def test_crash_after_a_clean_repair_causes_no_report_of_a_damaged_log(cluster):
+    cluster.up(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB")
+    (cluster.mounts[0] / "file").write_bytes(b"data")
+    cluster.terminate("node-0")
+    # They have all replicas of one of the leader's logs.
+    names = [f"block-server-{index}" for index in (4, 5, 0)]
+    cluster.kill(*names)
+    for name in names:
+        zero_file(cluster.get_disk_path(name))
+    for name in names:
+        cluster.start(name)
+    run_gyrefs("fsck", cluster.config_path, "--repair")
+    cluster.kill_all()
+    cluster.up(nodes=0)
+    result = run_gyrefs("fsck", cluster.config_path, check=False)
+    assert result.returncode == 0, result.stdout
+
+
+def test_crash_of_a_standby_after_a_clean_repair_causes_no_report_of_a_damaged_log(cluster):
+    cluster.up(nodes=1, block_servers=3, managers=2, disk_size="64MiB")
+    marker = b"MARKER" * 50
+    (cluster.mounts[0] / "file").write_bytes(marker)
+    cluster.terminate("node-0")
+    names = [f"block-server-{index}" for index in range(3)]
+    cluster.kill(*names)
+    for name in names:
+        path = cluster.get_disk_path(name)
+        path.write_bytes(path.read_bytes().replace(marker, marker.lower()))
+        cluster.start(name)
+    assert "Merging the damaged replicas" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+    cluster.kill_all()
+    cluster.up(nodes=0)
+    result = run_gyrefs("fsck", cluster.config_path, check=False)
+    assert result.returncode == 0, result.stdout

@@ -35,6 +35,7 @@ class WriteLog {
   }
   // The metanode has acknowledged the record at `position`.
   void retire(storage::LogPosition position);
+  Task<> restore_after_loss() { return log_.restore_after_loss(); }
 
  private:
   Task<> run_trimming();

@@ -87,6 +87,52 @@ TEST_F(RecoveryLogTest, TrimReleasesSpaceAndBlocks) {
               ElementsAre(block::BlockKey{kRing, kOwner, kLogHeaderBlock}));
 }
 
+// Every block of a ring with a trimmed start is lost while its owner runs.
+struct LostRingTest : RecoveryLogTest {
+  LostRingTest() {
+    for (int index = 0; index < 10; ++index) simulator.run(append_durably("trimmed"));
+    simulator.run(log->trim(10, snapshot));
+  }
+  void lose_all_blocks() {
+    store.get_blocks().clear();
+    set_loss_count(1);
+  }
+  // A write to the MemoryStore resets the count of its block.
+  void set_loss_count(uint32_t loss_count) {
+    for (const uint64_t index : {kLogHeaderBlock, kLossStampBlock})
+      store.get_blocks()[{kRing, kOwner, index}].total_loss_count = loss_count;
+  }
+  SealedLog seal_with_loss_count(uint32_t loss_count) {
+    set_loss_count(loss_count);
+    return simulator.run(seal(1));
+  }
+
+  const std::string snapshot = std::string(5000, 's');
+};
+
+TEST_F(LostRingTest, RestoredRingKeepsItsSnapshotAndLaterRecords) {
+  lose_all_blocks();
+  simulator.run(log->restore_after_loss());
+  simulator.run(append_durably("later"));
+  const SealedLog sealed = seal_with_loss_count(1);
+  EXPECT_TRUE(sealed.status.ok());
+  EXPECT_EQ(sealed.snapshot, snapshot);
+  EXPECT_THAT(sealed.records, ElementsAre("later"));
+}
+
+TEST_F(LostRingTest, RingStaysDamagedWhileALostRecordIsNotTrimmed) {
+  simulator.run(append_durably("lost"));
+  lose_all_blocks();
+  EXPECT_THROW(simulator.run(log->restore_after_loss(), 1s), std::exception);
+  EXPECT_FALSE(seal_with_loss_count(1).status.ok());
+}
+
+TEST_F(LostRingTest, RestorationDoesNotCoverAFurtherLoss) {
+  lose_all_blocks();
+  simulator.run(log->restore_after_loss());
+  EXPECT_FALSE(seal_with_loss_count(2).status.ok());
+}
+
 // The second attempt's seal is in doubt when the third attempt finds that of the first.
 TEST_F(RecoveryLogTest, SealInDoubtCannotReplaceASealThatWasUsed) {
   store.set_write_filter([](block::BlockKey) { return false; });
