@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace gyrefs::block {
+namespace {
+
+using BootHistory = google::protobuf::RepeatedPtrField<proto::BootRecord>;
+
+uint64_t get_last_timeout_time(const BootHistory& history) {
+  return history.empty() ? 0 : history.rbegin()->last_timeout_time();
+}
+
+bool is_record_missing(const BootHistory& history, const proto::BootRecord& record) {
+  if (history.empty() || record.boot_number() < history[0].boot_number()) return false;
+  // A replaced disk that starts again can take higher boot numbers than its replacement.
+  const uint64_t rebuild_boot_number = history.rbegin()->rebuild_boot_number();
+  if (record.rebuild_boot_number() < rebuild_boot_number && record.boot_number() != rebuild_boot_number)
+    return false;
+  return std::ranges::none_of(history, [&](const proto::BootRecord& listed) {
+    return listed.boot_number() == record.boot_number() && listed.change_count() >= record.change_count();
+  });
+}
+
+}  // namespace
 
 void append_boot_record(proto::ReplicaState& state) {
   constexpr int kMaxBootRecordCount = 16;
@@ -24,15 +44,31 @@ bool claims_completeness(const proto::ReplicaState& state) {
 }
 
 bool lacks_boot_record(const proto::ReplicaState& state, const proto::BootRecord& record) {
-  const auto& history = state.boot_history();
-  if (history.empty() || record.boot_number() < history[0].boot_number()) return false;
-  // A replaced disk that starts again can take higher boot numbers than its replacement.
-  const uint64_t rebuild_boot_number = history.rbegin()->rebuild_boot_number();
-  if (record.rebuild_boot_number() < rebuild_boot_number && record.boot_number() != rebuild_boot_number)
+  return is_record_missing(state.boot_history(), record);
+}
+
+bool inherit_boot_history(proto::ReplicaState& state, const proto::ReplicaState& peer) {
+  if (state.integrity() != proto::ReplicaState::INCOMING || peer.role() != proto::ReplicaState::MEMBER ||
+      peer.slot() != state.slot() || peer.term() >= state.term())
     return false;
-  return std::ranges::none_of(history, [&](const proto::BootRecord& listed) {
-    return listed.boot_number() == record.boot_number() && listed.change_count() >= record.change_count();
-  });
+  // The history of an incomplete replica may have been lost with its entries.
+  const bool has_later_timeout =
+      claims_completeness(peer) &&
+      get_last_timeout_time(peer.boot_history()) > get_last_timeout_time(peer.predecessor_history());
+  const BootHistory& history = has_later_timeout ? peer.boot_history() : peer.predecessor_history();
+  if (get_last_timeout_time(history) <= get_last_timeout_time(state.predecessor_history())) return false;
+  *state.mutable_predecessor_history() = history;
+  return true;
+}
+
+bool proves_predecessor_loss(const proto::ReplicaState& state, const proto::BootRecord& record) {
+  const BootHistory& history = state.predecessor_history();
+  // The predecessor has run on after the copy. A record of that time has at least the last_timeout_time of
+  // the copy, or else is of a later rebuild.
+  if (record.boot_number() == 0 || get_last_timeout_time(history) <= record.last_timeout_time()) return false;
+  const proto::BootRecord& last = *history.rbegin();
+  return record.boot_number() >> kTermShift == last.boot_number() >> kTermShift &&
+         record.rebuild_boot_number() == last.rebuild_boot_number() && is_record_missing(history, record);
 }
 
 bool store_peer_record(proto::ReplicaState& state, const proto::ReplicaState& peer) {
@@ -46,6 +82,7 @@ bool store_peer_record(proto::ReplicaState& state, const proto::ReplicaState& pe
       std::pair(stored.boot_number(), stored.change_count()))
     return false;
   if (stored.boot_number() != 0 && claims_completeness(peer) && lacks_boot_record(peer, stored)) return false;
+  if (proves_predecessor_loss(peer, stored)) return false;
   // A zeroed disk starts with a last_timeout_time of 0, and its predecessor may return.
   const uint64_t last_timeout_time = std::max(stored.last_timeout_time(), last.last_timeout_time());
   stored = last;

@@ -6,8 +6,6 @@
 namespace gyrefs::block {
 namespace {
 
-// A boot number consists of the term of the slot, a count, and a random part.
-constexpr int kTermShift = 48;
 constexpr int kBootCountShift = 24;
 
 // A record of another term is of another disk.
@@ -122,9 +120,8 @@ void Replica::store_state() { store_.write_local(get_state_key(replica_set_), st
 
 bool Replica::is_retired() const { return get_boot_number() >> kTermShift > state_.term(); }
 
-bool Replica::has_current_peer_record(size_t slot) const {
-  if (std::cmp_greater_equal(slot, state_.peer_records_size())) return false;
-  return is_record_of_term(state_.peer_records(slot), group_.slots[slot].term);
+bool Replica::has_peer_record(size_t slot) const {
+  return std::cmp_less(slot, state_.peer_records_size()) && state_.peer_records(slot).boot_number() != 0;
 }
 
 void Replica::end_run() {
@@ -267,6 +264,20 @@ bool Replica::detect_rollback(const proto::ReplicaState& peer) {
   return true;
 }
 
+bool Replica::detect_predecessor_loss(const proto::ReplicaState& peer) {
+  if (!is_member() || std::cmp_greater_equal(get_own_slot(), peer.peer_records_size()) ||
+      !proves_predecessor_loss(state_, peer.peer_records(get_own_slot())))
+    return false;
+  environment_.logger.error(
+      "replica set {}: an earlier disk of slot {} was rolled back, and has counted toward a majority since "
+      "then, so the set may have served and overwritten outdated metadata",
+      replica_set_, get_own_slot());
+  record_loss(/*is_total=*/false);
+  state_.clear_predecessor_history();
+  request_synchronization();
+  return true;
+}
+
 Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
   if (peer.has_instance_id())
     RETURN_IF_ERROR(environment_.disk_directory.adopt_instance_id(peer.instance_id()));
@@ -298,6 +309,8 @@ Status Replica::merge_peer_state(const proto::ReplicaState& peer) {
     is_changed = true;
   }
   is_changed |= store_peer_record(state_, peer);
+  is_changed |= inherit_boot_history(state_, peer);
+  is_changed |= detect_predecessor_loss(peer);
   // An incomplete replica passes its predecessor's last_timeout_time on to the peers that lack it.
   if (is_member() && !claims_completeness(state_) && !state_.boot_history().empty() &&
       std::cmp_less(get_own_slot(), peer.peer_records_size())) {

@@ -69,8 +69,8 @@ class Replica {
   // to another cluster. If the peer proves a rollback of this replica, makes the replica incomplete and
   // starts a boot.
   Status merge_peer_state(const proto::ReplicaState& peer);
-  // True if the state has a boot record of the disk that is now in `slot`.
-  bool has_current_peer_record(size_t slot) const;
+  // True if the state has a boot record of a disk that is or was in `slot`.
+  bool has_peer_record(size_t slot) const;
   void clear_peer_records();
   // Raises the purge round, and purges the tombstones that expire.
   void raise_purge_round(uint64_t purge_round);
@@ -119,6 +119,8 @@ class Replica {
   void reset_state();
   // Returns true if `peer` proves a rollback, after making this replica incomplete.
   bool detect_rollback(const proto::ReplicaState& peer);
+  // Returns true if `peer` proves a loss by an earlier replica of this slot, after recording that loss.
+  bool detect_predecessor_loss(const proto::ReplicaState& peer);
   // Ends the catch-up or the service of the current boot.
   void end_run();
   void clear_deferred_entries();

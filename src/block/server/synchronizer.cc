@@ -64,7 +64,10 @@ Task<> Synchronizer::run_boots() {
     copied_purge_round_.reset();
     TaskGroup boot(environment_.runtime);
     if (replica_.is_member()) boot.spawn(run_boot());
-    if (replica_.is_learner()) boot.spawn(run_learner());
+    if (replica_.is_learner()) {
+      boot.spawn(run_learner());
+      boot.spawn(fetch_source_history());
+    }
     if (replica_.get_state().role() == proto::ReplicaState::DROPPED &&
         !replica_.get_state().peer_records().empty())
       boot.spawn(deliver_peer_records());
@@ -117,6 +120,11 @@ Task<> Synchronizer::run_learner() {
   }
 }
 
+Task<> Synchronizer::fetch_source_history() {
+  Backoff backoff(environment_.runtime, kSlowRetry);
+  while (!(co_await compare_with_peer(replica_.get_own_slot())).ok()) co_await backoff.wait_for_retry();
+}
+
 Task<> Synchronizer::deliver_peer_records() {
   TaskGroup deliveries(environment_.runtime);
   for (size_t slot = 0; slot < replica_.get_group().slots.size(); ++slot)
@@ -128,7 +136,7 @@ Task<> Synchronizer::deliver_peer_records() {
 
 Task<> Synchronizer::deliver_peer_record(size_t slot) {
   Backoff backoff(environment_.runtime, kSlowRetry);
-  while (replica_.has_current_peer_record(slot)) {
+  while (replica_.has_peer_record(slot)) {
     const Result<PeerReport> report = co_await send_state(slot);
     if (report.ok() || has_error(report, EXDEV)) co_return;
     co_await backoff.wait_for_retry();

@@ -27,6 +27,8 @@ class Synchronizer {
   bool is_boot_current() const { return replica_.get_run_number() == run_number_; }
   // Merges the members again and again, until the switch.
   Task<> run_learner();
+  // The copy and the catch-up can both end without a comparison with the source.
+  Task<> fetch_source_history();
   // Sends the peer records of a dropped replica to the members, and clears them once all have answered.
   Task<> deliver_peer_records();
   Task<> deliver_peer_record(size_t slot);

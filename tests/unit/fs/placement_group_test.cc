@@ -626,12 +626,38 @@ TEST_F(MovedRollbackTest, ReplicaThatMovesBackKeepsItsProof) {
   EXPECT_TRUE(wait_for_loss_report());
 }
 
-// An open bug: the boot history of disk 0 is dropped with its replicas.
 TEST_F(MovedRollbackTest, RollbackOfARemovedDiskIsReported) {
   add_disk();
   ASSERT_OK(remove_disk(0));
   servers_[2]->restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_loss_report()), "wait_for_loss_report");
+  EXPECT_TRUE(wait_for_loss_report());
+}
+
+TEST_F(MovedRollbackTest, RollbackIsReportedAfterTwoMoves) {
+  add_disk();
+  ASSERT_OK(remove_disk(0));
+  add_disk();
+  ASSERT_OK(remove_disk(4));
+  servers_[2]->restart();
+  EXPECT_TRUE(wait_for_loss_report());
+}
+
+// Disks 0 and 1 end their catch-ups by the timeout, and disk 2 has older records of them.
+TEST_F(PlacementGroupTest, MovesAfterAStartWithoutOneDiskReportNoLoss) {
+  start_cluster(1, 3);
+  nodes_.back().shut_down();
+  servers_[2]->crash(CrashKind::kPowerLoss);
+  restart_cluster({0, 1});
+  expect_files();
+  for (const DiskId disk : {0, 1}) {
+    add_disk();
+    if (disk == 0) add_disk();
+    ASSERT_OK(remove_disk(disk));
+  }
+  servers_[2]->restart();
+  simulator_.run_for(30s);
+  expect_files();
+  EXPECT_EQ(simulator_.get_counter_total("probe_metadata_loss"), 0);
 }
 
 TEST_F(PlacementGroupTest, DiskWhoseReplicasHaveNoTargetCannotBecomeDataOnly) {
