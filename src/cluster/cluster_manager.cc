@@ -41,6 +41,9 @@ class ClusterManager::Implementation {
     // An alert on the increase of a counter needs a sample from before the first event.
     environment.metrics.get_counter("forced_expulsion_count");
     environment.metrics.get_counter("delayed_join_count");
+    environment.metrics.get_counter("committed_expulsion_count");
+    environment.metrics.get_histogram("fence_latency");
+    environment.metrics.get_histogram("recovery_latency");
   }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.

@@ -113,6 +113,16 @@ def test_prometheus_scrapes_every_role_and_raises_an_alert(cluster, tmp_path):
     cluster.start("block-server-2")
 
 
+def test_documented_metrics_exist_before_their_first_event(cluster):
+    def list_missing_metrics():
+        bodies = [send_request(endpoint, "/metrics")[1] for endpoint in get_endpoints(cluster).values()]
+        exported_names = set(METRIC_NAME.findall("".join(bodies)))
+        return set(METRIC_NAME.findall((REPOSITORY / "docs/operations.md").read_text())) - exported_names
+
+    # Each probe is a label value, which appears at its first event.
+    wait_until(lambda: list_missing_metrics() <= {"gyrefs_probe_total"})
+
+
 @pytest.mark.sanitizer
 def test_endpoint_outlasts_malformed_requests_and_idle_connections(cluster):
     endpoint = get_endpoints(cluster)["node-0"]
