@@ -52,6 +52,12 @@ bool is_ignored_option(const std::string& option) {
   return option.empty() || option.starts_with("x-") || ignored_options.contains(option);
 }
 
+// Returns whether `option` asks for what no mount does, so that -s must not ignore it.
+bool is_refused_option(const std::string& option) {
+  static const std::set<std::string> refused_options{"dev", "noexec", "remount", "ro", "suid"};
+  return refused_options.contains(option);
+}
+
 Result<HelperOptions> parse_options(const HelperArguments& arguments) {
   HelperOptions options;
   for (const std::string& option : arguments.options) {
@@ -67,7 +73,7 @@ Result<HelperOptions> parse_options(const HelperArguments& arguments) {
       options.waits_in_background = true;
     } else if (key == "name" || key == "listen") {
       options.daemon_arguments.insert(options.daemon_arguments.end(), {"--" + key, value});
-    } else if (!is_ignored_option(option) && (!arguments.is_sloppy || option == "ro" || option == "noexec")) {
+    } else if (!is_ignored_option(option) && (!arguments.is_sloppy || is_refused_option(option))) {
       return make_error(EINVAL, fmt::format(R"(unsupported option "{}"; the options are config=, name=, )"
                                             "listen=, log= and timeout=",
                                             option));

@@ -81,6 +81,13 @@ def test_directory_with_the_name_of_another_cluster_is_refused(helper):
     assert (result.returncode, "describes cluster" in result.stderr) == (32, True), result.stderr
 
 
+def test_sloppy_mode_ignores_only_unknown_options(helper):
+    exit_codes = {"unknown": 0, "ro": 1, "noexec": 1, "suid": 1, "dev": 1, "remount": 1}
+    command = [helper.program, helper.cluster_name, helper.mount_point, "-f", "-s", "-o"]
+    assert {option: subprocess.run([*command, f"{helper.options},{option}"]).returncode
+            for option in exit_codes} == exit_codes
+
+
 def test_source_can_be_the_configuration_file(helper):
     assert helper.run("config=/nonexistent", source=helper.cluster.config_path).returncode == 0
     assert (helper.mount_point / "file").read_text() == "contents"
