@@ -17,21 +17,25 @@ Cost: one comparison with each peer after a move, repeated every 2 s while that 
 
 Tests: `test_rollback_is_reported_after_the_current_replica_has_moved` and `MovedRollbackTest`.
 
-## What remains
+## Moves of the restored disk
 
-If all replicas of the *restored* disk move before the records arrive, as in `gyrefs disk remove`, its boot history is gone, and a record proves nothing without it.
-The successor cannot simply inherit that history: it is a different disk with its own boots, and each further move would add another history to a state that is stored without a reservation of space.
-That was not built. The expected failure is `RollbackOfARemovedDiskIsReported`.
+If all replicas of the *restored* disk moved before the records arrived, as in `gyrefs disk remove`, its boot history was gone, and a record proves nothing without it.
+We first thought that a successor cannot inherit that history, because each further move would add another one to a state that is stored without a reservation of space. A later review found a bound.
 
-## A design that was not tried
-
-A later review found a bound for that state, so a fix seems possible. It was neither built nor tested, for lack of time.
-
-| Part | Design |
+| Part | Fix |
 |---|---|
 | State | A successor stores one history: that of the earlier replica of its slot with the highest `last_timeout_time`, and none if that is 0. Only such a history can prove a loss. |
-| Transfer | The learner compares with the source beside its copy. Today the copy and the catch-up can both end without the source. |
+| Transfer | The learner compares with the source beside its copy, because the copy and the catch-up can both end without the source. |
 | Delivery | A dropped replica also sends the records of earlier terms. A member keeps such a record until the successor has reported the loss. |
-| False reports | The copy can be older than a record. It must come from a complete source, and ignore the records of a later rebuild. |
+| False reports | The copy can be older than a record. But a report needs a record with a lower `last_timeout_time`, which never falls in the life of a disk, so that record is older than the copy, and the ordinary check applies. Only a rebuild can reset the time, so the record must be of the same rebuild, and the copy from a complete source. |
 
-A restored disk that fails before its move would still take its history with it.
+600 simulator seeds, 129 of them with a catch-up by the timeout and 371 with moves, reported no loss.
+
+Cost: one more comparison for each move, and up to 16 more records in the state of a replica. A dropped replica now also calls the successors of its peers until they answer.
+
+Tests: `RollbackOfARemovedDiskIsReported`, which was the expected failure, `RollbackIsReportedAfterTwoMoves`, `MovesAfterAStartWithoutOneDiskReportNoLoss` and `PredecessorHistoryTest`.
+
+## What remains
+
+A restored disk that fails before its move takes its history with it. The expected failure is `RollbackOfADiskThatFailsBeforeItsMoveIsReported`.
+A rollback is also missed if a later start of the successor without a peer replaces the history in a further move.

@@ -642,6 +642,15 @@ TEST_F(MovedRollbackTest, RollbackIsReportedAfterTwoMoves) {
   EXPECT_TRUE(wait_for_loss_report());
 }
 
+// An open bug: no other disk has the boot history of disk 0.
+TEST_F(MovedRollbackTest, RollbackOfADiskThatFailsBeforeItsMoveIsReported) {
+  servers_[0]->crash();
+  add_disk();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_table().count_replicas(0) == 0 && !is_moving(); }, 5min));
+  servers_[2]->restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_loss_report()), "wait_for_loss_report");
+}
+
 // Disks 0 and 1 end their catch-ups by the timeout, and disk 2 has older records of them.
 TEST_F(PlacementGroupTest, MovesAfterAStartWithoutOneDiskReportNoLoss) {
   start_cluster(1, 3);
