@@ -29,7 +29,7 @@ We first thought that a successor cannot inherit that history, because each furt
 | Delivery | A dropped replica also sends the records of earlier terms. A member keeps such a record until the successor has reported the loss. |
 | False reports | The copy can be older than a record. But a report needs a record with a lower `last_timeout_time`, which never falls in the life of a disk, so that record is older than the copy, and the ordinary check applies. Only a rebuild can reset the time, so the record must be of the same rebuild, and the copy from a complete source. |
 
-600 simulator seeds, 129 of them with a catch-up by the timeout and 371 with moves, reported no loss.
+1,400 simulator seeds, 353 of them with a catch-up by the timeout and 1,017 with moves, reported no loss.
 
 Cost: one more comparison for each move, and up to 16 more records in the state of a replica. A dropped replica now also calls the successors of its peers until they answer.
 
