@@ -2,6 +2,7 @@
 
 #include "fuse/channel/blocking_thread_pool.h"
 #include "fuse/channel/kernel_agent.h"
+#include "fuse/channel/mount_point.h"
 #include "fuse/entries/mount_namespaces.h"
 
 namespace gyrefs::fuse {
@@ -50,6 +51,9 @@ Task<bool> BlockingThreadPool::run_function(QueueId queue_id, Function function,
   co_await state_->runtime.sleep_for(fake_kernel->search_delay);
   co_return true;
 }
+
+// The result of read_mount_namespaces is complete, so no process is examined.
+std::string read_cached_device(const std::string&) { return {}; }
 
 MountNamespaces read_mount_namespaces() {
   const MountRecords records{{"outer", {.parent_id = "root", .device = FakeKernel::kDevice, .path = "/"}},
