@@ -40,6 +40,16 @@ def stop_event_loop(pid):
         call_ptrace(PTRACE_DETACH, pid)
 
 
+@contextlib.contextmanager
+def use_realtime_priority(thread_id):
+    """Each ptrace stop wakes both threads. On a busy machine, thousands of those outlast a lease."""
+    os.sched_setscheduler(thread_id, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+    try:
+        yield
+    finally:
+        os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
+
+
 def run_to_device_call(pid, name):
     """Within stop_event_loop, runs until the thread enters the system call `name` on /dev/fuse."""
     while True:

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently
-from process_control import run_to_device_call, run_to_next_stop, stop_event_loop
+from process_control import run_to_device_call, run_to_next_stop, stop_event_loop, use_realtime_priority
 from records import count_records, make_record
 from system_calls import (IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITEV, LIBC, expect_error,
                           get_address, make_control_block, make_vector, open_on_failing_node,
@@ -219,9 +219,10 @@ def pause_node_during_split_call(cluster, executor, transfer_data):
     with stop_event_loop(pid):
         call = executor.submit(transfer_data)
         # The first reply may be that to the check of security.capability.
-        for _ in range(3):
-            run_to_device_call(pid, "writev")
-            run_to_next_stop(pid)
+        with use_realtime_priority(pid), use_realtime_priority(0):
+            for _ in range(3):
+                run_to_device_call(pid, "writev")
+                run_to_next_stop(pid)
         assert not call.done()
         cluster.send_signal(signal.SIGSTOP, "node-0")
     return call
