@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
-from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range, expect_error
+from system_calls import FALLOC_FL_KEEP_SIZE, FALLOC_FL_ZERO_RANGE, allocate_range, expect_error
 
 RECORD_SIZE = 100_000
 
@@ -65,3 +65,17 @@ def test_preallocated_file_is_written_on_a_full_file_system_after_a_restart(clus
     assert is_intact
     result = cluster.fsck()
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_preallocation_that_keeps_the_size_sets_the_times(cluster):
+    paths = cluster.get_paths("file")
+    paths[0].write_bytes(b"data")
+    # Only the first call finds a hole.
+    for path in paths:
+        os.utime(paths[0], (1, 1))
+        previous = paths[1].stat()
+        with open_descriptor(path) as descriptor:
+            allocate_range(descriptor, FALLOC_FL_KEEP_SIZE, 0, MIB)
+        for status in map(os.stat, paths):
+            assert status.st_mtime_ns > previous.st_mtime_ns and status.st_ctime_ns > previous.st_ctime_ns
+            assert status.st_size == len(b"data")

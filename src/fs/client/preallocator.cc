@@ -129,10 +129,6 @@ Task<Result<Preallocator::MissingSpace>> Preallocator::try_to_complete(InodeRefe
   if (missing.hole_count > kMaxUnallocatedRangeCount || missing.byte_count > count_unused_bytes(unused))
     co_return missing;
   std::vector<Mapping> preallocations = assign_space(holes, unused);
-  if (minimum_size == 0) {
-    co_await log_preallocations(inode, range, std::move(preallocations));
-    co_return MissingSpace();
-  }
   const Status status =
       co_await writer_.log_modification(inode, range, {}, minimum_size, std::move(preallocations));
   co_await flusher_.flush(inode);
