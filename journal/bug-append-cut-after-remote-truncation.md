@@ -39,25 +39,38 @@ After those 2 s the correction runs in the background. An `open` that races with
 ## Without `CAP_DAC_READ_SEARCH`
 
 An independent test of the fixes, model-labelled, found the bug for an idle writer too, because the agent cannot open the node id.
-A further agent now finds the file in `/proc/TID/fd` of the opener and the last writer, and calls `fstat`. The daemon treats that GETATTR like one of an application, so it lowers no upper bound, and a missed descriptor does no harm.
+The first fix had a further agent that finds the file in `/proc/TID/fd` of the opener and the last writer, and calls `fstat`. The daemon treats that GETATTR like one of an application, so it lowers no upper bound, and a missed descriptor does no harm.
 A lookup by path was rejected by reading: it would miss a renamed file, and one that has got a new id.
 
 **Cost:** with two such nodes that both append and truncate, the median truncation took 14 ms in place of 7 ms, in one run each on a loaded machine.
 `test_append_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search` fails without the fix, and the tester's script passes with it.
 
 **Open:** no fix is possible for an untraceable writer of a file without a usable path, because no notification lowers a size. For one with a path, the lookup is left to try.
-So are a search of all processes after the opener has exited, and the same `fstat` on a node with readers. We excluded those nodes, because there it would zero a page that a READ may hold.
+So is a search of all processes after the opener has exited. The `fstat` excluded nodes with readers, because there it would zero a page that a READ may hold.
 See `test_append_after_a_remote_truncation_is_not_cut_without_the_agent`.
 
-**Also open:** a later independent test, model-labelled, added a second local appender, and 94 of 100 appends were compared with the old size. `caab361` has 100 of 100. By reading, the kernel drops the reply to the `fstat`,
+**A second appender:** a later independent test, model-labelled, added a second local appender, and 94 of 100 appends were compared with the old size. `caab361` has 100 of 100. By reading, the kernel drops the reply to the `fstat`,
 or the reply to an append in progress restores the size. We built a loop of up to 16 rounds of `fstat`, a wait for the inode lock through `/proc`, and a check of the cached size. 5 of 100 appends still failed in one run,
-and a stalled write would block that agent for all files, so it was dropped. An `fstat` while a second agent holds the inode lock is left to try. See `test_append_beside_a_second_appender_is_not_cut_without_the_agent`.
+and a stalled write would block that agent for all files, so it was dropped.
 
-**A design for the reader and the second appender, neither built nor run:** `name_to_handle_at` needs no capability, and shows which node id a descriptor has. During a remote truncation, the agents
-could open that node through `/proc/TID/fd` instead of `open_by_handle_at`. The ordinary corrections would then run, with their handling of pages and of the inode lock, and replace the `fstat`.
-A pin must keep the marker away meanwhile. The untraceable writer would stay open.
+**The fix for the reader and the second appender** replaces the `fstat`. `name_to_handle_at` needs no capability, and shows which node id a descriptor has. During a remote truncation, the agents
+open that node through `/proc/TID/fd` instead of `open_by_handle_at`, so the ordinary correction runs under the inode lock. Each command checks the node id again, and fails with EPERM as before if the descriptor
+has been closed. A pin keeps the marker away meanwhile, because no agent could remove it later. `test_append_beside_a_second_appender_is_not_cut_without_the_agent` and
+`test_append_of_a_reader_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search` fail without it.
 
-**Tried for that writer:** a `stat` by path after the truncation returned 5,000, but the open descriptor kept the cached size 1,048,575, in 2 of 2 runs. A lookup gives a file whose cached size is too high a new id, and so does not reach the open one.
+**Cost:** such a truncation now waits for a write in progress, as with the capability. With an appender on each of two nodes, a loop with 20 ms of sleep made 303 to 358 truncations in 12 s, against 414 to 433, on a loaded machine.
+
+**Tried for readers of pages, and left out.** With two `sendfile` loops on open descriptors beside those appenders, the lowered size must be raised after each append. That raise has no agent, and fails the READs that block it.
+
+| Build, two runs of 12 s | Appends | `sendfile` calls with EIO |
+|---|---|---|
+| Before | 4,749 and 5,649 | 7 and 11 |
+| The correction for all nodes | 177 and 336 | 145 and 298 |
+
+So a node id that has had a page READ is excluded while it has a reader. See `test_append_beside_a_page_reader_is_not_cut_without_the_agent`.
+With the capability, that load with a reopening after every 20 calls made truncations of up to 3.1 s before this change, and 2.2 s after it. The cause was not traced.
+
+**Tried for the untraceable writer:** a `stat` by path after the truncation returned 5,000, but the open descriptor kept the cached size 1,048,575, in 2 of 2 runs. A lookup gives a file whose cached size is too high a new id, and so does not reach the open one.
 
 ## Test
 

@@ -77,6 +77,31 @@ def test_append_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search
     check_append_without_capabilities(cluster, os.O_WRONLY, ["dac_read_search"])
 
 
+def test_append_of_a_reader_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search(cluster):
+    check_append_without_capabilities(cluster, os.O_RDWR, ["dac_read_search"])
+
+
+def test_append_beside_a_second_appender_is_not_cut_without_the_agent(cluster):
+    restart_without_capabilities(cluster, ["node-0"], ["dac_read_search"])
+    local, remote = cluster.get_paths("log")
+
+    def check_appends():
+        for _ in range(100):
+            os.ftruncate(descriptor, MIB - 1)
+            os.truncate(remote, 0)
+            append_under_limit(descriptor)
+            assert b"record" in remote.read_bytes()
+
+    with open_descriptor(local, APPEND_FLAGS) as descriptor:
+        command = [sys.executable, "-c", "import os\nwhile True: os.write(1, b'x')"]
+        with subprocess.Popen(command, stdout=descriptor) as appender:
+            try:
+                wait_until(lambda: remote.stat().st_size > 0)
+                check_appends()
+            finally:
+                appender.kill()
+
+
 def test_later_append_after_a_remote_truncation_is_not_cut(cluster):
     subprocess.run([sys.executable, "-c", ROTATING_PROGRAM, *cluster.get_paths("log")], check=True)
 

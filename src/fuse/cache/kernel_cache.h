@@ -93,6 +93,9 @@ class KernelCache {
   // Precedes a truncation, fallocate or copy_file_range. See CachedSize::may_be_unstable.
   void mark_size_unstable(KernelNode& node) { node.size.may_be_unstable = true; }
   bool may_have_excessive_size(const KernelNode& node) const { return node.size.may_be_too_high(); }
+  bool may_have_page_reader(const KernelNode& node) const {
+    return node.reader_count > 0 && node.size.has_had_page_read;
+  }
   // Precedes the reply to a GETATTR without a handle. During a truncation, some kernels return their cached
   // size instead of that of the reply. With `is_open`, a truncation can start without an earlier request.
   Task<Status> prepare_stat_reply(NodeReference node, bool is_open, TimePoint deadline);

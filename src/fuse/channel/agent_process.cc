@@ -1,6 +1,7 @@
 #include "fuse/channel/agent_process.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <dirent.h>
@@ -15,8 +16,8 @@
 #include <unistd.h>
 
 #include <climits>
+#include <cstddef>
 #include <cstdio>
-#include <cstring>
 #include <fstream>
 #include <future>
 #include <thread>
@@ -57,16 +58,22 @@ Status enter_mount_at(const std::string& mount_path, const std::string& device) 
   return fchdir(root) == 0 ? Status() : make_error(errno);
 }
 
+// The bytes of a file_handle.
+struct alignas(file_handle) NodeHandle {
+  explicit NodeHandle(uint64_t node_id)
+      : words{static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id), 0} {}
+  file_handle* get_header() { return reinterpret_cast<file_handle*>(this); }
+  bool operator==(const NodeHandle&) const = default;
+
+  uint32_t size = sizeof(words);
+  int type = kFuseHandleType;
+  std::array<uint32_t, 3> words;
+};
+static_assert(offsetof(NodeHandle, words) == sizeof(file_handle));
+
 // Sends no request, and takes no lock. Fails with EBADF if the kernel has no inode for `node_id`.
 Result<int> open_node(uint64_t node_id) {
-  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
-                                      0};
-  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> storage{};
-  auto* const handle = reinterpret_cast<file_handle*>(storage.data());
-  handle->handle_bytes = sizeof(words);
-  handle->handle_type = kFuseHandleType;
-  std::memcpy(storage.data() + sizeof(file_handle), words.data(), sizeof(words));
-  const int descriptor = open_by_handle_at(AT_FDCWD, handle, O_PATH);
+  const int descriptor = open_by_handle_at(AT_FDCWD, NodeHandle(node_id).get_header(), O_PATH);
   if (descriptor < 0) return make_error(errno == ESTALE ? EBADF : errno);
   return descriptor;
 }
@@ -97,8 +104,29 @@ Status enter_mount(const std::string& mount_path, const std::string& device, std
   return make_error(ENODEV);
 }
 
+// name_to_handle_at needs no capability, and sends no request.
+bool has_node_id(int descriptor, uint64_t node_id) {
+  const Result<struct statx> status = get_cached_status(descriptor);
+  const Result<struct statx> root = get_cached_status(AT_FDCWD);
+  if (!status.ok() || !root.ok() || format_device(*status) != format_device(*root)) return false;
+  NodeHandle handle(0);
+  int mount_id = 0;
+  return name_to_handle_at(descriptor, "", handle.get_header(), &mount_id, AT_EMPTY_PATH) == 0 &&
+         handle == NodeHandle(node_id);
+}
+
+// Fails with EPERM, like open_node without the capability, unless `descriptor` of `thread_id` has `node_id`.
+Result<int> open_node_through(uint64_t node_id, uint32_t thread_id, int descriptor) {
+  const int node = open(absl::StrCat("/proc/", thread_id, "/fd/", descriptor).c_str(), O_PATH);
+  if (node < 0) return make_error(EPERM);
+  if (has_node_id(node, node_id)) return node;
+  close(node);
+  return make_error(EPERM);
+}
+
 // Fails with EBADF if the path of `entry` is outdated, and with EXDEV if it leads into another mount.
 Result<int> open_directory(const AgentEntry& entry) {
+  if (entry.thread_id != 0) return open_node_through(entry.directory_id, entry.thread_id, entry.descriptor);
   if (entry.directory_inode == 0) return open_node(entry.directory_id);
   ASSIGN_OR_RETURN(const struct statx root, get_cached_status(AT_FDCWD));
   struct statx status = root;
@@ -205,21 +233,18 @@ Status wait_for_inode_lock(int node) {
                                                                                      : make_error(errno);
 }
 
-Status stat_descriptors(const AgentEntry& entry) {
-  ASSIGN_OR_RETURN(const struct statx root, get_cached_status(AT_FDCWD));
-  DIR* const directory = opendir(entry.name.data());
+Status find_descriptor(const AgentEntry& entry, AgentResult& result) {
+  DIR* const directory = opendir(absl::StrCat("/proc/", entry.thread_id, "/fd").c_str());
   if (directory == nullptr) return make_error(errno);
   const absl::Cleanup close_directory = [directory] { closedir(directory); };
   while (const dirent* const link = readdir(directory)) {
-    const int file = openat(dirfd(directory), link->d_name, O_PATH);
-    if (file < 0) continue;
-    const Result<struct statx> status = get_cached_status(file);
-    if (struct stat ignored{}; status.ok() && status->stx_ino == entry.directory_inode &&
-                               format_device(*status) == format_device(root))
-      fstat(file, &ignored);
-    close(file);
+    if (!absl::SimpleAtoi(link->d_name, &result.descriptor)) continue;
+    const Result<int> node = open_node_through(entry.directory_id, entry.thread_id, result.descriptor);
+    if (!node.ok()) continue;
+    close(*node);
+    return {};
   }
-  return {};
+  return make_error(EBADF);
 }
 
 // Moves the process into a new mount namespace with only an empty tmpfs. Its descriptors stay usable. A step
@@ -244,7 +269,7 @@ Status exchange_entries(int parent, const char* name, int target_parent, const c
 }
 
 Status execute_command(const AgentCommand& command, AgentResult& result) {
-  if (command.operation == AgentOperation::kStatDescriptors) return stat_descriptors(command.entry);
+  if (command.operation == AgentOperation::kFindDescriptor) return find_descriptor(command.entry, result);
   if (command.operation == AgentOperation::kDrop)
     return drop_entry(command.target.directory_id, command.entry);
   ASSIGN_OR_RETURN(const int node, open_directory(command.entry));

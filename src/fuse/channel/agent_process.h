@@ -17,6 +17,10 @@ struct AgentEntry {
   InodeId directory_inode = 0;
   // NUL-terminated, and relative to the root of the mount.
   std::array<char, PATH_MAX> directory_path{};
+  // If this is not 0, the node is opened through `descriptor` of that thread, which needs no
+  // CAP_DAC_READ_SEARCH. The command fails with EPERM if that descriptor does not have the node.
+  uint32_t thread_id = 0;
+  int descriptor = -1;
 };
 
 enum class AgentOperation : uint8_t {
@@ -34,9 +38,8 @@ enum class AgentOperation : uint8_t {
   // Like kRename, with RENAME_EXCHANGE. Fails with EBUSY for a mount point, unless the agent can enter an
   // empty mount namespace.
   kExchange,
-  // Causes a GETATTR through each descriptor in the /proc directory entry.name that has the inode
-  // entry.directory_inode. Needs no CAP_DAC_READ_SEARCH, and returns no attributes.
-  kStatDescriptors,
+  // Returns only a descriptor of entry.thread_id that has the node. Causes no request.
+  kFindDescriptor,
 };
 
 struct AgentCommand {
@@ -55,6 +58,8 @@ struct AgentResult {
   uint32_t group_id = 0;
   uint64_t size = 0;
   WallTime access_time = 0;
+  // The result of kFindDescriptor.
+  int descriptor = -1;
   // The process may have left the daemon's mount namespace, so it executes no further command.
   bool is_process_exiting = false;
 };
