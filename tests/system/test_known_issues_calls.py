@@ -6,14 +6,13 @@ import functools
 import os
 import random
 import signal
-import subprocess
-import sys
+import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_timeouts
-from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
 from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
                           submit_io_uring)
@@ -26,6 +25,7 @@ from test_fuse_split_calls import stop_node_during_split_call
 from test_known_issues_locks import is_successful, mark_known_issue
 from test_limited_appends import APPEND_FLAGS, append_under_limit, check_append_without_capabilities
 from test_short_reads import check_read_at_the_previous_end, read_with_io_uring
+from users import User, impersonate
 
 REQUEST_SIZE = 128 * KIB
 MAX_STALL_COUNT = 4
@@ -81,6 +81,17 @@ def test_ftruncate_outside_the_pid_namespace_succeeds_during_remote_appends(fore
             return sum(LIBC.ftruncate(descriptor, ctypes.c_long(0)) != 0 for _ in range(600))
 
         assert run_concurrently([count_failures], [functools.partial(os.write, appender, b"record")]) == [0]
+
+
+@mark_known_issue("a WRITE has no supplementary groups, and /proc does not show its thread")
+def test_group_member_outside_the_pid_namespace_keeps_the_set_group_id_bit(foreign_paths):  # noqa: F811
+    local, remote = foreign_paths
+    remote.touch()
+    os.chown(remote, 1001, 2000)
+    remote.chmod(0o2660)
+    with open_descriptor(local) as descriptor, impersonate(User(1000, supplementary_group_ids=(2000,))):
+        os.write(descriptor, b"data")
+    assert stat.S_IMODE(remote.stat().st_mode) == 0o2660
 
 
 @mark_known_issue("a write with RWF_NOAPPEND at a stale cached size equals an append")
@@ -146,34 +157,22 @@ def test_size_correction_of_an_idle_file_does_not_time_out_behind_blocked_files(
     assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) <= blocked_count
 
 
-@mark_known_issue("without the agent, only the size of a write-only file of a traceable thread is lowered")
-@pytest.mark.parametrize("access_mode, capabilities", [(os.O_WRONLY, ["dac_read_search", "sys_ptrace"]),
-                                                       (os.O_RDWR, ["dac_read_search"])],
-                         ids=["untraceable", "read_write"])
-def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster, access_mode, capabilities):
-    check_append_without_capabilities(cluster, access_mode, capabilities)
+@mark_known_issue("without the agent, only the size of a file of a traceable thread is lowered")
+def test_append_after_a_remote_truncation_is_not_cut_without_the_agent(cluster):
+    check_append_without_capabilities(cluster, os.O_WRONLY, ["dac_read_search", "sys_ptrace"])
 
 
-@mark_known_issue("the reply to a concurrent append restores the old size after the fstat through /proc")
-def test_append_beside_a_second_appender_is_not_cut_without_the_agent(cluster):
+@mark_known_issue("without the agent, the size of a file with a reader of its pages is not lowered")
+def test_append_beside_a_page_reader_is_not_cut_without_the_agent(cluster):
     restart_without_capabilities(cluster, ["node-0"], ["dac_read_search"])
     local, remote = cluster.get_paths("log")
-
-    def check_appends():
-        for _ in range(100):
-            os.ftruncate(descriptor, MIB - 1)
-            os.truncate(remote, 0)
-            append_under_limit(descriptor)
-            assert b"record" in remote.read_bytes()
-
-    with open_descriptor(local, APPEND_FLAGS) as descriptor:
-        command = [sys.executable, "-c", "import os\nwhile True: os.write(1, b'x')"]
-        with subprocess.Popen(command, stdout=descriptor) as appender:
-            try:
-                wait_until(lambda: remote.stat().st_size > 0)
-                check_appends()
-            finally:
-                appender.kill()
+    with (open_descriptor(local, os.O_RDWR | os.O_APPEND | os.O_CREAT) as descriptor,
+          open(os.memfd_create("output"), "wb") as output):
+        os.ftruncate(descriptor, MIB - 1)
+        os.sendfile(output.fileno(), descriptor, 0, 1)
+        os.truncate(remote, 0)
+        append_under_limit(descriptor)
+    assert remote.read_bytes() == b"record"
 
 
 @mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")
