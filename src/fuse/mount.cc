@@ -64,8 +64,7 @@ class Mount::Session : public fs::KernelCacheListener {
     if (!is_idle || !co_await wait_for_requests()) {
       // The operation of a cancelled request would run on, and could take effect after its reply (I14).
       co_await node_.shut_down();
-      co_await run_with_timeout(runtime, LeaseTiming(environment_.config).request,
-                                server_.wait_for_requests());
+      co_await server_.wait_for_split_calls(LeaseTiming(environment_.config).request);
     }
     server_.cancel_requests();
     node_.set_kernel_cache_listener(nullptr);

@@ -19,8 +19,8 @@ PTRACE_INTERRUPT = 0x4207
 SYSTEM_CALL_NUMBERS = {"x86_64": {"readv": 19, "writev": 20}, "aarch64": {"readv": 65, "writev": 66}}
 
 
-def call_ptrace(request, thread_id):
-    raise_if_failed(ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None))
+def call_ptrace(request, thread_id, data=0):
+    raise_if_failed(ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, ctypes.c_long(data)))
 
 
 def get_system_call(thread_id):
@@ -60,9 +60,12 @@ def run_to_device_call(pid, name):
             return
 
 
-def run_to_next_stop(pid):
-    """Within stop_event_loop, runs until the thread enters or leaves a system call."""
-    call_ptrace(PTRACE_SYSCALL, pid)
+def run_to_next_stop(pid, signal_number=0):
+    """Within stop_event_loop, runs until the thread enters or leaves a system call, or receives a signal.
+
+    That signal is discarded, unless the next call passes it as `signal_number`.
+    """
+    call_ptrace(PTRACE_SYSCALL, pid, signal_number)
     assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
 
 

@@ -253,6 +253,34 @@ def test_count_of_a_split_write_whose_node_stops(cluster, signal_number):
     assert (cluster.mounts[1] / "file").read_bytes() == data
 
 
+def test_slow_split_write_returns_its_full_count_after_sigterm(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="128KiB")
+    pid = cluster.pids["node-0"]
+    size = 64 * MIB
+
+    def run_to_next_reply():
+        run_to_device_call(pid, "writev")
+        run_to_next_stop(pid)
+
+    with (open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor,
+          ThreadPoolExecutor(1) as executor):
+        os.pwrite(descriptor, b"x", 0)
+        with stop_event_loop(pid), use_realtime_priority(pid), use_realtime_priority(0):
+            call = executor.submit(os.pwrite, descriptor, bytes(size), 0)
+            for _ in range(3):
+                run_to_next_reply()
+            cluster.send_signal(signal.SIGTERM, "node-0")
+            run_to_next_stop(pid)
+            run_to_next_stop(pid, signal.SIGTERM)
+            # The steps of a shutdown time out after 13 s in total.
+            deadline = time.monotonic() + 19
+            while time.monotonic() < deadline and not call.done():
+                run_to_next_reply()
+                time.sleep(0.04)
+        cluster.wait_for_exit("node-0")
+        assert call.result() == size
+
+
 @pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_RDWR], ids=["O_RDONLY", "O_RDWR"])
 def test_split_read_returns_its_full_count_after_a_pause_above_the_timeout(make_cluster, access_mode):
     cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="128KiB",

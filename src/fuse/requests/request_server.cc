@@ -86,6 +86,7 @@ void RequestServer::dispatch_request(Request request) {
     return device_->send_reply(header.unique, make_error(is_shutting_down_ ? ENOTCONN : ESTALE))
         .IgnoreError();
   }
+  if (is_shutting_down_) last_accepted_request_time_ = context_.runtime.get_time();
   request.inode = request.node->attributes.inode;
   request.arrival_sequence = context_.entries.get_mounts().record_arrival();
   request.is_from_agent = context_.cache.is_agent_request(request) ||
@@ -123,6 +124,15 @@ Task<bool> RequestServer::wait_for_requests() {
     co_await request_tasks_.join();
   }
   co_return true;
+}
+
+Task<> RequestServer::wait_for_split_calls(Duration timeout) {
+  for (TimePoint deadline = context_.runtime.get_time() + timeout; context_.runtime.get_time() < deadline;
+       deadline = last_accepted_request_time_ + timeout) {
+    if (co_await run_with_timeout(context_.runtime, deadline - context_.runtime.get_time(),
+                                  wait_for_requests()))
+      co_return;
+  }
 }
 
 Task<> RequestServer::serve_request(Request request) {

@@ -27,6 +27,8 @@ class RequestServer {
   void start_release_of_all_files();
   // Also waits for the remaining requests of split writes. Returns true, for run_with_timeout.
   Task<bool> wait_for_requests();
+  // Like wait_for_requests, but gives up after `timeout` without a further request of a split call.
+  Task<> wait_for_split_calls(Duration timeout);
   void cancel_requests() { request_tasks_.cancel(); }
   // True if so many RELEASE requests are in progress that the kernel may not have queued further ones.
   bool may_have_withheld_releases() const;
@@ -54,6 +56,7 @@ class RequestServer {
   uint64_t& io_error_count_ = context_.metrics.get_counter("io_error_count");
   int pending_release_count_ = 0;
   bool is_shutting_down_ = false;
+  TimePoint last_accepted_request_time_;
   TaskGroup request_tasks_;
 };
 
