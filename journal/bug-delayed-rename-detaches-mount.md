@@ -20,11 +20,19 @@ We first guessed that the first gap was the cause. A unit test confirmed it, but
 | **All three** | 0 of 32 |
 
 Waiting for the lock after every such rename was rejected without a build. A second renamer sends its GETATTR under that lock, so each concurrent rename would stall, also without any mount.
-The cost is up to 2 s for such a pair of renames if the directory has a mount, and a mount search after each of its renames.
+The cost is a mount search and 200 ms after each rename of a directory with a mount.
 
 `PendingLookupWithoutAThreadIdOverlapsAnExchangeAfterALaterPathStep` and `PathStepWithoutAThreadIdWaitsUntilSuchAnExchangeIsApplied` fail without the first two fixes. The third has no test of its own.
 
+## A regression
+
+An independent test of the fix, model-labelled, found that every such rename stalled a busy parent for 2.2 s. We had thought only of a second rename, but any `mkdir` that is queued for the lock sends a GETATTR under it.
+The GETATTR now waits for the lock only if a search still shows the mount at the old path, and that script's renames take 0.25 s. `PathStepWithoutAThreadIdDoesNotWaitForTheParentLockIfTheMountHasMoved` fails without that.
+At a load of 90 to 140, the system test still lost the mount in 1 of 24 runs, with or without the 200 ms. We did not trace that.
+
 ## Open
+
+After an exchange, the path of a mount is always an old one, so the stall remains there: `PathStepUnderTheParentLockDoesNotWaitForAnAppliedExchange` is the expected failure.
 
 The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP. The same holds at a first rename that meets no lookup.
 No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` stays as the expected failure, and usually passes.

@@ -89,7 +89,9 @@ void MountGuard::add_path_nodes(const std::string& path, Search& search) const {
             move->has_unapplied_rename ||
             (move->has_foreign_rename && move->foreign_step_sequence > search.start_sequence) ||
             std::max(move->end_sequence, move->applied_sequence) > search.start_sequence;
-        if (is_overlapping && move->location == location) ids.insert(move->id);
+        if (!is_overlapping || move->location != location) continue;
+        ids.insert(move->id);
+        search.unmoved_ids.insert(move->id);
       }
     }
     search.node_ids.insert(ids.begin(), ids.end());
@@ -155,7 +157,9 @@ Task<Status> MountGuard::verify_lookup(const Request& request, NodeReference cac
 
 // The thread holds the lock of the parent until the entry has moved. The wait has a timeout, because the
 // sender of the GETATTR may be the next holder of that lock.
-Task<> MountGuard::wait_for_foreign_rename(DirectoryMove& move) {
+Task<> MountGuard::wait_for_foreign_rename(const Request& request, DirectoryMove& move) {
+  const auto search = co_await wait_for_search(request, move.end_sequence);
+  if (search != nullptr && !search->unmoved_ids.contains(move.id)) co_return;
   if (move.parent_unlocked == nullptr) {
     move.parent_unlocked = std::make_shared<Event>();
     move.unlock_deadline = environment_.runtime.get_time() + kMaxGracePeriod;
@@ -189,7 +193,7 @@ Task<> MountGuard::begin_path_step(const Request& request) {
     const bool had_mount =
         last_successful_search_ != nullptr && last_successful_search_->node_ids.contains(move->id);
     if ((move->has_concurrent_lookup || had_mount) && co_await may_have_mount(request, *move)) {
-      if (move->has_foreign_rename) co_await wait_for_foreign_rename(*move);
+      if (move->has_foreign_rename) co_await wait_for_foreign_rename(request, *move);
       move->grace_end_time = std::min(move->grace_end_time, runtime.get_time() + kMoveGracePeriod);
       co_await runtime.sleep_until(move->grace_end_time);
     }

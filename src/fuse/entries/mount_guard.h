@@ -41,6 +41,8 @@ class MountGuard {
     std::optional<MountPaths> paths;
     // The nodes along MountPaths::complete_paths.
     std::set<NodeId> node_ids;
+    // Those of them that a path has reached through the old location of a move.
+    std::set<NodeId> unmoved_ids;
     // The entries at which those paths end.
     std::vector<Location> mount_points;
   };
@@ -50,7 +52,8 @@ class MountGuard {
   Task<> run_search(uint32_t user_id, std::shared_ptr<Search> search);
   void add_path_nodes(const std::string& path, Search& search) const;
   Task<bool> may_have_mount(const Request& request, const DirectoryMove& move);
-  Task<> wait_for_foreign_rename(DirectoryMove& move);
+  // Does not wait if a search shows that the mounts have left move.location.
+  Task<> wait_for_foreign_rename(const Request& request, DirectoryMove& move);
 
   Environment environment_;
   fs::Node& node_;
