@@ -8,7 +8,7 @@ Cause: `enter_mount` knew only the paths of the daemon's mount namespace, so eac
 Fix: if those fail, the agent enters the mount through `/proc/PID/root` of another mount namespace, or through the working directory of a process, and opens the root
 from there by its handle. It keeps only the path, so an idle agent does not keep the mount busy.
 
-Cost: only such a mount causes the search of all processes. It is repeated for each command while it finds nothing.
+Cost: only such a mount causes the search of all processes. A search that finds nothing is [repeated once a second](bug-agent-repeats-failed-search.md).
 
 Still open: a mount that only descriptors or mappings hold, or whose users the daemon may not inspect in `/proc`. These options were rejected by reading, and none was run:
 

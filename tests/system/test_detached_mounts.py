@@ -1,6 +1,8 @@
 """Programs that keep using a mount after its removal from the mount namespace of its daemon."""
 
 import contextlib
+import errno
+import json
 import os
 import subprocess
 
@@ -22,6 +24,25 @@ def detach_mount_of_program(cluster, statement, command_prefix=()):
         program.run_statements(statement)
         subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
         yield program
+    cluster.wait_for_exit("node-0")
+
+
+@contextlib.contextmanager
+def detach_mount_of_containers(cluster, volume_names):
+    """Yields one program per entry of `volume_names`, each with only that entry mounted at `volume`."""
+    with contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(Interpreter(cluster.mounts[0], CONTAINER_PREFIX))
+                    for _ in volume_names]
+        for program, name in zip(programs, volume_names):
+            volume = cluster.directory / f"volume-{name}"
+            if (cluster.mounts[1] / name).is_dir():
+                volume.mkdir()
+            else:
+                volume.touch()
+            command = f"mount --bind {{root}}/{name} {volume} && umount --lazy {{root}}"
+            program.run_statements(f"volume = '{volume}'; assert os.system(f'{command}') == 0")
+        subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
+        yield programs
     cluster.wait_for_exit("node-0")
 
 
@@ -56,3 +77,35 @@ def test_sendfile_beside_a_bind_mount_of_a_subtree_follows_a_remote_truncation(c
     target.mkdir()
     command = f"mount --bind {{root}}/subtree {target} && umount --lazy {{root}}"
     check_sendfile_after_truncation(cluster, f"assert os.system(f'{command}') == 0", CONTAINER_PREFIX)
+
+
+@pytest.mark.parametrize("subdirectory", ["job", ""], ids=["subdirectory", "volume_root"])
+def test_remote_rmdir_reaches_containers_with_different_volumes(cluster, subdirectory):
+    names = ["first", "second"]
+    directories = [cluster.mounts[1] / name / subdirectory for name in names]
+    for directory in directories:
+        directory.mkdir(parents=True)
+    errors = []
+    with detach_mount_of_containers(cluster, names) as programs:
+        for program, directory in zip(programs, directories):
+            program.run_statements(f"os.chdir(f'{{volume}}/{subdirectory}')")
+            directory.rmdir()
+            directory.mkdir()
+            errors.append(program.get_error("os.getcwd()"))
+    assert errors == [errno.ENOENT] * len(names)
+
+
+def test_appends_do_not_each_repeat_a_failed_search_for_the_mount(cluster):
+    append_count = 100
+    local, remote = cluster.get_paths("log")
+    remote.write_bytes(b"x" * 100000)
+    with open(local, "rb") as reader, open(local, "ab", buffering=0) as writer:
+        subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
+        os.truncate(remote, 100)
+        for _ in range(append_count):
+            writer.write(b"a")
+        statistics = json.loads(os.getxattr(reader.fileno(), "system.gyrefs.statistics"))
+    cluster.wait_for_exit("node-0")
+    assert remote.read_bytes() == b"x" * 100 + b"a" * append_count
+    # A search succeeds if the mount namespace of a concurrent test has a copy of the mount.
+    assert 0 < statistics["agent_process_search_count"] < append_count / 2

@@ -15,6 +15,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <climits>
 #include <cstddef>
 #include <cstdio>
@@ -35,6 +36,9 @@ constexpr int kFuseHandleType = 0x81;
 // A lookup that is not blocked ends sooner, and then no longer keeps the mount busy.
 constexpr Duration kDropPollInterval = 5ms;
 constexpr Duration kDropTimeout = 200ms;
+// A single search of all processes can fail because the process or mount that it has found disappears.
+constexpr uint64_t kMinFailedSearchCount = 2;
+constexpr Duration kFailedSearchInterval = 1s;
 
 Result<struct statx> get_cached_status(int descriptor) {
   struct statx status{};
@@ -88,19 +92,33 @@ Status enter_root_through(const std::string& path, const std::string& device) {
   return fchdir(root) == 0 ? Status() : make_error(errno);
 }
 
-// The mount may have been moved, be left only as a bind mount, or have left this namespace. In the last case,
-// `process_path` caches the result of the search of all processes.
-Status enter_mount(const std::string& mount_path, const std::string& device, std::string& process_path) {
+// The result of the last search of all processes.
+struct ProcessSearchCache {
+  std::string path;
+  // The number of consecutive failed searches.
+  uint64_t failure_count = 0;
+  std::chrono::steady_clock::time_point next_search_time;
+};
+
+// The mount may have been moved, be left only as a bind mount, or have left this namespace.
+Status enter_mount(const std::string& mount_path, const std::string& device, ProcessSearchCache& cache,
+                   bool& has_searched_processes) {
   if (enter_mount_at(mount_path, device).ok()) return {};
   std::ifstream table("/proc/self/mountinfo");
   for (const std::string& path : list_mount_paths(table, device)) {
     if (enter_mount_at(path, device).ok()) return {};
   }
-  if (enter_root_through(process_path, device).ok()) return {};
+  if (enter_root_through(cache.path, device).ok()) return {};
+  if (std::chrono::steady_clock::now() < cache.next_search_time) return make_error(ENODEV);
+  has_searched_processes = true;
   for (const std::string& path : list_paths_through_processes(device)) {
-    process_path = path;
-    if (enter_root_through(path, device).ok()) return {};
+    cache.path = path;
+    if (!enter_root_through(path, device).ok()) continue;
+    cache.failure_count = 0;
+    return {};
   }
+  if (++cache.failure_count >= kMinFailedSearchCount)
+    cache.next_search_time = std::chrono::steady_clock::now() + kFailedSearchInterval;
   return make_error(ENODEV);
 }
 
@@ -169,6 +187,11 @@ Result<int> open_parent() {
   return make_error(EXDEV);
 }
 
+bool is_working_directory_mount_root() {
+  const Result<struct statx> status = get_cached_status(AT_FDCWD);
+  return status.ok() && (status->stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 struct BackgroundLookup {
   std::future<void> end;
   uint32_t thread_id = 0;
@@ -211,7 +234,10 @@ Status drop_entry(uint64_t directory_id, const AgentEntry& expected) {
   if (expected.directory_inode != 0) return drop_entry_by_path(expected);
   const Result<std::string> path = enter_directory(directory_id);
   if (has_no_entry(path)) return {};
-  std::string name = path.ok() ? path->substr(path->rfind('/') + 1) : expected.name.data();
+  std::string name = path.ok() ? path->substr(path->rfind('/') + 1) : "";
+  // The path of a directory outside the subtree of a bind mount has no name. That of the subtree's root has
+  // the name of the mount point.
+  if (name.empty() || is_working_directory_mount_root()) name = expected.name.data();
   Result<int> parent = path.ok() ? open_parent() : path.status();
   if (!parent.ok()) parent = open_node(expected.directory_id);
   if (!parent.ok()) return parent.status();
@@ -301,14 +327,16 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
 }  // namespace
 
 void run_agent_process(const std::string& mount_path, const std::string& device) {
-  std::string process_path;
+  ProcessSearchCache search_cache;
   for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
     AgentResult result;
-    Status status = enter_mount(mount_path, device, process_path);
+    bool has_searched_processes = false;
+    Status status = enter_mount(mount_path, device, search_cache, has_searched_processes);
     if (status.ok()) status = execute_command(command, result);
     // An idle agent must not keep the mount busy.
     std::ignore = chdir("/");
     result.sequence = command.sequence;
+    result.has_searched_processes = has_searched_processes;
     result.error_number = get_error_number(status);
     send(STDIN_FILENO, &result, sizeof(result), MSG_NOSIGNAL);
     // The exit handlers of the sanitizers need /proc.
