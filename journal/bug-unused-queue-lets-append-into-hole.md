@@ -15,7 +15,13 @@ Both conditions can only refuse a write, with EINTR.
 
 **Cost:** an overwrite at a stale cached size now also gets that EINTR beside a finished append of the same data, if the queue of that append has any pending entry, such as a poll.
 
-**Limit:** older kernels pad the counters of a queue, so the daemon finds no active one there, and only compares the queues. Multishot completions can also make the two tails equal by chance. Neither was run.
+An independent test of that fix, model-labelled, confirmed this cost. `test_overwrite_succeeds_beside_a_finished_append_of_an_active_queue` is its expected failure. It stays, because the old bug misplaced data.
+
+**The second fix:** that test also made the two tails equal with one `IORING_OP_MSG_RING` completion, and 8 of 8 appends went into the hole. Some entry must be pending, so the counters are wrong if both queues seem idle.
+An append is now ignored only if its queue seems idle and that of an overwrite does not, which also covers two entries in one queue. Older kernels pad the counters, so every queue seems idle there.
+They now give EINTR in place of the misplaced append, and also for the opposite case, whose test is an expected failure on those kernels alone. None was run.
+
+**Limit:** by reading, an extra completion still hides an append if the queue of the finished overwrite has an unrelated pending entry.
 
 **Tests:** `test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole` and `test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole` fail without the fix.
 `test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring` checks the opposite case.

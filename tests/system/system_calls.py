@@ -26,6 +26,7 @@ IO_SETUP, IO_DESTROY, IO_SUBMIT, IO_GETEVENTS = {
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV = 0, 1, 8
 IORING_OP_NOP, IORING_OP_WRITEV, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 0, 2, 22, 23, 55
 IOSQE_IO_HARDLINK, IOSQE_ASYNC = 8, 16
+IORING_OP_POLL_ADD, IORING_OP_MSG_RING = 6, 40
 IORING_SETUP_SQPOLL = 2
 # Larger than struct io_uring of any liburing version.
 RING_STRUCTURE_SIZE = 1024
@@ -89,6 +90,15 @@ class Ring(contextlib.AbstractContextManager):
 
     def __exit__(self, *_):
         self.library.io_uring_queue_exit(self.ring)
+
+    def get_descriptor(self):
+        # ring_fd follows the two queues and the flags in struct io_uring.
+        return struct.unpack_from("i", self.ring, 196)[0]
+
+    def has_padded_counters(self):
+        # struct io_uring begins with the addresses of the head and the tail of its submission queue.
+        head_address, tail_address = struct.unpack_from("PP", self.ring)
+        return tail_address - head_address > 4
 
     def submit_entries(self, *entries):
         for entry in entries:

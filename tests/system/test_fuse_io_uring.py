@@ -8,7 +8,6 @@ import mmap
 import os
 import random
 import re
-import struct
 import subprocess
 import sys
 import threading
@@ -19,9 +18,9 @@ from pathlib import Path
 import pytest
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from node_id_modes import stop_agents
-from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_WRITEV,
-                          IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, LIBC, RWF_NOAPPEND, Ring,
-                          get_address, make_ring_entry, make_vector, submit_io_uring)
+from system_calls import (IORING_OP_MSG_RING, IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE,
+                          IORING_OP_WRITEV, IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, LIBC,
+                          RWF_NOAPPEND, Ring, get_address, make_ring_entry, make_vector, submit_io_uring)
 
 pytestmark = pytest.mark.sanitizer
 REMOTE_DATA = b"remote data\n"
@@ -558,15 +557,16 @@ def test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole(cluster
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
 
 
-def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole(cluster, request):
+@pytest.mark.parametrize("has_message", [False, True])
+def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole(cluster, has_message):
     local, remote = cluster.get_paths("file")
     with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as idle_ring, Ring() as ring:
-        # struct io_uring begins with the addresses of the head and the tail of its submission queue.
-        head_address, tail_address = struct.unpack_from("PP", ring.ring)
-        if tail_address - head_address > 4:
-            request.applymarker(pytest.mark.xfail(
-                reason="the kernel pads the counters of a queue, so the daemon detects no active one",
-                raises=AssertionError, strict=False))
+        if has_message:
+            # The extra completion makes `ring` seem idle during its append.
+            if idle_ring.run_entries(make_ring_entry(IORING_OP_MSG_RING, ring.get_descriptor(), 0)) != [0]:
+                pytest.skip("the kernel has no IORING_OP_MSG_RING")
+            ring.submitted_count += 1
+            ring.wait_for_results()
         idle_ring.run_entries(make_write(descriptor, LOCAL_DATA))
         os.ftruncate(descriptor, 0)
         os.truncate(remote, 100)

@@ -5,6 +5,7 @@ import ctypes
 import functools
 import os
 import random
+import select
 import signal
 import stat
 import time
@@ -14,8 +15,8 @@ import pytest
 import test_timeouts
 from harness import KIB, MIB, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
-from system_calls import (IORING_OP_NOP, LIBC, RWF_NOAPPEND, Ring, make_ring_entry, open_on_failing_node,
-                          submit_io_uring)
+from system_calls import (IORING_OP_NOP, IORING_OP_POLL_ADD, LIBC, RWF_NOAPPEND, Ring, make_ring_entry,
+                          open_on_failing_node, submit_io_uring)
 from test_concurrent_extensions import check_after_concurrent_extensions, overwrite_record
 from test_directory_moves import restart_without_capabilities
 from test_foreign_truncation import paths as foreign_paths  # noqa: F401
@@ -118,6 +119,18 @@ def test_append_with_a_reused_entry_is_not_stored_in_a_hole(cluster):
 @mark_known_issue("an append beside a finished write of the same buffer is refused with EINTR")
 def test_ambiguous_append_succeeds_after_a_remote_extension(cluster):
     assert append_after_remote_hole(cluster) == [6]
+
+
+@mark_known_issue("the counters of a queue do not show which of its entries is pending")
+def test_overwrite_succeeds_beside_a_finished_append_of_an_active_queue(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as other_ring, Ring() as ring:
+        other_ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+        with open(os.eventfd(0)) as event:
+            poll = make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, flags=select.POLLIN)
+            other_ring.submit_entries(poll)
+            os.truncate(remote, 100)
+            assert ring.run_entries(make_write(descriptor, LOCAL_DATA, len(LOCAL_DATA))) == [len(LOCAL_DATA)]
 
 
 @mark_known_issue("a write at the truncated size may be an append, so it is refused with EINTR")

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <climits>
 #include <cstring>
-#include <set>
 
 #include "base/types.h"
 
@@ -330,18 +329,19 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
   if (call.is_identified && candidates[0].match == MatchLevel::kExact)
     call.remaining_entry_size = std::ranges::min_element(candidates, {}, &Candidate::size)->size;
-  std::set<uint32_t> overwriting_queue_indexes;
+  bool has_active_overwrite = false;
   for (const Candidate& candidate : candidates) {
-    if (candidate.match == MatchLevel::kExact && candidate.offset != Submission::kFilePosition &&
-        !is_appending(candidate, transfer))
-      overwriting_queue_indexes.insert(candidate.queue_index);
+    if (candidate.match != MatchLevel::kExact || candidate.offset == Submission::kFilePosition ||
+        is_appending(candidate, transfer))
+      continue;
+    call.has_overwriting_entry = true;
+    has_active_overwrite |= candidate.is_in_active_queue;
   }
-  call.has_overwriting_entry = !overwriting_queue_indexes.empty();
-  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue.
+  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue. But
+  // one entry is pending, so the counters are wrong if both queues seem idle.
   const auto may_be_pending_append = [&](const Candidate& candidate) {
     return candidate.match == MatchLevel::kExact && is_appending(candidate, transfer) &&
-           (!call.has_overwriting_entry || candidate.is_in_active_queue ||
-            overwriting_queue_indexes.contains(candidate.queue_index));
+           (candidate.is_in_active_queue || !has_active_overwrite);
   };
   call.has_appending_entry = std::ranges::any_of(candidates, may_be_pending_append) &&
                              std::ranges::none_of(candidates, [&](const Candidate& entry) {
