@@ -41,6 +41,28 @@ recovering a record, probably because the leader's log had them. Both tests stil
 
 - Two clusters whose first leaders both predate the fix have the same id, 0.
 - A disk or manager of the earlier cluster that runs during the first start of the new one can pass its id on. The new cluster has no data then.
-- A zeroed disk that meets such a disk first takes its id, is refused too, and must be zeroed again.
 
 Test: `test_disk_from_before_a_format_damages_nothing`, which fails without the fix.
+
+## The refusal advised zeroing the original disks
+
+An independent test, model-labelled, found this and the next two cases. Every disk started zeroed by mistake, so the leader chose a new id. The originals were put back while it ran,
+and each exited with "provide the current disk or a zeroed one", in 4 of 4 runs. Following that advice destroys the only copy. Without the refusal, all 12 files gave EIO in 2 of 2 runs, so it stays.
+
+A block server cannot tell which instance the operator needs. The message now says to keep the contents. It, the leader's log and the manual say to stop every manager and block server first.
+
+Test: `test_original_disks_serve_after_the_procedure_in_their_refusal`, which fails without the fix.
+
+## A zeroed disk takes the earlier id
+
+Open. A zeroed replacement that first meets a disk of an earlier format stores its id, is refused at every start, and must be zeroed again. No data is lost.
+`fetch_and_count_instance` and `merge_peer_state` adopt the id of the first peer that answers. No fix was tried, for lack of time: a majority or the leader should decide,
+but a zeroed disk may have to catch up before any leader can be elected.
+
+Test: `test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt`, an expected failure.
+
+## Unreleased builds of format 4
+
+The id raised neither the format nor the protocol version. A leader of an earlier build with format 4 rewrites the record and the fence tables without the id, while the replica
+states keep it as an unknown field. Afterwards only that build can start the cluster, with its files intact: 3 of 3 runs. A block server of that build stays `down` under a leader with a nonzero id.
+The forward rolling upgrade passes. No such build was released, and the released ones refuse format 4, so this has no fix and no test.

@@ -33,6 +33,25 @@ replica set if no node runs. After such a loss, dead nodes are recovered only at
 
 Tests: the case `node_log` of `test_files_survive_a_start_with_swapped_disks`, which fails without the fix, and `SwapWithDeadNodeTest`.
 
+## The wait outlasted the acknowledgement
+
+An independent test, model-labelled, found a regression of that wait in 3 of 3 runs. A loss was repaired, and the leader and the last node died before
+`acknowledge-metadata-loss`. The new leader tested for a loss once, and then waited for a node, also after the acknowledgement. The wait precedes the opening of the region table,
+so no disk was rebuilt, and `scrub` and `disk replace` stalled. Three further disk losses, 25 s apart with `f` = 1, made 9 of 12 new files unreadable.
+
+The leader now repeats the test once per `lease_duration`, and its log names what waits and what ends the wait. It continues only when no set reports a total loss.
+Repeating the test of the root block was rejected by reading: one returned disk could supply that block before the pages. Cost: at most one read per replica set and lease period during the wait.
+
+Test: `CrashAfterRepairTest.AcknowledgementStartsTheRecoveryAndTheRebuilds`, which fails without the fix.
+
+### Left
+
+Between the repair and the acknowledgement, a leader without a running node still waits, and `status` is unhealthy but does not name the wait. Nothing stored says that the loss was repaired:
+the damage report is empty both before the first recovery and after a repair, and a log stamp exists only if that log is in a lost set. No fix was tried, for lack of time.
+Left to try: let the repair store the loss count in the cluster record. The wait was kept, because without it one mistaken start loses files that have no other fault.
+
+Test: `CrashAfterRepairTest.RecoveryStartsWithoutAnAcknowledgement`, an expected failure.
+
 ## The loss in 2 of 54 runs
 
 With only the first fix, 2 of 54 runs of the case `no_logs` had rows that could not be recovered. It did not recur in 72 runs each of `no_logs`, `mounted` and `other_disks`

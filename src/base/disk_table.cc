@@ -52,7 +52,10 @@ Status DiskDirectory::adopt_instance_id(uint64_t instance_id) {
     return make_error(
         EXDEV,
         "the disk belongs to another cluster of the same name: the instance ids differ, as after "
-        "`gyrefs format --force`; provide the current disk or a zeroed one");
+        "`gyrefs format --force` or a start on zeroed disks. Keep its contents, which may be the only copy "
+        "of "
+        "the files. If disks were swapped by mistake, stop every manager and block server, and put all "
+        "original disks back");
   }
   instance_id_ = instance_id;
   return {};

@@ -27,7 +27,7 @@ Task<bool> has_total_loss(block::VersionedStore& blocks, size_t set_count) {
   co_return false;
 }
 
-// Never returns if the leader must wait for a node.
+// If the leader must wait for a node, returns only once no replica set reports a total loss.
 Task<Status> check_metadata(const fs::NodeContext& context) {
   const cluster::ClusterView& view = context.membership.get_view();
   const bool has_node = std::ranges::any_of(
@@ -37,9 +37,13 @@ Task<Status> check_metadata(const fs::NodeContext& context) {
     if (!has_node) co_return Status();
     if (!co_await has_total_loss(context.blocks, view.disk_table.groups.size())) co_return Status();
   }
-  context.logger.error("{} is lost; if disks were swapped by mistake, put them back before any mount or fsck",
-                       is_table_lost ? "the region table" : "a replica set");
-  co_await context.runtime.sleep_until(TimePoint::max());
+  context.logger.error(
+      "{} is lost; if disks were swapped by mistake, stop every manager and block server, and put them back "
+      "before any mount or fsck. Recovery and rebuilds wait for a mount, fsck or acknowledge-metadata-loss",
+      is_table_lost ? "the region table" : "a replica set");
+  do {
+    co_await context.runtime.sleep_for(context.config.lease_duration);
+  } while (co_await has_total_loss(context.blocks, view.disk_table.groups.size()));
   co_return Status();
 }
 

@@ -1,11 +1,12 @@
 """More than fault_tolerance block servers start on zeroed disks, and the original disks are put back."""
 
 import os
+import shutil
 import subprocess
 import time
 
 import pytest
-from harness import Cluster, make_command, wait_until
+from harness import Cluster, make_command, wait_until, zero_file
 from test_damage import get_report, stop_without_logs
 from test_known_issues_block import start_and_wait_for_leader
 
@@ -49,3 +50,30 @@ def test_files_survive_a_start_with_swapped_disks(make_cluster, disk_indexes, no
     subprocess.run(make_command("fsck", cluster.config_path, "--repair"), check=True, timeout=120)
     cluster.start("node-0")
     assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
+
+
+def test_original_disks_serve_after_the_procedure_in_their_refusal(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
+    path = cluster.mounts[0] / "file"
+    data = os.urandom(1 << 20)
+    path.write_bytes(data)
+    cluster.down()
+    names = [f"block-server-{index}" for index in range(3)]
+    disk_paths = [cluster.get_disk_path(name) for name in names]
+    for disk_path in disk_paths:
+        shutil.copy(disk_path, disk_path.with_suffix(".saved"))
+        zero_file(disk_path)
+    for name in (*names, "manager-0"):
+        cluster.start(name)
+    wait_until(lambda: "put them back" in cluster.read_logs()["manager-0"], timeout=60)
+    cluster.kill(names[0])
+    disk_paths[0].with_suffix(".saved").rename(disk_paths[0])
+    refusal = subprocess.run(make_command("block-server", cluster.config_path, names[0]), capture_output=True,
+                             text=True, timeout=60)
+    assert "Keep its contents" in refusal.stderr and "stop every manager and block server" in refusal.stderr
+    cluster.down()
+    for disk_path in disk_paths[1:]:
+        disk_path.with_suffix(".saved").rename(disk_path)
+    for name in (*names, "manager-0", "node-0"):
+        cluster.start(name)
+    assert path.read_bytes() == data

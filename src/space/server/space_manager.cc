@@ -148,8 +148,8 @@ Task<Result<std::unique_ptr<SpaceManager>>> SpaceManager::open(Environment envir
   // A salvaged table may supersede the lost one, and lacks the records that cannot be recovered.
   if (!object->exists() && object->get_loss_count() > 0) {
     environment.logger.error(
-        "the region table is lost; if disks were swapped by mistake, put them back before any mount, scrub "
-        "or fsck");
+        "the region table is lost; if disks were swapped by mistake, stop every manager and block server, "
+        "and put them back before any mount, scrub or fsck");
     co_await wait_for_joined_node(membership);
   }
   std::unique_ptr<SpaceManager> manager(new SpaceManager(environment, membership, server, objects, *object));

@@ -3,6 +3,7 @@
 
 #include "block/client/disk_table_fetch.h"
 #include "block/placement.h"
+#include "cluster/cluster_admin.h"
 #include "cluster/cluster_record.h"
 #include "cluster/vote_client.h"
 #include "file_system_fixture.h"
@@ -477,6 +478,55 @@ TEST_P(SwapWithDeadNodeTest, FilesSurviveAStartWithoutAMount) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicaSets, SwapWithDeadNodeTest, testing::Range<size_t>(0, 6));
+
+// The leader and the last node die after the repair of a total loss, and no node mounts.
+class CrashAfterRepairTest : public SwapWithFilesTest {
+ protected:
+  void SetUp() override {
+    start_cluster(1, 6);
+    const PlacementGroup group = get_region_table_group();
+    stop_node();
+    swap_disks(group);
+    run_repair();
+    start_node();
+    write_closed_files();
+    nodes_.back().get_process().crash();
+    restart_cluster({});
+    simulator_.run_for(30s);
+  }
+
+  size_t count_node_members() {
+    rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+    const auto view = simulator_.run(cluster::fetch_cluster_view(simulator_.get_environment(), rpc));
+    return std::ranges::count_if(view.value().members, [](const auto& entry) {
+      return entry.second.role == cluster::MemberRole::kNode;
+    });
+  }
+};
+
+TEST_F(CrashAfterRepairTest, AcknowledgementStartsTheRecoveryAndTheRebuilds) {
+  rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+  for (const BlockServerConfig& server : simulator_.get_config().block_servers) {
+    ASSERT_OK(simulator_.run(rpc.call<proto::AcknowledgeMetadataLossReply>(
+        rpc::Peer{server.address}, proto::AcknowledgeMetadataLossRequest(), {.timeout = 1s})));
+  }
+  simulator_.run_for(30s);
+  EXPECT_EQ(count_node_members(), 0);
+  for (const DiskId disk : {1, 3, 5}) {
+    servers_[disk]->crash();
+    simulator_.run_for(1s);
+    disks_[disk]->restore_snapshot({});
+    servers_[disk]->restart();
+    simulator_.run_for(1min);
+  }
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
+}
+
+// An open bug: nothing stored tells the new leader that the loss has been repaired.
+TEST_F(CrashAfterRepairTest, RecoveryStartsWithoutAnAcknowledgement) {
+  const size_t node_count = count_node_members();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_count, 0), "node_count");
+}
 
 // An open bug: the mount starts the recovery, which ends without the absent log.
 TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAMountDuringTheSwap) {
