@@ -52,6 +52,15 @@ Left to try: let the repair store the loss count in the cluster record. The wait
 
 Test: `CrashAfterRepairTest.RecoveryStartsWithoutAnAcknowledgement`, an expected failure.
 
+## A restored record skipped the wait
+
+The same test started five of six disks zeroed, without a mount, and lost all 8 recent files in 5 of 5 runs with two of the possible survivors. The survivor had an old checkpoint of
+the region table, but no log. So the restored record had no expelled member, and the leader took itself for the first one, skipped the wait, and salvaged the old table.
+
+A leader whose record needs a repair now always tests for a loss. Cost: that test, which every later leader already makes.
+
+Test: `SwapWithOneSurvivorTest`. Without the fix, its case 0 exceeds the simulator's time limit, which is another symptom than the EIO. The original script keeps every file with the fix, in its one run.
+
 ## The loss in 2 of 54 runs
 
 With only the first fix, 2 of 54 runs of the case `no_logs` had rows that could not be recovered. It did not recur in 72 runs each of `no_logs`, `mounted` and `other_disks`

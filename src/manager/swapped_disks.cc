@@ -67,11 +67,13 @@ Task<Status> wait_for_responsive_node(const fs::NodeContext& context) {
 }  // namespace
 
 Task<> wait_while_disks_may_be_swapped(const fs::NodeContext& context) {
-  // Only the first leader has no expelled predecessor, and nothing to recover.
+  // Only the first leader has no expelled predecessor, and nothing to recover. A restored record may lack
+  // them.
   const auto is_active = [](const auto& entry) {
     return entry.second.state == cluster::MemberState::kActive;
   };
-  if (std::ranges::all_of(context.membership.get_view().members, is_active)) co_return;
+  const cluster::ClusterView& view = context.membership.get_view();
+  if (!view.damage.needs_repair && std::ranges::all_of(view.members, is_active)) co_return;
   (co_await run_until_first(context.runtime, check_metadata(context), wait_for_responsive_node(context)))
       .IgnoreError();
 }

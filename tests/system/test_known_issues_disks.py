@@ -62,8 +62,10 @@ def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster)
     shutil.copy(previous_path, disk_path)
     zero_file(cluster.get_disk_path(names[1]))
     cluster.start(names[0])
-    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1])) as server:
+    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1]),
+                          stderr=subprocess.PIPE, text=True) as server:
         try:
+            assert any("formatting it as a replacement" in line for line in server.stderr)
             # The two block servers exchange their states in this interval.
             time.sleep(3)
             cluster.kill(names[0])

@@ -479,6 +479,28 @@ TEST_P(SwapWithDeadNodeTest, FilesSurviveAStartWithoutAMount) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicaSets, SwapWithDeadNodeTest, testing::Range<size_t>(0, 6));
 
+// The parameter is the only disk that is not swapped.
+class SwapWithOneSurvivorTest : public SwapWithDeadNodeTest {};
+
+TEST_P(SwapWithOneSurvivorTest, FilesSurviveAStartWithoutAMount) {
+  start_cluster(1, 6);
+  stop_node();
+  // The next leader has a stored region table, and keeps its changes in its log.
+  swap_disks({});
+  start_node();
+  write_closed_files();
+  PlacementGroup swapped_disks;
+  for (DiskId disk = 0; disk < disks_.size(); ++disk) {
+    if (disk != GetParam()) swapped_disks.slots.emplace_back().disk = disk;
+  }
+  nodes_.back().get_process().crash();
+  swap_disks(swapped_disks);
+  swap_disks(swapped_disks);
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, SwapWithOneSurvivorTest, testing::Range<size_t>(0, 6));
+
 // The leader and the last node die after the repair of a total loss, and no node mounts.
 class CrashAfterRepairTest : public SwapWithFilesTest {
  protected:
