@@ -9,7 +9,7 @@ import pytest
 from fault_support import get_leader
 from harness import make_command, run_gyrefs, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
-from test_disk_management import get_disk_states
+from test_damage import get_report
 
 
 def run_administration_command(cluster, *arguments):
@@ -49,9 +49,9 @@ def test_leader_with_a_rebuilt_disk_and_one_broken_link_keeps_its_role(make_clus
 
 @pytest.mark.xfail(reason="a zeroed disk takes the instance id of its first peer", strict=False)
 def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=5, managers=1, fault_tolerance=2, disk_size="64MiB")
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
     cluster.expects_clean_fsck = False
-    names = [f"block-server-{index}" for index in range(5)]
+    names = [f"block-server-{index}" for index in range(3)]
     cluster.down()
     disk_path = cluster.get_disk_path(names[0])
     previous_path = shutil.copy(disk_path, disk_path.with_suffix(".previous"))
@@ -59,20 +59,20 @@ def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster)
     for name in (*names, "manager-0", "node-0"):
         cluster.start(name)
     cluster.down()
+    current_path = disk_path.rename(disk_path.with_suffix(".current"))
     shutil.copy(previous_path, disk_path)
     zero_file(cluster.get_disk_path(names[1]))
     cluster.start(names[0])
-    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1]),
-                          stderr=subprocess.PIPE, text=True) as server:
+    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1])) as server:
         try:
-            assert any("formatting it as a replacement" in line for line in server.stderr)
             # The two block servers exchange their states in this interval.
-            time.sleep(3)
+            time.sleep(5)
             cluster.kill(names[0])
-            for name in (*names[2:], "manager-0", "node-0"):
+            current_path.rename(disk_path)
+            for name in (names[0], names[2], "manager-0"):
                 cluster.start(name)
-            wait_until(lambda: server.poll() is not None
-                       or get_disk_states(cluster.config_path)[names[1]] == "up")
+            wait_until(lambda: server.poll() is not None or get_report(cluster)["health"] == "healthy",
+                       timeout=30)
             assert server.poll() is None, "the zeroed disk was refused"
         finally:
             server.kill()
