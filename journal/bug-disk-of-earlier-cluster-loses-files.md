@@ -46,7 +46,7 @@ Test: `test_disk_from_before_a_format_damages_nothing`, which fails without the 
 
 ## The refusal advised zeroing the original disks
 
-An independent test, model-labelled, found this and the next two cases. Every disk started zeroed by mistake, so the leader chose a new id. The originals were put back while it ran,
+An independent test, model-labelled, found this and the next three cases. Every disk started zeroed by mistake, so the leader chose a new id. The originals were put back while it ran,
 and each exited with "provide the current disk or a zeroed one", in 4 of 4 runs. Following that advice destroys the only copy. Without the refusal, all 12 files gave EIO in 2 of 2 runs, so it stays.
 
 A block server cannot tell which instance the operator needs. The message now says to keep the contents. It, the leader's log and the manual say to stop every manager and block server first.
@@ -60,6 +60,16 @@ Open. A zeroed replacement that first meets a disk of an earlier format stores i
 but a zeroed disk may have to catch up before any leader can be elected.
 
 Test: `test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt`, an expected failure.
+
+## A late intact disk is refused
+
+Open, and a regression of the instance id. The same test zeroed five of six disks, with every replica of the record, and started the intact one 18 s after the manager. It was refused in 3 of 3 runs,
+and `fsck --repair` did not finish within 45 s. No answering disk had an id, so the leader chose a new one, and the record keeps it.
+
+No fix was tried, for lack of time. Left to try: choose no id while every disk is a replacement, and take that of the first disk that has one. The id was kept, because without it
+one disk of an earlier format loses files, while this case needs a loss far beyond `f`.
+
+Test: `test_only_intact_disk_is_accepted_after_a_late_start`, an expected failure.
 
 ## Unreleased builds of format 4
 

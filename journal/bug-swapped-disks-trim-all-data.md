@@ -76,3 +76,13 @@ The leader cannot tell this from a real loss, after which the cluster must mount
 A fix would have to refuse mounts until `fsck --repair`. That was tried with the first fix, and failed `RandomDamageTest`, which uses the file system before the repair.
 
 Test: `FilesOfADeadNodeSurviveAMountDuringTheSwap`, an expected failure.
+
+## Outdated images
+
+Open. An independent test, model-labelled, started five of six disks on older images for 20 s after a crash, with a manager and without a mount. After the current disks were put back,
+the newer files gave EIO or were absent: 3 of 3 runs, and 6 of 19 with random layouts. With `f` = 0, `status` was healthy in one of them. It is no regression.
+
+The likely cause, from logs: an outdated majority reports no loss, so nothing waits. Its leader writes newer epochs and fences to the remaining disk. Afterwards the current record
+counts as outdated, and the last logs are not replayed in full. No fix was tried, for lack of time.
+
+Test: `test_files_survive_a_start_on_outdated_disk_images`, an expected failure.

@@ -1,6 +1,7 @@
-"""Open bugs in the rebuild of disks."""
+"""Open bugs in the rebuild and replacement of disks."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -10,6 +11,7 @@ from fault_support import get_leader
 from harness import make_command, run_gyrefs, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
 from test_damage import get_report
+from test_rollback import start_and_wait_for_leader
 
 
 def run_administration_command(cluster, *arguments):
@@ -76,3 +78,57 @@ def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster)
             assert server.poll() is None, "the zeroed disk was refused"
         finally:
             server.kill()
+
+
+SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
+
+
+def make_six_disk_cluster(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
+                           lease_duration="4s", operation_timeout="10s")
+    cluster.expects_clean_fsck = False
+    return cluster
+
+
+@pytest.mark.xfail(reason="the leader has chosen a new instance id", strict=False)
+def test_only_intact_disk_is_accepted_after_a_late_start(make_cluster):
+    cluster = make_six_disk_cluster(make_cluster)
+    cluster.down()
+    *zeroed_names, intact_name = SERVER_NAMES
+    for name in zeroed_names:
+        zero_file(cluster.get_disk_path(name))
+    start_and_wait_for_leader(cluster, [*zeroed_names, "manager-0"])
+    with subprocess.Popen(make_command("block-server", cluster.config_path, intact_name)) as server:
+        try:
+            wait_until(lambda: server.poll() is not None or get_report(cluster)["disks"][-1]["state"] == "up",
+                       timeout=30)
+            assert server.poll() is None, "the intact disk was refused"
+        finally:
+            server.kill()
+
+
+@pytest.mark.xfail(reason="the outdated majority is not recognized", strict=False)
+def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
+    cluster = make_six_disk_cluster(make_cluster)
+    names = [*SERVER_NAMES, "manager-0"]
+    (cluster.mounts[0] / "earlier").write_bytes(os.urandom(1 << 20))
+    cluster.down()
+    disk_paths = [cluster.get_disk_path(name) for name in SERVER_NAMES[:-1]]
+    for disk_path in disk_paths:
+        shutil.copy(disk_path, disk_path.with_suffix(".outdated"))
+    start_and_wait_for_leader(cluster, [*names, "node-0"])
+    expected_files = {cluster.mounts[0] / str(index): os.urandom(1 << 20) for index in range(8)}
+    for path, data in expected_files.items():
+        path.write_bytes(data)
+    cluster.kill_all()
+    for disk_path in disk_paths:
+        disk_path.rename(disk_path.with_suffix(".current"))
+        disk_path.with_suffix(".outdated").rename(disk_path)
+    start_and_wait_for_leader(cluster, names)
+    # The leader recovers its predecessor in this interval.
+    time.sleep(8)
+    cluster.down()
+    for disk_path in disk_paths:
+        disk_path.with_suffix(".current").rename(disk_path)
+    start_and_wait_for_leader(cluster, [*names, "node-0"])
+    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
