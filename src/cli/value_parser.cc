@@ -2,7 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
-#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/in.h>
 #include <spdlog/fmt/fmt.h>
 
 #include <charconv>
@@ -25,12 +26,22 @@ std::optional<uint64_t> get_unit_size(std::string_view unit) {
   return size;
 }
 
-// Like the resolver, it accepts short forms such as "0".
+bool is_wildcard_address(const sockaddr& address) {
+  if (address.sa_family == AF_INET)
+    return reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr == INADDR_ANY;
+  const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6&>(address).sin6_addr;
+  return IN6_IS_ADDR_UNSPECIFIED(&ipv6) || (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr32[3] == INADDR_ANY);
+}
+
+// Accepts each numeric form that the resolver does, such as "0" or "::%1", and sends no DNS query.
 bool is_wildcard_host(const std::string& host) {
-  in_addr ipv4{};
-  in6_addr ipv6{};
-  return (inet_aton(host.c_str(), &ipv4) != 0 && ipv4.s_addr == INADDR_ANY) ||
-         (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1 && IN6_IS_ADDR_UNSPECIFIED(&ipv6));
+  addrinfo hints{};
+  hints.ai_flags = AI_NUMERICHOST;
+  addrinfo* addresses = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
+  const bool is_wildcard = is_wildcard_address(*addresses->ai_addr);
+  freeaddrinfo(addresses);
+  return is_wildcard;
 }
 
 }  // namespace

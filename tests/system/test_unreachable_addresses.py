@@ -34,7 +34,8 @@ def test_leader_that_no_process_reaches_gives_up_its_role(make_cluster):
 
 def test_mount_refuses_a_wildcard_listen_address(make_cluster, tmp_path):
     cluster = make_cluster(nodes=0, block_servers=3, managers=1, disk_size="64MiB")
-    for address in ("0.0.0.0:7200", "[::]", "0", "[::0]", "[0:0:0:0:0:0:0:0]:7200"):
+    for address in ("0.0.0.0:7200", "[::]", "0", "[::0]", "[0:0:0:0:0:0:0:0]:7200", "[::ffff:0.0.0.0]",
+                    "[::%1]"):
         message = get_error_message("mount", cluster.config_path, tmp_path / "absent", "--listen", address)
         assert f"wildcard address such as {address}" in message
 
