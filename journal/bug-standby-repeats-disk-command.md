@@ -8,7 +8,6 @@ Cause: a command sends its request to all managers. A standby held it for `base_
 Fix: a manager without a term refuses `ChangeDiskRequest` and `UpdateDamageRequest` at once, and their senders repeat them. It still polls the votes. The other
 held requests are reads, or name an incarnation, a join id or a boot id. No replay of a damage update was shown; it has the same path and no precondition.
 
-Cost: during a failover, a disk command can take up to 0.8 s longer. Not covered: a request that the network delays until its receiver has become the leader.
-That needs an epoch precondition in the request, which was not tried.
+Cost: during a failover, a disk command can take up to 0.8 s longer.
 
 Test: `test_next_leader_does_not_repeat_a_finished_addition`, which fails without the fix.

@@ -98,7 +98,8 @@ class ClusterManager::Implementation {
   Task<Result<proto::RenewMemberLeaseReply>> handle_renewal(const proto::RenewMemberLeaseRequest& request,
                                                             rpc::CallContext& context) {
     record_waiting_node(request.join_id());
-    if (!request.has_given_up_lease()) renewal_observer_.record_renewal(request.incarnation());
+    if (!request.has_given_up_lease() && !request.is_manager())
+      renewal_observer_.record_renewal(request.incarnation());
     return forward_to_term<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>(request, context);
   }
 

@@ -212,6 +212,12 @@ Task<bool> LeaderTerm::wait_for_old_disk_leases(DiskId disk) {
 
 Task<Result<proto::ChangeDiskReply>> LeaderTerm::handle(const proto::ChangeDiskRequest& request) {
   proto::ChangeDiskReply reply;
+  // A delayed duplicate of a finished request must not undo a later change.
+  if (request.view_epoch() != 0 && view_.disk_table.epoch > request.view_epoch()) {
+    reply.set_error_code(EAGAIN);
+    reply.set_error_message(fmt::format("the disk table has changed since epoch {}", request.view_epoch()));
+    co_return reply;
+  }
   while (committer_.is_serving()) {
     Result<DiskTable> table = plan_disk_change(environment_.config, view_, request);
     if (!table.ok()) {

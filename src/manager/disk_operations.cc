@@ -39,6 +39,7 @@ DiskOperations::DiskOperations(const Environment& environment,
       rpc_(environment, kNoIncarnation) {}
 
 Task<Status> DiskOperations::add_disk(DiskEntry server, bool waits) {
+  CO_RETURN_IF_ERROR(co_await refresh_view());
   CO_RETURN_IF_ERROR(co_await request_change(proto::ChangeDiskRequest::ADD, server));
   if (!waits) co_return Status();
   co_return co_await wait_until_rebuilt(server.name);
@@ -86,7 +87,12 @@ Task<Status> DiskOperations::request_change(proto::ChangeDiskRequest::Action act
   request.set_action(action);
   *request.mutable_disk() = cluster::encode_disk_entry(server);
   request.set_empty_epoch(empty_epoch);
-  co_return co_await cluster::change_disk(environment_, rpc_, request, get_timeout());
+  while (true) {
+    request.set_view_epoch(view_.epoch);
+    const Status status = co_await cluster::change_disk(environment_, rpc_, request, get_timeout());
+    if (!has_error(status, EAGAIN)) co_return status;
+    CO_RETURN_IF_ERROR(co_await refresh_view());
+  }
 }
 
 Task<Status> DiskOperations::refresh_view() {

@@ -148,6 +148,21 @@ TEST_P(DiskTableTest, RemovalIgnoresAnObservationFromAnEarlierDrain) {
   EXPECT_EQ(fetch_view().disk_table.entries.back().phase, DiskPhase::kDraining);
 }
 
+TEST_P(DiskTableTest, DelayedDuplicateOfAnAdditionDoesNotUndoADrain) {
+  const DiskEntry entry = make_added_entry();
+  Change addition;
+  addition.set_action(Change::ADD);
+  *addition.mutable_disk() = encode_disk_entry(entry);
+  addition.set_view_epoch(fetch_view().epoch);
+  const auto send_addition = [&] {
+    return simulator_.run(change_disk(simulator_.get_environment(), rpc_, addition, 60s));
+  };
+  ASSERT_OK(send_addition());
+  ASSERT_EQ(request_change(Change::DRAIN, entry), "");
+  EXPECT_ERROR(EAGAIN, send_addition());
+  EXPECT_EQ(fetch_view().disk_table.entries.back().phase, DiskPhase::kDraining);
+}
+
 TEST_P(DiskTableTest, DrainIsRefusedIfTooFewFailureGroupsWouldRemain) {
   const std::vector<DiskEntry> entries = fetch_view().disk_table.entries;
   const size_t replica_count = fetch_view().disk_table.groups.front().slots.size();
