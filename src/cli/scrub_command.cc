@@ -1,5 +1,6 @@
 #include "base/console_output.h"
 #include "base/range.h"
+#include "base/timeouts.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/metadata_loss.h"
@@ -7,11 +8,13 @@
 #include "proto/block.pb.h"
 #include "proto/space.pb.h"
 #include "runtime/backoff.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::cli {
 namespace {
 
 constexpr Duration kStepDuration = 1s;
+constexpr Duration kDamagePollInterval = 5 * kStepDuration;
 // Allows for a change of the leader, in addition to two lease periods.
 constexpr Duration kRetryTimeout = 30s;
 
@@ -69,7 +72,9 @@ class ScrubDriver {
     proto::SpaceScrubRequest request;
     request.set_max_nanoseconds(kStepDuration.count());
     do {
-      CO_ASSIGN_OR_RETURN(const proto::SpaceScrubReply reply, co_await run_data_step(request));
+      CO_ASSIGN_OR_RETURN(const proto::SpaceScrubReply reply,
+                          co_await run_until_first(client_.runtime, run_data_step(request),
+                                                   wait_for_metadata_damage(view_.disk_table)));
       add_count("scrubbed_bytes", reply.scrubbed_bytes());
       add_count("repaired_sector_count", reply.repaired_sector_count());
       add_count("incomplete_region_count", reply.incomplete_region_count());
@@ -97,6 +102,15 @@ class ScrubDriver {
       co_await backoff.wait_for_retry();
       CO_ASSIGN_OR_RETURN(
           view_, co_await cluster::fetch_cluster_view(client_.get_environment(), client_.rpc, timeout));
+    }
+  }
+
+  // Fails once some metadata has no intact replica, because a data step that needs it never ends.
+  Task<Result<proto::SpaceScrubReply>> wait_for_metadata_damage(DiskTable disks) {
+    while (true) {
+      co_await client_.runtime.sleep_for(kDamagePollInterval);
+      const Status repair = co_await wait_for_metadata_repair(client_, disks, Duration());
+      if (has_error(repair, EIO)) co_return repair;
     }
   }
 
@@ -151,8 +165,10 @@ Task<Status> run_scrub(AdminClient client, const ScrubOptions& options) {
   }
   // A block server drops its corrupt entries, and then copies them from the other replicas.
   const bool has_dropped_entries = report["corrupt_metadata_entry_count"] != 0;
-  const Status repair = co_await wait_for_metadata_repair(client, driver.get_disk_table(),
-                                                          has_dropped_entries ? kRetryTimeout : Duration());
+  // Another reader may have dropped entries. A server reports only after kCatchUpTimeout that no peer has
+  // them.
+  const Duration timeout = has_dropped_entries ? kRetryTimeout : 3 * kCatchUpTimeout;
+  const Status repair = co_await wait_for_metadata_repair(client, driver.get_disk_table(), timeout);
   co_return has_error(repair, ETIMEDOUT) && !has_dropped_entries ? Status() : repair;
 }
 

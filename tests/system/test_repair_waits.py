@@ -1,15 +1,22 @@
 """fsck and disk replace say for what they wait, and a repair merges nothing while it has to wait."""
 
 import contextlib
+import mmap
 import os
+import re
 import signal
 import subprocess
 import time
 
 import pytest
-from harness import MIB, make_command, open_descriptor, run_gyrefs, wait_until, zero_file
+from fault_support import get_leader
+from harness import MIB, get_error_message, make_command, open_descriptor, run_gyrefs, wait_until, zero_file
 from test_damage import DATA_OFFSET, SECTOR_SIZE, get_report
 from test_disk_format import FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256, extract_archive
+
+FILE_CONTENT = b"MARKER" * 100
+# The damaged replica set can also have the cluster record, so the leader can resign during the scrub.
+SCRUB_ERROR = re.compile("every replica of some metadata is damaged|no answer from a cluster manager")
 
 
 def capture_output(*arguments, timeout):
@@ -70,6 +77,62 @@ def test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted(clus
     assert "is mounted" in output
     cluster.kill("node-0")
     assert "Merging" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+
+
+def store_inline_file(cluster, manager_count=1):
+    """Starts `cluster`, and returns when each disk has FILE_CONTENT as metadata and no node is mounted."""
+    cluster.up(nodes=1, block_servers=3, managers=manager_count, disk_size="64MiB")
+    (cluster.mounts[0] / "file").write_bytes(FILE_CONTENT)
+    cluster.terminate("node-0")
+    # A checkpoint needs only a majority of the replicas. The catch-up after a restart completes the others.
+    for index in range(3):
+        cluster.terminate(f"block-server-{index}")
+        cluster.start(f"block-server-{index}")
+        wait_until(lambda: not get_report(cluster)["problems"])
+
+
+def corrupt_inline_file(cluster):
+    for path in cluster.directory.glob("disk/*.img"):
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+            while (offset := disk.find(FILE_CONTENT[:300])) >= 0:
+                disk[offset] ^= 1
+
+
+def test_scrub_fails_if_an_earlier_scrub_has_just_dropped_every_replica(cluster):
+    store_inline_file(cluster)
+    corrupt_inline_file(cluster)
+    capture_output("scrub", cluster.config_path, timeout=1)
+    assert SCRUB_ERROR.search(get_error_message("scrub", cluster.config_path))
+
+
+def test_scrub_ends_if_its_data_step_needs_damaged_metadata(cluster):
+    store_inline_file(cluster, manager_count=2)
+    cluster.start("node-0")
+    (cluster.mounts[0] / "large").write_bytes(os.urandom(8 * MIB))
+    corrupt_inline_file(cluster)
+    assert SCRUB_ERROR.search(capture_output("scrub", cluster.config_path, timeout=90))
+
+
+def test_repair_without_a_leader_takes_no_unlisted_manager_for_a_node(cluster):
+    store_inline_file(cluster, manager_count=2)
+    config_path = cluster.config_path.with_name("one_manager.toml")
+    text, table_count = re.subn(r"\[\[manager\]\]\naddress = .*\nname = .manager-1.\n", "",
+                                cluster.config_path.read_text())
+    assert table_count == 1
+    config_path.write_text(text)
+    # After this, manager-0 leads, and manager-1 renews its lease as a standby.
+    cluster.terminate("manager-1")
+    wait_until(lambda: get_leader(cluster) == "manager-0")
+    cluster.start("manager-1")
+    wait_until(lambda: not get_report(cluster)["problems"])
+    corrupt_inline_file(cluster)
+    get_error_message("scrub", cluster.config_path)
+    cluster.restart("manager-0")
+    with subprocess.Popen(make_command("fsck", config_path, "--repair"), stdout=subprocess.PIPE,
+                          stderr=subprocess.STDOUT, text=True) as repair:
+        line = next((line for line in repair.stdout if re.search("Merging|is mounted", line)), "")
+        repair.kill()
+    assert "Merging" in line
 
 
 def test_commands_report_a_rebuild_without_progress(cluster, tmp_path):
