@@ -1,5 +1,6 @@
 #include "fsck/fsck.h"
 
+#include "base/timeouts.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/damage_reporting.h"
 #include "fs/node.h"
@@ -22,7 +23,9 @@ Task<Result<FsckReport>> run_check_only(fs::NodeInstance& node) {
 Task<Status> run_as_member(Environment environment, rpc::RpcServer& server, const RepairLog* repair_log,
                            FsckReport& report) {
   rpc::RpcClient rpc(environment, kNoIncarnation);
-  if (!(co_await cluster::fetch_cluster_view(environment, rpc, kLeaderTimeout)).ok()) {
+  // The election may need a merge, which begins only after more than half of base_period.
+  const Duration timeout = std::max(kLeaderTimeout, 2 * LeaseTiming(environment.config).base_period);
+  if (!(co_await cluster::fetch_cluster_view(environment, rpc, timeout)).ok()) {
     co_return make_error(ETIMEDOUT, kNoLeaderMessage);
   }
   Result<FsckReport> result;

@@ -234,5 +234,19 @@ TEST_F(FsckTest, PageOfARegionTableCheckpointInProgressIsNoLeak) {
   EXPECT_THAT(report.value_or(Result<fsck::FsckReport>()).value().problems, testing::IsEmpty());
 }
 
+// The election can need a merge, and the check for mounted nodes before it takes up to 0.6 base_period.
+TEST(FsckTimeoutTest, RepairWaitsForALeaderLongerThanALongLease) {
+  Simulator simulator;
+  simulator.get_config().lease_duration = 150s;
+  const SimulatedCluster cluster(simulator, 3, 64 * kMiB, 1);
+  cluster.managers[0]->crash();
+  const Environment environment = simulator.get_environment();
+  const auto server = create_server(simulator.get_driver());
+  const TimePoint start_time = environment.runtime.get_time();
+  EXPECT_ERROR(ETIMEDOUT,
+               simulator.run(fsck::repair_file_system(environment, *server, [](const std::string&) {}), 1h));
+  EXPECT_GT(environment.runtime.get_time() - start_time, 150s);
+}
+
 }  // namespace
 }  // namespace gyrefs::fs
