@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from harness import make_command, wait_until
 from system_calls import open_on_failing_node
-from test_fork_records import FORK_PROGRAM, MKDIR_STATEMENT, continue_in_orphan
+from test_fork_records import FORK_PROGRAM, MKDIR_STATEMENT, continue_in_orphan, requires_proc_children
 from test_lost_locks import (LOCK_STATEMENTS, OPEN_STATEMENT, Interpreter, drop_locks_of_first_node,
                              mount_in_container, skip_without_process_connector)
 
@@ -165,3 +165,35 @@ def test_later_holder_of_a_lazily_unmounted_daemon_changes_nothing_after_its_dea
         (root / "unrelated").mkdir()
         holder.get_error("os.close(lock)")
         holder.run_statements(MKDIR_STATEMENT)
+
+
+def test_later_holder_of_a_lazily_unmounted_daemon_reads_no_later_version_after_its_death(cluster):
+    with manage_daemons(cluster) as (root, start_daemon), Interpreter(root) as holder:
+        first_daemon = start_daemon()
+        holder.run_statements(OPEN_STATEMENT)
+        unmount_lazily(root)
+        start_daemon()
+        holder.run_statements(LOCK_STATEMENTS["flock"])
+        first_daemon.kill()
+        first_daemon.wait()
+        (cluster.mounts[1] / "data").write_bytes(b"new")
+        assert holder.get_error("open(f'{root}/data').read()") == errno.EIO
+        assert (root / "data").read_bytes() == b"new"
+
+
+@requires_proc_children
+@pytest.mark.parametrize("fault", ["expulsion", "restart"])
+def test_untraceable_child_from_before_the_ofd_lock_of_an_exited_opener_changes_nothing(cluster, fault):
+    skip_without_process_connector()
+    cluster.restart_without_tracing("node-0")
+    root = cluster.mounts[0]
+    with Interpreter(root) as job:
+        job.run_statements(f"exec({FORK_PROGRAM!r})", "continue_in_child(os.fork())", OPEN_STATEMENT,
+                           "parent_id = os.getpid()", "if os.fork(): lock_description(lock); os._exit(0)")
+        wait_until(lambda: job.get_error("os.kill(parent_id, 0)") == errno.ESRCH)
+        if fault == "restart":
+            cluster.restart_without_tracing("node-0")
+        else:
+            drop_locks_of_first_node(cluster, fault)
+        assert job.get_error(MKDIR_STATEMENT) == errno.EIO
+        (root / "unrelated").mkdir()

@@ -617,3 +617,15 @@ def test_holder_of_a_lost_lock_reads_a_changed_file_under_a_new_lock(cluster):
         holder.run_statements(OPEN_STATEMENT)
         assert holder.get_error("os.pread(lock, 3, 0)") == errno.EIO
         holder.run_statements(LOCK_STATEMENTS["flock"], "assert os.pread(lock, 3, 0) == b'new'")
+
+
+def test_child_of_a_posix_lock_holder_reads_no_later_version_of_the_locked_file(cluster):
+    read_statement = "assert subprocess.call(['cat', f'{root}/lock'], stdout=sys.stderr) == %d"
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        (cluster.mounts[1] / "lock").write_bytes(b"new")
+        holder.run_statements(read_statement % 1)
+        assert (cluster.mounts[0] / "lock").read_bytes() == b"new"
+        holder.get_error("os.close(lock)")
+        holder.run_statements(read_statement % 0)

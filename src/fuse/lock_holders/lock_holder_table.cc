@@ -68,6 +68,13 @@ std::vector<uint64_t> LockHolderTable::adopt_previous_holders() {
   return owner_ids;
 }
 
+void LockHolderTable::adopt_holders_of_exited_daemons() {
+  if (std::vector<uint64_t> owner_ids = adopt_previous_holders(); !owner_ids.empty()) {
+    forks_.start_recording();
+    tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
+  }
+}
+
 void LockHolderTable::add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner) {
   const OpenFileTable::OpenFile* const file = files_.find_file(owner->file_number);
   if (file == nullptr) return;
@@ -155,8 +162,10 @@ Task<> LockHolderTable::record_forks_since_open(const Request& request, LockOwne
   const OpenFileTable::OpenFile* const file = files_.find_file(input.fh);
   if (file == nullptr || owner.scope == LockScope::kProcess || !forks_.has_started_after(file->opener.time))
     co_return;
-  // Such a lock is usually a POSIX lock, which no child shares.
-  if (owner.scope == LockScope::kUnknown && is_thread_of_process(file->opener.id, input.lk.pid)) co_return;
+  // Such a lock can be an OFD lock, but is usually one of many POSIX locks, so the search is not repeated.
+  if (owner.scope == LockScope::kUnknown && owner.searched_recording_time == forks_.get_start_time() &&
+      is_thread_of_process(file->opener.id, input.lk.pid))
+    co_return;
   const ForkSearch search{.file = identify_file(request.inode),
                           .opener = file->opener,
                           .recording_time = forks_.get_start_time(),
@@ -184,10 +193,7 @@ void LockHolderTable::remove_holder(uint64_t owner_id) {
 }
 
 Task<Status> LockHolderTable::verify_caller(Request& request) {
-  if (std::vector<uint64_t> owner_ids = adopt_previous_holders(); !owner_ids.empty()) {
-    forks_.start_recording();
-    tasks_.spawn(remove_ended_holders(std::move(owner_ids)));
-  }
+  adopt_holders_of_exited_daemons();
   const Incarnation incarnation = node_.get_incarnation();
   const bool has_valid_locks = incarnation != kNoIncarnation && entry_counts_.contains(incarnation);
   request.lock_incarnation = has_valid_locks ? incarnation : kNoIncarnation;
@@ -217,7 +223,8 @@ Task<Result<bool>> LockHolderTable::inspect_dependence(const Request& request, L
   co_return co_await calls_.inspect_caller(request, inspect);
 }
 
-bool LockHolderTable::needs_version_check(const Request& request) const {
+bool LockHolderTable::needs_version_check(const Request& request) {
+  adopt_holders_of_exited_daemons();
   if (!has_lost_locks() || request.header.pid == 0) return false;
   const uint64_t file_number = request.get_argument<fuse_read_in>().fh;
   const OpenFileTable::OpenFile* const file = files_.find_file(file_number);
@@ -233,9 +240,10 @@ Task<Status> LockHolderTable::verify_read_version(const Request& request, WallTi
   const TimePoint change_time =
       get_boot_time() - Duration(environment_.runtime.get_wall_time() - content_time);
   LostLocks locks = list_lost_locks();
-  // verify_reader covers the file of a POSIX lock.
+  // verify_reader covers the file of a POSIX lock, but not for the descendants of its locker.
   std::erase_if(locks.entries, [&](const LostLock& lock) {
-    return lock.holder.is_process_lock != 0 && lock.holder.file == identify_file(request.inode);
+    return lock.holder.is_process_lock != 0 && lock.holder.file == identify_file(request.inode) &&
+           is_from_locker(request, lock.holder);
   });
   // The rule for a gap can include unrelated processes.
   locks.fork_gap_time = TimePoint::max();

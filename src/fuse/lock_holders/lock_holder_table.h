@@ -36,7 +36,7 @@ class LockHolderTable {
   // requested those ranges again. Such a lock covers each descriptor of the process, also a later one.
   Status verify_reader(const Request& request);
   // Returns true if the data that the READ `request` has found needs verify_read_version.
-  bool needs_version_check(const Request& request) const;
+  bool needs_version_check(const Request& request);
   // Fails with EIO if the caller of the READ `request` is known to rely on a lost lock whose grant precedes
   // `content_time`, which is that of its file after the read. The next holder may have written that data.
   Task<Status> verify_read_version(const Request& request, WallTime content_time);
@@ -74,6 +74,8 @@ class LockHolderTable {
   static std::vector<LockHolder> list_holders(const Entry& entry);
   // Returns the owner ids of the new entries.
   std::vector<uint64_t> adopt_previous_holders();
+  // For the daemons on the same path that were still running at the start of this one.
+  void adopt_holders_of_exited_daemons();
   void record_closing_user(const Request& request, uint64_t file_number);
   void add_later_holder(Entry& entry, TaskIdentity locker);
   Task<Result<bool>> inspect_dependence(const Request& request, LostLocks locks);
