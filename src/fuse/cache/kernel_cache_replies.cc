@@ -205,8 +205,11 @@ Task<Result<fs::Attributes>> KernelCache::prepare_setattr_reply(const Request& r
 Task<Status> KernelCache::record_applied_foreign_reply(NodeReference node, TimePoint deadline) {
   if (!node->size.foreign_reply) co_return Status();
   const auto record_reply = [](CachedSize& size, uint64_t unique) -> Task<bool> {
-    if (size.foreign_reply && size.foreign_reply->unique == unique)
-      size.record_reply(std::exchange(size.foreign_reply, std::nullopt)->size);
+    if (!size.foreign_reply || size.foreign_reply->unique != unique) co_return true;
+    const uint64_t reply_size = std::exchange(size.foreign_reply, std::nullopt)->size;
+    // A truncation may have been corrected since the reply.
+    if (reply_size > size.get_size()) size.record_excessive_size(reply_size);
+    size.record_reply(reply_size);
     co_return true;
   };
   co_return (
