@@ -4,8 +4,11 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import resource
+import signal
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -309,3 +312,32 @@ def test_untraceable_job_without_the_descriptor_is_not_refused_after_the_exit_of
         cluster.restart_without_tracing("node-0")
         job.get_error("os.close(lock)")
         assert job.get_error(MKDIR_STATEMENT) == 0
+
+
+@pytest.mark.xfail(reason="the old daemon replaces the fork record file of its successor", strict=False)
+def test_orphan_changes_nothing_after_a_restart_beside_a_stopped_lazily_unmounted_daemon(cluster):
+    skip_without_process_connector()
+    with manage_daemons(cluster) as (root, start_daemon):
+        first_daemon = start_daemon()
+        with Interpreter(root) as former_holder, Interpreter(root) as holder:
+            former_holder.run_statements("lock = open(f'{root}/other', 'w')", LOCK_STATEMENTS["posix"],
+                                         "os.system('true')")
+            unmount_lazily(root)
+            second_daemon = start_daemon()
+            holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], "os.system('true')")
+
+            def is_record_file_replaced():
+                subprocess.run(["sh", "-c", "for index in $(seq 20); do (:); done"], check=True)
+                links = subprocess.run(["ls", "-l", f"/proc/{second_daemon.pid}/fd"], capture_output=True)
+                return bool(re.search(rb"/forks-of-.* \(deleted\)", links.stdout))
+
+            wait_until(is_record_file_replaced, timeout=20)
+            first_daemon.send_signal(signal.SIGSTOP)
+            try:
+                holder.run_statements("job = start_orphan()")
+                second_daemon.terminate()
+                second_daemon.wait(60)
+                start_daemon()
+                assert holder.get_error("create_in_orphan(job)") == errno.EIO
+            finally:
+                first_daemon.send_signal(signal.SIGCONT)

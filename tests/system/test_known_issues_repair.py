@@ -1,8 +1,12 @@
 """Promises that fsck does not keep. See the known issues in the README."""
 
+import subprocess
+
 import pytest
 import test_repair_waits
-from test_repair_waits import capture_output, start_full_cluster_with_zeroed_disk
+from harness import make_command, wait_until
+from test_known_issues_cache import is_successful
+from test_repair_waits import capture_output, corrupt_all_replicas, start_full_cluster_with_zeroed_disk
 
 # The tests start this cluster, so that xfail covers the start.
 cluster = test_repair_waits.cluster
@@ -12,3 +16,22 @@ cluster = test_repair_waits.cluster
 def test_zeroed_disk_of_a_full_cluster_of_format_1_is_rebuilt(cluster):
     start_full_cluster_with_zeroed_disk(cluster)
     assert "bytes of data: clean" in capture_output("fsck", cluster.config_path, timeout=30)
+
+
+@pytest.mark.xfail(reason="without a leader, the repair finds mounts only by their renewals", strict=False)
+def test_files_of_a_node_that_was_paused_during_a_merge_survive_its_crash(cluster):
+    corrupt_all_replicas(cluster)
+    cluster.pause("node-0")
+    cluster.restart("manager-0")
+    paths = [cluster.mounts[0] / f"new-{index}" for index in range(10)]
+    command = ["timeout", "40", *make_command("fsck", cluster.config_path, "--repair")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as repair:
+        any("joined the cluster" in line for line in repair.stdout)
+        cluster.resume("node-0")
+        # The repair would wait for the unmount, and then exit.
+        repair.terminate()
+    wait_until(lambda: is_successful(paths[0].touch))
+    for path in paths:
+        path.write_bytes(b"d" * 15000)
+    cluster.restart("node-0")
+    assert [path.name for path in paths if not is_successful(path.read_bytes)] == []

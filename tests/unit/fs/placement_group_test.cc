@@ -595,6 +595,22 @@ TEST_F(SwapWithFilesTest, FilesSurviveAStartWithAnOutdatedRegionTable) {
   EXPECT_EQ(count_lost_files_after_repair(), 0);
 }
 
+// An open bug: only a shard of an unknown region shows that the table is outdated.
+TEST_F(SwapWithFilesTest, ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves) {
+  simulator_.get_config().max_data_shards = 2;
+  start_cluster(1, 3);
+  for (int count = 0; count < 5; ++count) add_disk(/*is_data_only=*/true);
+  simulator_.run_for(10s);
+  write_closed_files();
+  const PlacementGroup group = get_region_table_group();
+  stop_node();
+  for (const ReplicaSlot& slot : group.slots) snapshots_[slot.disk] = disks_[slot.disk]->take_snapshot();
+  for (const DiskId disk : {3, 4, 5}) ASSERT_OK(remove_disk(disk));
+  swap_disks(group);
+  swap_disks(group);
+  EXPECT_NONFATAL_FAILURE(run_repair(), "has a wrong checksum or identity");
+}
+
 // An open bug: only the salvage recovers records, and it skips the disks that are down.
 TEST_F(SwapWithFilesTest, RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn) {
   start_cluster(1, 3);

@@ -44,7 +44,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   bool is_agent_request(const Request& request) const override { return request.is_from_agent; }
   Task<> wait_for_readers(InodeId) override {
     events_.emplace_back("barrier");
-    co_return;
+    if (barrier_passed_) co_await barrier_passed_->wait();
   }
   Task<> wait_until_reply_is_applied(fuse_in_header) override { co_await reply_applied_.wait(); }
   Task<Result<bool>> is_blocked_in_truncation(fuse_in_header, bool) override { co_return inspect_thread_(); }
@@ -81,6 +81,8 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   std::optional<Event> inode_unlocked_;
   // Without a value, no raise waits for a page.
   std::optional<Event> page_unlocked_;
+  // Without a value, no splice barrier waits.
+  std::optional<Event> barrier_passed_;
   // Without a value, an agent is idle.
   std::optional<Event> agent_released_;
   std::function<bool()> inspect_thread_ = [] { return false; };
@@ -321,6 +323,46 @@ TEST_F(KernelCacheTest, KeepsTruncatedSizeForPageFaultThatBlocksTheTruncation) {
   inspect_thread_ = [] { return false; };
   simulator_.run(tasks.join());
   EXPECT_EQ(cached_.size, 200);
+}
+
+// An open bug: the raise waits only for kMarkerRemovalTimeout, and the READ then has bytes that the agent
+// would zero.
+TEST_F(KernelCacheTest, StalledPageFaultThatBlocksTheRemovalOfAMarkerSucceeds) {
+  ASSERT_OK(read_first_page(100));
+  const Request removal = make_request(FUSE_GETATTR);
+  removal.thread->add_unapplied_reply(removal, *node_, SizeEffect::kNone).truncated_size = 100;
+  inspect_thread_ = [] { return true; };
+  is_in_page_fault_ = true;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
+  const auto read = [&]() -> Task<Reply> {
+    co_await simulator_.sleep_for(3s);
+    co_return BufferList{Buffer::allocate(cache_.get_page_read_limit(*node_).value_or(200))};
+  };
+  const Reply reply = simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.ok()), "reply");
+  inspect_thread_ = [] { return false; };
+  simulator_.run(tasks.join());
+}
+
+// An open bug: read_checked_pages waits for the raise above an obsolete size without a deadline.
+TEST_F(KernelCacheTest, PageReadBehindAStalledRaiseEndsAtTheOperationTimeout) {
+  const Request request = make_request(FUSE_READ);
+  const auto read_part = [](size_t size) -> Task<Reply> { co_return BufferList{Buffer::allocate(size)}; };
+  announce_size(0, kSectorSize + 100);
+  ASSERT_OK(simulator_.run(
+      cache_.read_pages(request, {kSectorSize, 2 * kSectorSize}, std::bind_front(read_part, 100))));
+  barrier_passed_.emplace();
+  cache_.record_size(kFile.inode, 1, kSectorSize + 50);
+  cache_.record_size(kFile.inode, 1, kSectorSize + 200);
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  const auto read = std::bind_front(read_part, kSectorSize);
+  Event answered;
+  tasks.spawn(set_event_after(cache_.read_pages(request, {0, kSectorSize}, read), &answered));
+  simulator_.run_for(2 * simulator_.get_environment().config.operation_timeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered.is_set()), "answered");
+  barrier_passed_->set();
+  simulator_.run(tasks.join());
 }
 
 TEST_F(KernelCacheTest, LowersSizeThatCopyRaisesAfterItHasWaitedForPage) {
