@@ -26,3 +26,7 @@ and in 0 of 16 when we also paused the daemon between the lookups.
 
 We later built that check: if the FIFO's last name was gone, the lookup of a new one failed once with ESTALE. The expected failure passed in 3 of 3 runs.
 But `mkfifo` of the new name then gave ESTALE for EEXIST without any race, because the kernel does not repeat that lookup. It was not merged.
+
+## A rename over an empty directory
+
+By reading, both calls can succeed there too. One run of 10 s with three concurrent renames and background lookups did not show it.

@@ -20,3 +20,11 @@ An extension that races with such a reply waits for one agent command. The wait 
 A thread that is delayed for longer, or a daemon without an agent, still has the gap. We [reproduced and fixed the first](bug-foreign-reply-timeout.md) later.
 
 **Test:** `test_asynchronous_read_sees_a_remote_append_during_attribute_changes`.
+
+## Zeros in the last page
+
+Open, suspected from reading and then reproduced. A delayed process outside the daemon's PID namespace calls `futimens` in a loop, while another node appends single bytes. `splice` returned 1 to 4 zeros in place of appended bytes.
+Without `futimens`, it returned none in 3 runs of 10 s. The probable cause, which we did not trace: the late SETATTR reply lowers the cached size, and the kernel zeroes the rest of the last page while `splice` refers to it.
+No fix was tried, and a mapping was not tested.
+
+`test_splice_returns_no_zeros_during_attribute_changes_outside_the_pid_namespace` is the expected failure, and failed in 9 of 10 runs.

@@ -14,7 +14,8 @@ The cost is one `access` call for each batch of fork events.
 
 ## Left
 
-By reading, an old daemon that still has locks can replace the file and then be stopped. The file lacks the later forks until the successor's next compaction. That was not reproduced.
+An old daemon that still has locks can replace the file and then be stopped. The file lacks the later forks until the successor's next compaction. No fix was tried.
+`test_orphan_changes_nothing_after_a_restart_beside_a_stopped_lazily_unmounted_daemon` is the expected failure. The orphan wrote in 6 of 8 runs, and in 0 of 4 without the stop.
 
 ## Test
 

@@ -21,6 +21,8 @@ We checked it with three managers and no leader: a killed node, a terminated nod
 ## Cost and remainder
 
 One new request. The observation runs during the wait for a leader, so it adds no time unless a manager is paused. A renewal has no name, so the message gives the incarnation.
-By reading, a node that is paused or cut off from every manager during the observation is not seen. It keeps its incarnation if it returns within the first lease of the next leader.
+A node that is paused or cut off from every manager during the observation is not seen. It keeps its incarnation if it returns within the first lease of the next leader.
+We reproduced that with a pause in 8 of 8 runs: files that the node wrote after its return were unreadable after its crash. With a killed node in place of the paused one, they were readable in the one run. No fix was tried.
+The expected failure is `test_files_of_a_node_that_was_paused_during_a_merge_survive_its_crash`.
 
 Test: `test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted`, which fails without the fix.

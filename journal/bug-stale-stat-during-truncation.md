@@ -21,3 +21,4 @@ The [`fstat` through `/proc`](bug-append-cut-after-remote-truncation.md#without-
 
 **Suspected:** the daemon does not know of a truncation before its request, so a closed file, or a size that no agent can lower, is not covered in that interval. The end of a thread without an id cannot be observed.
 With `truncate` on a closed file, 35 of 6,000 calls were wrong before the fix, and none after it.
+A later stress test of 30 s for each of the three suspected cases, with a delayed truncating process in the first and last, gave no wrong size.

@@ -52,6 +52,18 @@ started the invalidation, failed them without having tried to omit them.
 | Count only the time in which the process ran | A stall would extend the invalidation by up to half the margin, and the expulsion does not wait. |
 | 16 polls, 1 ms apart, whatever the time | Chosen. It adds about 16 ms, and only after a stall. 100 of 100 runs passed. |
 
+## Daemons that did not exit after a lazy unmount
+
+On an overloaded machine, three daemons had not exited 20 s after `umount -l`. A private mount namespace that any process creates meanwhile has a copy of the mount, which the unmount does not reach.
+The kernel ends the FUSE connection only with the last copy. That is its ordinary behaviour, and tests that run in parallel create such namespaces.
+
+| Two runs each | Exit of the daemon after `umount -l` |
+|---|---|
+| No other namespace | After 20 ms |
+| `unshare --mount` before the unmount | None in 21 s, and then within 30 ms of the end of that namespace |
+
+This reproduces the symptom. We have no record of the namespaces at the time of the observation, so it is the probable cause there.
+
 ## Rejected
 
 - A setting that disables the avoidance of slow disks. Only tests would use it.
