@@ -92,3 +92,28 @@ An independent review, model-labelled. Changes to existing tests from 2e09b61 to
 | 7b82cec, 03371e6 | `test_down_spares_a_process_with_a_reused_pid`, `test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended`, `test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock` | As strict | A new pid file field, and extracted functions. |
 
 The fault injector and the two tests of concurrent extensions were then changed as the review demands. Those tests still skip an iteration that takes 1 s.
+
+## From f515fb9 to 2cf4c8e2
+
+An independent review, model-labelled. Changes to existing tests in that range, and in 8ac1c8c and f515fb9, reviewed by reading. Nothing was run.
+
+| Commit | Test | Verdict | Reason |
+|---|---|---|---|
+| 8ac1c8c | Tests that use `mount_in_pid_namespace` | **Weaker** | Daemons with the host's `/proc` have no leak check, after one false report. The other ASan checks remain. |
+| 8ac1c8c | Fault injector, and the two tests of concurrent extensions | Stricter | The exemption needs an added disk. 100 iterations, at least 10 of them checked, and the remote `stat`. |
+| f515fb9 | Every CTest test | **Weaker** timeout | 3,600 s for 1,500 s. It only detects hangs; no limit inside a test changes. |
+| ae4c962e | `test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring` | **Weaker** on older kernels | A new non-strict xfail if the ring's counters are padded. It covers a regression that the fix accepts: EINTR for a valid overwrite. Unchanged on other kernels. |
+| 99b5789f | `test_exchanged_mount_point_has_no_temporary_name` | **Weaker** workload | It loses its xfail and gains an assertion, but has 10 exchanges for each directory instead of 50. Restore 50. |
+| a02ffe68 | `test_disk_from_before_a_format_damages_nothing` | Stricter, except for timeouts | No xfail, four cases, the refusal, and a clean fsck. But the wait for health has 60 s for 15 s, `operation_timeout` is the default instead of 5 s, and the epoch is raised before the addition of the disk instead of after it. |
+| a02ffe68 | `test_manager_from_before_a_format_does_not_restore_its_disk_table` | Stricter, except for a timeout | No xfail, one more assertion, and a clean fsck. The election has 60 s for 20 s. |
+| ff75cc60 | `test_json_status_reports_a_write_error_of_standard_output` | Stricter, except for a timeout | No xfail. The command has 60 s for 20 s. |
+| 9800a587 | `test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted` | Stricter, except for a timeout | No xfail, the refusal and a later merge. The command has 90 s for 30 s, which also lengthens the search for a merge. |
+| 9800a587, a1cc4586 | `test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data`, `test_refused_format_preserves_a_shared_disk_file_below_disk_size` | Stricter | No xfail, and an exact exit code and message, or a second case. |
+| f97f022f | Six tests of jobs that moved to `test_fork_records.py` | Stricter where they run | No xfail, and the same scripts and assertions. Their fixture has the default disks and managers, and skips without the process connector. One also skips without `CONFIG_PROC_CHILDREN`. |
+| f97f022f | `test_holder_of_a_lost_lock_reads_no_later_version`, `test_process_whose_lock_was_released_by_a_failed_upgrade_is_not_refused` | Stricter | No xfail, and the same steps. The former has the default disks and managers. |
+| Several | `test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole`, `test_disjoint_overwrite_does_not_wait_for_a_paused_node_after_a_remote_extension`, `test_append_beside_a_second_appender_is_not_cut_without_the_agent`, the `O_RDWR` case of `test_append_after_a_remote_truncation_is_not_cut_without_the_agent` | Stricter | Moved without their xfail, with the same steps. The fixtures have another `fuse_request_size`, far above their writes. |
+| 0595c390, 79205bef | `test_files_survive_a_start_with_swapped_disks`, `RollbackOfARemovedDiskIsReported` | Stricter | No expected failure. The former has a fifth case. |
+| 11e1c2d2 | Tests that use `pause_node_during_split_call` | As strict, with other timing | Realtime priority only during the ptrace steps before the fault. Workload, lease and assertions are unchanged. |
+| fbc12ee7 | `PreallocatedWriteWaitsForASlowWidening` | As strict | Seed 1 was the default. Seeds 2 to 6 are a new expected failure. |
+| Several | `test_mount_refuses_a_wildcard_listen_address` | Stricter | Five more addresses. |
+| Several | `FakeKernel`, and the fixtures of `ConcurrentExchangeTest`, `SwappedDiskTest` and `KernelCacheTest` | As strict | New parameters keep their former values. The fake agent now waits for a pending rename, as the kernel does. |
