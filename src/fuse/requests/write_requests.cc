@@ -174,20 +174,23 @@ Task<Result<uint64_t>> get_copy_length(const HandlerContext& context, const Requ
   co_return make_error(EINTR);
 }
 
-// The kernel refuses overlapping ranges only if both descriptors have one node id.
-Task<Status> check_copy_overlap(const HandlerContext& context, const Request& request,
-                                const KernelNode& target, uint64_t length) {
+// Limits `length` to the true size if `target` is the source file: a chunk can extend that file, and the next
+// would read beyond its old end. The kernel refuses overlapping ranges only if both descriptors have one node
+// id.
+Task<Result<uint64_t>> limit_copy_within_file(const HandlerContext& context, const Request& request,
+                                              const KernelNode& target, uint64_t length) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
   const auto has_overlap = [&] {
     return input.off_out < input.off_in + length && input.off_in < input.off_out + length;
   };
-  if (target.id == request.node->id || target.attributes.inode != request.inode || !has_overlap())
-    co_return Status();
+  if (target.attributes.inode != request.inode || (length <= kCopyChunkSize && !has_overlap()))
+    co_return length;
   // `length` derives from the cached size, which may be too high.
   CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
                       co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
   length = std::min(length, attributes.size - std::min<uint64_t>(attributes.size, input.off_in));
-  co_return has_overlap() ? make_error(EINVAL, "the ranges of copy_file_range overlap") : Status();
+  if (has_overlap()) co_return make_error(EINVAL, "the ranges of copy_file_range overlap");
+  co_return length;
 }
 
 Task<Result<uint64_t>> copy_chunk(const HandlerContext& context, const Request& request,
@@ -293,8 +296,9 @@ Task<Reply> handle_copy_file_range(const HandlerContext& context, const Request&
   const NodeReference target_node = context.entries.find_node(input.nodeid_out);
   context.cache.mark_size_unstable(*target_node);
   context.cache.end_page_zeroing(*target_node);
-  CO_ASSIGN_OR_RETURN(const uint64_t length, co_await get_copy_length(context, request));
-  CO_RETURN_IF_ERROR(co_await check_copy_overlap(context, request, *target_node, length));
+  CO_ASSIGN_OR_RETURN(const uint64_t requested_length, co_await get_copy_length(context, request));
+  CO_ASSIGN_OR_RETURN(const uint64_t length,
+                      co_await limit_copy_within_file(context, request, *target_node, requested_length));
   // A chunk is held as it was read, and in one buffer.
   CO_ASSIGN_OR_RETURN(
       const UserMemory::Permit permit,
