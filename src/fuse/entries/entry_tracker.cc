@@ -440,7 +440,7 @@ Task<Reply> EntryTracker::rename_entry(const Request& request) {
     const NodeReference node = nodes_.find_node(id);
     if (node == nullptr || !S_ISDIR(node->attributes.mode)) continue;
     if (location == target || mode == fs::RenameMode::kExchange)
-      thread.add_unapplied_reply(request, *node, SizeEffect::kReplace);
+      thread.add_unapplied_reply(request, *node, SizeEffect::kRename);
     if (node->is_removed) directories_.start_update(node->attributes.inode, {location.name});
   }
   nodes_.move_entry(source, target, mode == fs::RenameMode::kExchange);

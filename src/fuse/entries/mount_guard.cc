@@ -180,8 +180,9 @@ Task<> MountGuard::begin_path_step(const Request& request) {
   for (const std::shared_ptr<DirectoryMove>& move : moves) {
     const NodeReference directory = nodes_.find_node(move->id);
     if (move->has_unapplied_rename && directory != nullptr) {
+      // No earlier LOOKUP reply can move the entry back, because the rename has taken the parent's lock.
       const std::optional<bool> result = co_await run_with_timeout(
-          runtime, kMoveGracePeriod, cache_.wait_for_unapplied_replies(*directory, SizeEffect::kReplace));
+          runtime, kMoveGracePeriod, cache_.wait_for_unapplied_replies(*directory, SizeEffect::kRename));
       // After a timeout, the thread of `request` can still find the entry at move->location.
       if (!result.has_value()) {
         sequence = std::min(sequence, move->end_sequence - 1);

@@ -139,6 +139,16 @@ TEST_F(ConcurrentExchangeTest, PathStepsOverlapAnExchangeUntilItIsApplied) {
   EXPECT_OK(look_up_entry(first_));
 }
 
+TEST_F(ConcurrentExchangeTest, UnappliedLookupDoesNotExtendAnAppliedExchange) {
+  ASSERT_OK(look_up_entry(first_));
+  kernel_.preempted_thread_id = kLookupThreadId;
+  exchange_locally();
+  set_mount_location(second_);
+  kernel_.rename_applied.set();
+  begin_path_step(kRenameThreadId);
+  EXPECT_OK(look_up_entry(first_, kRenameThreadId));
+}
+
 TEST_F(ConcurrentExchangeTest, PendingLookupWithoutAThreadIdOverlapsAnExchangeAfterALaterPathStep) {
   exchange_locally();
   set_mount_location(second_);

@@ -24,6 +24,7 @@ class FakeKernel final : public KernelInterface {
   Task<> wait_for_readers(InodeId) override { co_return; }
   Task<> wait_until_reply_is_applied(fuse_in_header header) override {
     if (header.opcode == FUSE_RENAME2) co_await rename_applied.wait();
+    if (header.pid == preempted_thread_id) co_await Event().wait();
   }
   Task<Result<bool>> is_blocked_in_truncation(fuse_in_header, bool) override { co_return false; }
   Task<bool> may_wait_for_page(fuse_in_header, NodeId) override { co_return false; }
@@ -35,6 +36,8 @@ class FakeKernel final : public KernelInterface {
   Duration search_delay{};
   // Until this is set, no thread has applied the reply to its RENAME2.
   Event rename_applied;
+  // This thread applies no reply.
+  std::optional<uint32_t> preempted_thread_id;
   // The command that the agent is running. It ends when the test sets agent_status.
   std::optional<AgentCommand> agent_command;
   std::optional<Status> agent_status;
