@@ -27,7 +27,7 @@ We first thought that a successor cannot inherit that history, because each furt
 | State | A successor stores one history: that of the earlier replica of its slot with the highest `last_timeout_time`, and none if that is 0. Only such a history can prove a loss. |
 | Transfer | The learner compares with the source beside its copy, because the copy and the catch-up can both end without the source. |
 | Delivery | A dropped replica also sends the records of earlier terms. A member keeps such a record until the successor has reported the loss. |
-| False reports | The copy can be older than a record. But a report needs a record with a lower `last_timeout_time`, which never falls in the life of a disk, so that record is older than the copy, and the ordinary check applies. Only a rebuild can reset the time, so the record must be of the same rebuild, and the copy from a complete source. |
+| False reports | The copy can be older than a record. But a report needs a record with a lower `last_timeout_time`, which never falls in the life of a disk, so that record is older than the copy, and the ordinary check applies. A rebuild can reset the time, so the record must be of the same rebuild, and the copy from a complete source. A restore after the move resets it too, and [causes a false report](bug-false-loss-report-after-restore-of-moved-disk.md). |
 
 1,400 simulator seeds, 353 of them with a catch-up by the timeout and 1,017 with moves, reported no loss.
 

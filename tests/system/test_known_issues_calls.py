@@ -8,6 +8,8 @@ import random
 import select
 import signal
 import stat
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,6 +32,14 @@ from users import User, impersonate
 
 REQUEST_SIZE = 128 * KIB
 MAX_STALL_COUNT = 4
+# Reports its start on stderr, and appends to stdout under a limit of 1 MiB after the end of stdin.
+LIMITED_APPEND_PROGRAM = """
+import os, resource
+resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+os.write(2, b"started")
+os.read(0, 1)
+os.write(1, b"record")
+"""
 
 
 @pytest.fixture
@@ -186,6 +196,35 @@ def test_append_beside_a_page_reader_is_not_cut_without_the_agent(cluster):
         os.truncate(remote, 0)
         append_under_limit(descriptor)
     assert remote.read_bytes() == b"record"
+
+
+@pytest.mark.xfail(reason="without the agent, only the opener and the last writer are searched", strict=False)
+def test_first_append_to_an_inherited_log_is_not_cut_without_the_agent(cluster):
+    restart_without_capabilities(cluster, ["node-0"])
+    local, remote = cluster.get_paths("log")
+    remote.write_bytes(bytes(MIB - 1))
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(local, APPEND_FLAGS) as descriptor:
+            command = [sys.executable, "-c", LIMITED_APPEND_PROGRAM]
+            child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=descriptor,
+                                     stderr=subprocess.PIPE)
+            stack.enter_context(child)
+            stack.callback(child.kill)
+        # The fstat of the interpreter's startup would refresh the size.
+        assert select.select([child.stderr], [], [], 20)[0]
+        os.truncate(remote, 0)
+        child.communicate(timeout=20)
+    assert remote.read_bytes() == b"record"
+
+
+@pytest.mark.xfail(reason="the kernel checks the overlap at its cached size", strict=False)
+def test_copy_within_a_file_succeeds_after_a_remote_truncation_without_the_agent(cluster):
+    restart_without_capabilities(cluster, ["node-0"])
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(b"x" * 1000)
+    with open_descriptor(local) as descriptor:
+        os.truncate(remote, 100)
+        assert os.copy_file_range(descriptor, descriptor, 1000, 0, 200) == 100
 
 
 @mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")

@@ -1,5 +1,6 @@
 #include "block/server/boot_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace gyrefs::block {
@@ -61,6 +62,16 @@ TEST_F(PredecessorHistoryTest, SourceThatIsZeroedAfterTheCopyProvesNothing) {
   start_boot(source, 3);
   ASSERT_TRUE(store_peer_record(peer, source));
   EXPECT_FALSE(is_loss_proved());
+}
+
+// An open bug: the restored source has a last_timeout_time of 0, so its record seems older than the copy.
+TEST_F(PredecessorHistoryTest, SourceThatIsRestoredAfterTheCopyProvesNothing) {
+  const proto::ReplicaState snapshot = source;
+  copy_after_timeout();
+  source = snapshot;
+  start_boot(source, 3);
+  ASSERT_TRUE(store_peer_record(peer, source));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_proved()), "is_loss_proved");
 }
 
 TEST_F(PredecessorHistoryTest, PeerKeepsItsProofUntilTheSuccessorHasReportedTheLoss) {
