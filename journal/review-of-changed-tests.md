@@ -117,3 +117,5 @@ An independent review, model-labelled. Changes to existing tests in that range, 
 | fbc12ee7 | `PreallocatedWriteWaitsForASlowWidening` | As strict | Seed 1 was the default. Seeds 2 to 6 are a new expected failure. |
 | Several | `test_mount_refuses_a_wildcard_listen_address` | Stricter | Five more addresses. |
 | Several | `FakeKernel`, and the fixtures of `ConcurrentExchangeTest`, `SwappedDiskTest` and `KernelCacheTest` | As strict | New parameters keep their former values. The fake agent now waits for a pending rename, as the kernel does. |
+
+The 50 exchanges are restored. The four longer timeouts stay: the short ones had only bounded the time that an expected failure takes, and the tests assert no speed.

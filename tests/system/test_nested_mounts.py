@@ -327,7 +327,7 @@ def test_exchanged_mount_point_has_no_temporary_name(make_cluster):
     names = set()
 
     def exchange_directories():
-        for _ in range(10):
+        for _ in range(50):
             rename_with_flags(remote / "first", remote / "second", RENAME_EXCHANGE)
 
     with mount_tmpfs(local / "first"), mount_tmpfs(local / "second"):

@@ -111,6 +111,22 @@ TEST_F(KernelCacheTest, RepeatsStatUntilKernelHasLowerSize) {
   EXPECT_THAT(events_, ElementsAre("stat", "stat", "stat"));
 }
 
+TEST_F(KernelCacheTest, LateForeignReplyDoesNotLeaveAnExcessiveUpperBound) {
+  inode_unlocked_.emplace();
+  reply_applied_.set();
+  Request request = make_request(FUSE_SETATTR);
+  request.header.pid = 0;
+  ASSERT_OK(simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).status());
+  announce_size(1, 10);
+  ASSERT_EQ(cached_.size, 10);
+  // The thread applies its reply after the correction.
+  cached_.size = kFile.size;
+  inode_unlocked_->set();
+  simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 10);
+  EXPECT_FALSE(simulator_.run(cache_.may_be_cached_size(node_, kFile.size, 50)));
+}
+
 TEST_F(KernelCacheTest, RemovesTheMarkersOfManyFilesWithBoundedConcurrency) {
   constexpr size_t kFileCount = 1000;
   agent_released_.emplace();
