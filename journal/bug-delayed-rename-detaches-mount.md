@@ -28,11 +28,13 @@ The cost is a mount search and 200 ms after each rename of a directory with a mo
 
 An independent test of the fix, model-labelled, found that every such rename stalled a busy parent for 2.2 s. We had thought only of a second rename, but any `mkdir` that is queued for the lock sends a GETATTR under it.
 The GETATTR now waits for the lock only if a search still shows the mount at the old path, and that script's renames take 0.25 s. `PathStepWithoutAThreadIdDoesNotWaitForTheParentLockIfTheMountHasMoved` fails without that.
-At a load of 90 to 140, the system test still lost the mount in 1 of 24 runs, with or without the 200 ms. We did not trace that.
+At a load of 90 to 140, the system test still lost the mount in 1 of 24 runs, with or without the 200 ms.
+A trace of one such loss showed the first rename of the mount, which had met no lookup, so nothing had searched. Every directory rename of a thread without an id is now followed by a search, at about 0.2 s for 1,000 visible processes.
+`PathStepWithoutAThreadIdWaitsForAFirstExchangeThatHasMetNoLookup` fails without that.
 
 ## Open
 
 After an exchange, the path of a mount is always an old one, so the stall remains there: `PathStepUnderTheParentLockDoesNotWaitForAnAppliedExchange` is the expected failure.
 
-The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP. The same holds at a first rename that meets no lookup.
+The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP.
 No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` stays as the expected failure, and usually passes.

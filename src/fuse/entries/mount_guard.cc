@@ -193,7 +193,8 @@ Task<> MountGuard::begin_path_step(const Request& request) {
     if (has_thread_id) continue;
     const bool had_mount =
         last_successful_search_ != nullptr && last_successful_search_->node_ids.contains(move->id);
-    if ((move->has_concurrent_lookup || had_mount) && co_await may_have_mount(request, *move)) {
+    if ((move->has_foreign_rename || move->has_concurrent_lookup || had_mount) &&
+        co_await may_have_mount(request, *move)) {
       if (move->has_foreign_rename) co_await wait_for_foreign_rename(request, *move);
       move->grace_end_time = std::min(move->grace_end_time, runtime.get_time() + kMoveGracePeriod);
       co_await runtime.sleep_until(move->grace_end_time);

@@ -198,6 +198,17 @@ TEST_F(ConcurrentExchangeTest, PathStepUnderTheParentLockDoesNotWaitForAnApplied
     GTEST_SKIP() << "Expected failure: a mount path does not show whether an exchange has been applied";
 }
 
+TEST_F(ConcurrentExchangeTest, PathStepWithoutAThreadIdWaitsForAFirstExchangeThatHasMetNoLookup) {
+  ASSERT_OK(process_.run(entries_.rename_entry(make_exchange_request(0))));
+  const Request request = make_request(FUSE_GETATTR, 0, FUSE_ROOT_ID);
+  Event answered;
+  process_.spawn(set_event_after(entries_.get_mounts().begin_path_step(request), &answered));
+  simulator_.run_for(1s);
+  EXPECT_FALSE(answered.is_set());
+  kernel_.rename_applied.set();
+  wait_until([&] { return answered.is_set(); });
+}
+
 TEST_F(ConcurrentExchangeTest, MountStaysProtectedAfterALookupHasReplacedItsDirectoryInTheTable) {
   exchange_remotely(first_, second_);
   record_lookup(second_directory_, first_);
