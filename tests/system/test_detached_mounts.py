@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import json
 import os
 import subprocess
 
@@ -95,17 +94,16 @@ def test_remote_rmdir_reaches_containers_with_different_volumes(cluster, subdire
     assert errors == [errno.ENOENT] * len(names)
 
 
-def test_appends_do_not_each_repeat_a_failed_search_for_the_mount(cluster):
-    append_count = 100
-    local, remote = cluster.get_paths("log")
-    remote.write_bytes(b"x" * 100000)
-    with open(local, "rb") as reader, open(local, "ab", buffering=0) as writer:
-        subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
-        os.truncate(remote, 100)
-        for _ in range(append_count):
-            writer.write(b"a")
-        statistics = json.loads(os.getxattr(reader.fileno(), "system.gyrefs.statistics"))
-    cluster.wait_for_exit("node-0")
-    assert remote.read_bytes() == b"x" * 100 + b"a" * append_count
-    # A search succeeds if the mount namespace of a concurrent test has a copy of the mount.
-    assert 0 < statistics["agent_process_search_count"] < append_count / 2
+def test_parent_directory_follows_a_remote_rename_just_after_failed_searches(cluster):
+    remote = cluster.mounts[1]
+    names = ["old/job", "new", "first", "second"]
+    for name in names:
+        (remote / name).mkdir(parents=True)
+    statement = f"descriptors = [os.open(f'{{root}}/{{name}}', os.O_RDONLY) for name in {names}]"
+    with detach_mount_of_program(cluster, statement) as program:
+        for name in names[2:]:
+            (remote / name).rename(remote / f"{name}-renamed")
+        program.run_statements("os.fchdir(descriptors[0])")
+        (remote / "old/job").rename(remote / "new/job")
+        program.run_statements("os.mkdir('../result')")
+    assert list(remote.glob("*/result")) == [remote / "new/result"]

@@ -1,7 +1,9 @@
 """Open bugs of the mount point. Each test asserts the promise."""
 
 import contextlib
+import json
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -73,3 +75,22 @@ def test_unused_bind_mount_of_a_container_is_not_busy_during_remote_renames(make
             is_finished.set()
         renames.result()
     assert error == 0
+
+
+@pytest.mark.xfail(reason="a skipped search could miss a new working directory", raises=AssertionError,
+                   strict=False)
+def test_appends_do_not_each_repeat_a_failed_search_for_the_mount(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1)
+    append_count = 100
+    local, remote = cluster.get_paths("log")
+    remote.write_bytes(b"x" * 100000)
+    with open(local, "rb") as reader, open(local, "ab", buffering=0) as writer:
+        subprocess.run(["umount", "--lazy", cluster.mounts[0]], check=True)
+        os.truncate(remote, 100)
+        for _ in range(append_count):
+            writer.write(b"a")
+        statistics = json.loads(os.getxattr(reader.fileno(), "system.gyrefs.statistics"))
+    cluster.wait_for_exit("node-0")
+    assert remote.read_bytes() == b"x" * 100 + b"a" * append_count
+    # A search succeeds if the mount namespace of a concurrent test has a copy of the mount.
+    assert 0 < statistics["agent_process_search_count"] < append_count / 2

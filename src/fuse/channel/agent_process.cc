@@ -15,7 +15,6 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <climits>
 #include <cstddef>
 #include <cstdio>
@@ -36,9 +35,6 @@ constexpr int kFuseHandleType = 0x81;
 // A lookup that is not blocked ends sooner, and then no longer keeps the mount busy.
 constexpr Duration kDropPollInterval = 5ms;
 constexpr Duration kDropTimeout = 200ms;
-// A single search of all processes can fail because the process or mount that it has found disappears.
-constexpr uint64_t kMinFailedSearchCount = 2;
-constexpr Duration kFailedSearchInterval = 1s;
 
 Result<struct statx> get_cached_status(int descriptor) {
   struct statx status{};
@@ -92,33 +88,21 @@ Status enter_root_through(const std::string& path, const std::string& device) {
   return fchdir(root) == 0 ? Status() : make_error(errno);
 }
 
-// The result of the last search of all processes.
-struct ProcessSearchCache {
-  std::string path;
-  // The number of consecutive failed searches.
-  uint64_t failure_count = 0;
-  std::chrono::steady_clock::time_point next_search_time;
-};
-
-// The mount may have been moved, be left only as a bind mount, or have left this namespace.
-Status enter_mount(const std::string& mount_path, const std::string& device, ProcessSearchCache& cache,
+// The mount may have been moved, be left only as a bind mount, or have left this namespace. In the last case,
+// `process_path` caches the result of the search of all processes.
+Status enter_mount(const std::string& mount_path, const std::string& device, std::string& process_path,
                    bool& has_searched_processes) {
   if (enter_mount_at(mount_path, device).ok()) return {};
   std::ifstream table("/proc/self/mountinfo");
   for (const std::string& path : list_mount_paths(table, device)) {
     if (enter_mount_at(path, device).ok()) return {};
   }
-  if (enter_root_through(cache.path, device).ok()) return {};
-  if (std::chrono::steady_clock::now() < cache.next_search_time) return make_error(ENODEV);
+  if (enter_root_through(process_path, device).ok()) return {};
   has_searched_processes = true;
   for (const std::string& path : list_paths_through_processes(device)) {
-    cache.path = path;
-    if (!enter_root_through(path, device).ok()) continue;
-    cache.failure_count = 0;
-    return {};
+    process_path = path;
+    if (enter_root_through(path, device).ok()) return {};
   }
-  if (++cache.failure_count >= kMinFailedSearchCount)
-    cache.next_search_time = std::chrono::steady_clock::now() + kFailedSearchInterval;
   return make_error(ENODEV);
 }
 
@@ -327,11 +311,11 @@ Status execute_command(const AgentCommand& command, AgentResult& result) {
 }  // namespace
 
 void run_agent_process(const std::string& mount_path, const std::string& device) {
-  ProcessSearchCache search_cache;
+  std::string process_path;
   for (AgentCommand command; recv(STDIN_FILENO, &command, sizeof(command), 0) == sizeof(command);) {
     AgentResult result;
     bool has_searched_processes = false;
-    Status status = enter_mount(mount_path, device, search_cache, has_searched_processes);
+    Status status = enter_mount(mount_path, device, process_path, has_searched_processes);
     if (status.ok()) status = execute_command(command, result);
     // An idle agent must not keep the mount busy.
     std::ignore = chdir("/");
