@@ -52,6 +52,10 @@ Left to try: let the repair store the loss count in the cluster record. The wait
 
 Test: `CrashAfterRepairTest.RecoveryStartsWithoutAnAcknowledgement`, an expected failure.
 
+An independent test of this fix, model-labelled, found its converse: an acknowledgement during a mistaken swap, before any repair, now starts the recovery, and 8 of 8 files were lost. That is a regression.
+The same stored loss count would fix it. We kept the change, because this loss needs an operator who accepts it against the documented order, and the old one needed only a crash.
+The command's help, the log and the manual now say that it is final. `FilesOfADeadNodeSurviveAnAcknowledgementDuringTheSwap` is the expected failure.
+
 ## A restored record skipped the wait
 
 The same test started five of six disks zeroed, without a mount, and lost all 8 recent files in 5 of 5 runs with two of the possible survivors. The survivor had an old checkpoint of

@@ -84,7 +84,7 @@ Task<bool> is_metadata_loss_reported(AdminClient client, const DiskTable& disks)
 
 void add_acknowledge_metadata_loss_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
-      "acknowledge-metadata-loss", "End the report that metadata may be lost, without repairing anything");
+      "acknowledge-metadata-loss", "Accept a loss of metadata as final and end its report, without a repair");
   const auto config_path = std::make_shared<std::string>();
   add_config_argument(command, *config_path);
   set_action(command, [config_path] { return run_admin_command(*config_path, acknowledge_metadata_loss); });

@@ -39,7 +39,8 @@ Task<Status> check_metadata(const fs::NodeContext& context) {
   }
   context.logger.error(
       "{} is lost; if disks were swapped by mistake, stop every manager and block server, and put them back "
-      "before any mount or fsck. Recovery and rebuilds wait for a mount, fsck or acknowledge-metadata-loss",
+      "before any mount, fsck or acknowledge-metadata-loss. Each of these makes the loss final, and recovery "
+      "and rebuilds wait for one",
       is_table_lost ? "the region table" : "a replica set");
   do {
     co_await context.runtime.sleep_for(context.config.lease_duration);

@@ -453,6 +453,15 @@ class SwapWithFilesTest : public SwappedDiskTest {
     }
   }
 
+  void acknowledge_loss() {
+    rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
+    for (const BlockServerConfig& server : simulator_.get_config().block_servers) {
+      ASSERT_OK(simulator_.run(rpc.call<proto::AcknowledgeMetadataLossReply>(
+          rpc::Peer{server.address}, proto::AcknowledgeMetadataLossRequest(), {.timeout = 1s})));
+    }
+    simulator_.run_for(30s);
+  }
+
   size_t count_lost_files_after_repair() {
     run_repair();
     start_node();
@@ -527,12 +536,7 @@ class CrashAfterRepairTest : public SwapWithFilesTest {
 };
 
 TEST_F(CrashAfterRepairTest, AcknowledgementStartsTheRecoveryAndTheRebuilds) {
-  rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
-  for (const BlockServerConfig& server : simulator_.get_config().block_servers) {
-    ASSERT_OK(simulator_.run(rpc.call<proto::AcknowledgeMetadataLossReply>(
-        rpc::Peer{server.address}, proto::AcknowledgeMetadataLossRequest(), {.timeout = 1s})));
-  }
-  simulator_.run_for(30s);
+  acknowledge_loss();
   EXPECT_EQ(count_node_members(), 0);
   for (const DiskId disk : {1, 3, 5}) {
     servers_[disk]->crash();
@@ -559,6 +563,19 @@ TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAMountDuringTheSwap) {
   swap_disks(group);
   start_node();
   stop_node();
+  swap_disks(group);
+  const size_t lost_count = count_lost_files_after_repair();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// An open bug: the acknowledgement starts the recovery, which ends without the absent log.
+TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAnAcknowledgementDuringTheSwap) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_region_table_group();
+  nodes_.back().get_process().crash();
+  swap_disks(group);
+  acknowledge_loss();
   swap_disks(group);
   const size_t lost_count = count_lost_files_after_repair();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
