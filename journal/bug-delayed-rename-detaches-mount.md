@@ -35,6 +35,9 @@ A trace of one such loss showed the first rename of the mount, which had met no 
 ## Open
 
 After an exchange, the path of a mount is always an old one, so the stall remains there: `PathStepUnderTheParentLockDoesNotWaitForAnAppliedExchange` is the expected failure.
+If both directories have a mount, the exchange and a following `stat` take 4.5 s. An independent test of the fixes, model-labelled, saw that in 10 of 12 exchanges, and at most 0.2 s without mounts. No mount was detached.
+By reading, `unmoved_ids` then has both moves, and each waits for its 2 s timeout. It is a remainder of the regression above, and no new one: 3 of 4 exchanges stalled before the search for the old path was added. No fix was tried.
+`test_exchange_of_two_directories_with_mounts_does_not_wait_for_the_move_timeouts` is its expected failure.
 
 The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP.
 No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` stays as the expected failure, and usually passes.

@@ -9,7 +9,7 @@ Found by an independent test of locks, model-labelled. Both returned the next ho
 
 ## Fixes and cost
 
-1. `verify_read_version` omits the lock only for its locker. A child without a lock of its own is refused until the holder closes the failed descriptor, even if the holder has locked the file again.
+1. `verify_read_version` omits the lock only for its locker. A child without a lock of its own is refused until the holder closes the failed descriptor, except while the file has a valid `fcntl` lock.
 2. `needs_version_check` adopts the holders too. That costs one system call for each `read` while a predecessor runs.
 
 No other fix was tried.
@@ -18,3 +18,16 @@ No other fix was tried.
 
 `test_child_of_a_posix_lock_holder_reads_no_later_version_of_the_locked_file` in `tests/system/test_lost_locks.py`, and
 `test_later_holder_of_a_lazily_unmounted_daemon_reads_no_later_version_after_its_death` in `tests/system/test_hidden_lock_holders.py`.
+
+## A report that was no bug
+
+An independent test of the first fix, model-labelled, reported EIO for a child under the holder's new, valid POSIX lock. Its holder had opened and closed the file once more, which released that lock.
+Without that close, the child read the file in 4 of 4 runs. After the release, the holder itself gets EIO too, as documented.
+
+## Open
+
+That check, model-labelled, showed why the child succeeds: `needs_version_check` skips a file for which `may_have_locks` is true, and that holds for every descriptor while any process of the node has a valid `fcntl` lock on the inode.
+So the holder of a lost lock reads the next holder's version without an error while an unrelated process has such a lock. Just before that lock, the same read gives EIO.
+
+It is no regression: before the version check, every such read succeeded. No fix was tried. One to try is to skip the check only for a lock of the reader, its ancestors or its descriptor.
+`test_holder_of_a_lost_lock_reads_no_later_version_beside_a_lock_of_another_process` is the expected failure.

@@ -21,7 +21,17 @@ An independent test of that fix, model-labelled, confirmed this cost. `test_over
 An append is now ignored only if its queue seems idle and that of an overwrite does not, which also covers two entries in one queue. Older kernels pad the counters, so every queue seems idle there.
 They now give EINTR in place of the misplaced append, and also for the opposite case, whose test is an expected failure on those kernels alone. None was run.
 
-**Limit:** by reading, an extra completion still hides an append if the queue of the finished overwrite has an unrelated pending entry.
-
 **Tests:** `test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole` and `test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole` fail without the fix.
 `test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring` checks the opposite case.
+
+## Open
+
+An independent test of the second fix, model-labelled, found two more cases. In both, the queue of the write has had one `IORING_OP_MSG_RING` completion, so it seems idle. No fix was tried.
+The cause is the same: a comparison of the two tails shows neither that a given entry is pending, nor that it has finished.
+
+| The other queue | Effect | Regression | Expected failure |
+|---|---|---|---|
+| Is idle, and has a finished append of the same buffer | An overwrite at the stale size gets EINTR: 8 of 8 | Yes, of the second fix: 0 of 3 before it | `test_overwrite_after_an_extra_completion_succeeds_beside_a_finished_append` |
+| Has a pending poll, and a finished overwrite of the same buffer | An append is stored in the hole: 8 of 8 | No: 3 of 3 before the second fix | `test_append_after_an_extra_completion_is_not_stored_in_a_hole_beside_an_active_queue` |
+
+Without the extra completion, neither occurred in 8 runs.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import functools
 import os
 import random
@@ -15,10 +16,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import test_timeouts
-from harness import KIB, MIB, open_descriptor, run_concurrently
+from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
-from system_calls import (IORING_OP_NOP, IORING_OP_POLL_ADD, LIBC, RWF_NOAPPEND, Ring, make_ring_entry,
-                          open_on_failing_node, submit_io_uring)
+from system_calls import (IORING_OP_MSG_RING, IORING_OP_NOP, IORING_OP_POLL_ADD, LIBC, RWF_NOAPPEND, Ring,
+                          make_ring_entry, open_on_failing_node, submit_io_uring)
 from test_concurrent_extensions import check_after_concurrent_extensions, overwrite_record
 from test_directory_moves import restart_without_capabilities
 from test_foreign_truncation import paths as foreign_paths  # noqa: F401
@@ -141,6 +142,53 @@ def test_overwrite_succeeds_beside_a_finished_append_of_an_active_queue(cluster)
             other_ring.submit_entries(poll)
             os.truncate(remote, 100)
             assert ring.run_entries(make_write(descriptor, LOCAL_DATA, len(LOCAL_DATA))) == [len(LOCAL_DATA)]
+
+
+def post_extra_completion(ring):
+    """Afterwards the submission and completion tails of `ring` are equal while one entry is pending."""
+    with Ring() as sender:
+        if sender.run_entries(make_ring_entry(IORING_OP_MSG_RING, ring.get_descriptor(), 0)) != [0]:
+            pytest.skip("the kernel has no IORING_OP_MSG_RING")
+    ring.submitted_count += 1
+    ring.wait_for_results()
+
+
+@pytest.mark.xfail(reason="after an extra completion, both queues seem idle", strict=False)
+def test_overwrite_after_an_extra_completion_succeeds_beside_a_finished_append(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as idle_ring, Ring() as ring:
+        idle_ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+        post_extra_completion(ring)
+        os.truncate(remote, 100)
+        assert ring.run_entries(make_write(descriptor, LOCAL_DATA, len(LOCAL_DATA))) == [len(LOCAL_DATA)]
+
+
+@pytest.mark.xfail(reason="only the queue of the finished overwrite seems active", strict=False)
+def test_append_after_an_extra_completion_is_not_stored_in_a_hole_beside_an_active_queue(cluster):
+    local, remote = cluster.get_paths("file")
+    with (open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, open(os.eventfd(0)) as event,
+          Ring() as other_ring, Ring() as ring):
+        other_ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        other_ring.submit_entries(make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, flags=select.POLLIN))
+        os.ftruncate(descriptor, 0)
+        post_extra_completion(ring)
+        os.truncate(remote, 100)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        if ring.run_entries(append) == [-errno.EINTR]:
+            ring.run_entries(append)
+    assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
+
+
+@pytest.mark.xfail(reason="the cached size is not lowered, and a WRITE omits RWF_APPEND", strict=False)
+def test_untraceable_append_with_a_flag_follows_a_remote_truncation_without_the_agent(cluster, tmp_path):
+    remote = cluster.mounts[0] / "log"
+    command_prefix = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
+    with (mount_in_pid_namespace(cluster, tmp_path / "mount", command_prefix) as mount,
+          open_descriptor(mount / "log") as descriptor):
+        os.write(descriptor, b"a" * 5000)
+        os.truncate(remote, 2000)
+        os.pwritev(descriptor, [b"record"], 0, os.RWF_APPEND)
+    assert remote.stat().st_size == 2006
 
 
 @mark_known_issue("a write at the truncated size may be an append, so it is refused with EINTR")

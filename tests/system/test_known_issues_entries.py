@@ -6,9 +6,11 @@ import functools
 import os
 import time
 
+import pytest
 from delayed_processes import occupy_processor, run_delayed_process
 from fault_support import SHORT_LEASE
 from harness import list_mount_points, mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from system_calls import RENAME_EXCHANGE, rename_with_flags
 from test_authorization import verify_group_member_is_not_refused
 from test_concurrent_exchanges import verify_mount_follows_exchanges
 from test_directory_moves import get_cached_path, verify_equal_renames_are_exclusive
@@ -148,6 +150,38 @@ def test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace(make_clus
             with occupy_processor(), occupy_processor():
                 process.join(5)
             assert len(list_mount_points(local)) == 2
+
+
+@pytest.mark.xfail(reason="after an exchange, a mount path passes through each old location", strict=False)
+def test_exchange_of_two_directories_with_mounts_does_not_wait_for_the_move_timeouts(make_cluster, tmp_path):
+    move_timeout = 2
+
+    def create_and_remove_directory(path):
+        path.mkdir()
+        path.rmdir()
+
+    def look_up_names():
+        for path in paths:
+            os.path.exists(path)
+        time.sleep(0.001)
+
+    def verify_exchanges():
+        for _ in range(10):
+            # The background threads become active in this interval.
+            time.sleep(0.2)
+            start_time = time.monotonic()
+            rename_with_flags(*paths, RENAME_EXCHANGE)
+            os.path.exists(paths[0])
+            assert time.monotonic() - start_time < 2 * move_timeout
+
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local, contextlib.ExitStack() as stack:
+        paths = [local / "a", local / "b"]
+        for path in paths:
+            path.mkdir()
+            stack.enter_context(mount_tmpfs(path / "nested"))
+        changes = [functools.partial(create_and_remove_directory, local / name) for name in "cd"]
+        run_concurrently([verify_exchanges], background=[look_up_names, *changes])
 
 
 @mark_known_issue("the handle that retains the removed directory belongs to the expelled incarnation")

@@ -341,3 +341,18 @@ def test_orphan_changes_nothing_after_a_restart_beside_a_stopped_lazily_unmounte
                 assert holder.get_error("create_in_orphan(job)") == errno.EIO
             finally:
                 first_daemon.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.xfail(reason="any valid fcntl lock on the inode disables the version check", strict=False)
+def test_holder_of_a_lost_lock_reads_no_later_version_beside_a_lock_of_another_process(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="4s")
+    local, remote = cluster.get_paths("data")
+    read_statement = "open(f'{root}/data').read()"
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        remote.write_bytes(b"new")
+        assert holder.get_error(read_statement) == errno.EIO
+        with open_descriptor(local, os.O_RDONLY) as descriptor:
+            fcntl.lockf(descriptor, fcntl.LOCK_SH)
+            assert holder.get_error(read_statement) == errno.EIO, "the read beside the valid lock succeeded"
