@@ -62,3 +62,7 @@ The trial ended the wait after one request for reclamation, once a disk had been
 | 17300459 | It still fails. One write is refused from 55 s to 87 s. We infer that the replies reported a recovery, and did not trace that. |
 
 It was undone. It passes one seed by returning ENOSPC to a write that is within `df`, and that now succeeds if the disk returns within 32 s. No call of either seed exceeds the limit of P5.
+
+## Seed 19000608
+
+Found among the new seeds of 0e7e575e. One operation waits for 60 s while no node reaches one block server, and there is no other fault. That is the trigger of 17300459. We did not trace it further.

@@ -19,7 +19,8 @@ add_test(NAME simulation_with_full_disks_and_a_slow_disk
          COMMAND simulate --seed 9000 --seeds 12 --fill-metadata --lasting-slow-disk)
 # Expected failures: the violation of a known issue counts as skipped.
 add_test(NAME known_issue_seed_14100841 COMMAND simulate --seeds 1 --seed 14100841 --delays)
-set_tests_properties(known_issue_seed_14100841 PROPERTIES SKIP_RETURN_CODE 1)
+add_test(NAME known_issue_seed_19000608 COMMAND simulate --seeds 1 --seed 19000608)
+set_tests_properties(known_issue_seed_14100841 known_issue_seed_19000608 PROPERTIES SKIP_RETURN_CODE 1)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate
             revoke_flush silent_holder disk_sync write_log_wait write_replay
             write_sequence kept_extents background_repair)
