@@ -32,6 +32,10 @@ At a load of 90 to 140, the system test still lost the mount in 1 of 24 runs, wi
 A trace of one such loss showed the first rename of the mount, which had met no lookup, so nothing had searched. Every directory rename of a thread without an id is now followed by a search, at about 0.2 s for 1,000 visible processes.
 `PathStepWithoutAThreadIdWaitsForAFirstExchangeThatHasMetNoLookup` fails without that.
 
+An independent test, model-labelled, met that loss without any delay of 200 ms, in 28 of 1,242 renames before this search. Over half were first renames. It was no regression: an earlier build lost 21 of 950.
+With the search, its script lost no mount in 570 renames, so no further fix was tried. `test_mount_follows_its_first_rename_from_outside_the_pid_namespace` failed in 4 of 7 runs without the search, and in 0 of 3 with it.
+It is an expected failure only because a delayed thread can still fail it, as described below.
+
 ## Open
 
 After an exchange, the path of a mount is always an old one, so the stall remains there: `PathStepUnderTheParentLockDoesNotWaitForAnAppliedExchange` is the expected failure.

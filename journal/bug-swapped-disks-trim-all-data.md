@@ -90,3 +90,32 @@ The likely cause, from logs: an outdated majority reports no loss, so nothing wa
 counts as outdated, and the last logs are not replayed in full. No fix was tried, for lack of time.
 
 Test: `test_files_survive_a_start_on_outdated_disk_images`, an expected failure.
+
+## A return under a running leader
+
+Open. An independent test of the fixes, model-labelled, started three of six disks zeroed after a crash, with `f` = 1 and without a mount. Their block servers then restarted on the original disks, within the leader's lease.
+All 16 files gave EIO in 2 of 16 runs, and in one of them the 8 latest stayed unreadable after a repair. With one disk returning each second, 3 of 3 runs gave EIO, and the two that were repaired lost nothing.
+With the manager stopped first, as documented, none of 6 did. No regression was measured: before the acknowledgement ended the wait, 3 of 16 runs gave EIO, and 2 lost files.
+
+The likely cause, from logs: the leader keeps its term and its restored record, which lacks the real members, so their logs are not replayed. Runs with a new election lost nothing. No fix was tried.
+
+Test: `test_files_survive_the_return_of_swapped_disks_under_a_running_leader`, an expected failure. It shows the EIO, and runs no repair.
+
+## Metadata moves during the wait
+
+Open. The same test stopped one of the zeroed block servers for over 60 s, and then put the original disks back as documented. Every file gave EIO in 7 of 7 runs, until `fsck --repair`, which lost no bytes.
+That did not happen in 2 runs each without a stopped server and with a stopped intact one. It is no regression of the acknowledgement's fix: 4 of 4 runs before it had the EIO.
+
+The cause, from logs: moves of placement groups do not wait. They copy the empty replicas and their loss report to intact disks, where both outlast the swap. `disk add` starts such moves too.
+In one run with `disk add`, the added servers afterwards exited with "the cluster has no disk", and no leader was elected for 60 s. That was not repeated. No fix was tried.
+
+Test: `test_files_are_readable_after_a_move_of_metadata_during_a_swap`, an expected failure. It uses `disk add`, which needs no delay of 60 s.
+
+## A lost region table outlasts the acknowledgement
+
+Open. The same test started all disks zeroed, and acknowledged the loss without a mount or `fsck`. The leader logged the loss of the region table again and waited, and `scrub` failed after 39 s with "the peer does not serve the method": 2 of 2 runs.
+`SpaceManager::open` has a second wait, which tests the loss count and ends only when a node joins. The stall is no regression. Only the log line that names the acknowledgement as its end is new.
+
+No fix was tried. That wait protects the shards during a mistaken swap, so the message may be the part to correct.
+
+Test: `test_scrub_runs_after_the_acknowledgement_of_a_lost_region_table`, an expected failure.

@@ -11,6 +11,7 @@ from fault_support import get_leader
 from harness import make_command, run_gyrefs, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
 from test_damage import get_report
+from test_disk_management import append_server, edit_config, get_address, select_address
 from test_rollback import start_and_wait_for_leader
 
 
@@ -83,9 +84,9 @@ def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster)
 SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
 
 
-def make_six_disk_cluster(make_cluster):
+def make_six_disk_cluster(make_cluster, lease_duration="4s"):
     cluster = make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
-                           lease_duration="4s", operation_timeout="10s")
+                           lease_duration=lease_duration, operation_timeout="10s")
     cluster.expects_clean_fsck = False
     return cluster
 
@@ -132,3 +133,104 @@ def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
         disk_path.with_suffix(".current").rename(disk_path)
     start_and_wait_for_leader(cluster, [*names, "node-0"])
     assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
+
+
+@pytest.mark.xfail(reason="a new leader restarts the disk's timeout, but not the command's", strict=False)
+def test_stopped_block_server_is_replaced_during_a_change_of_the_leader(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=5, managers=2, fault_tolerance=1, disk_size="64MiB")
+    cluster.expects_clean_fsck = False
+    name = SERVER_NAMES[1]
+    wait_until(lambda: get_report(cluster)["health"] == "healthy", timeout=20)
+    edit_config(cluster, get_address(cluster, name), select_address(cluster))
+    cluster.kill(name)
+    with subprocess.Popen(make_command("disk", "replace", cluster.config_path, name, "--no-wait"),
+                          stderr=subprocess.PIPE, text=True) as command:
+        try:
+            # The leader reports the disk as down after 3 s.
+            time.sleep(2)
+            cluster.kill(get_leader(cluster))
+            error_message = command.communicate(timeout=30)[1]
+        finally:
+            command.kill()
+            cluster.kill_all()
+    assert command.returncode == 0, error_message
+
+
+def start_on_zeroed_disks(cluster, zeroed_names):
+    """Crashes `cluster`, and returns when its next leader waits for the original disks of `zeroed_names`."""
+    cluster.expects_clean_fsck = False
+    names = [name for name in cluster.pids if not name.startswith("node")]
+    cluster.kill_all()
+    for disk_path in map(cluster.get_disk_path, zeroed_names):
+        original_path = disk_path.rename(disk_path.with_suffix(".original"))
+        disk_path.touch()
+        os.truncate(disk_path, original_path.stat().st_size)
+    for name in names:
+        cluster.start(name)
+    wait_until(lambda: "put them back" in cluster.read_logs()["manager-0"], timeout=30)
+
+
+def restore_original_disks(cluster, names):
+    for disk_path in map(cluster.get_disk_path, names):
+        disk_path.with_suffix(".original").rename(disk_path)
+
+
+def write_random_files(cluster):
+    """Returns the contents of each new file, by path."""
+    expected_files = {cluster.mounts[0] / str(index): os.urandom(300_000) for index in range(8)}
+    for path, data in expected_files.items():
+        path.write_bytes(data)
+    return expected_files
+
+
+def verify_files_after_restart(cluster, expected_files):
+    start_and_wait_for_leader(cluster, [*SERVER_NAMES, "manager-0", "node-0"])
+    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
+
+
+@pytest.mark.xfail(reason="the wait for a lost region table ends only when a node joins", strict=False)
+def test_scrub_runs_after_the_acknowledgement_of_a_lost_region_table(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="2s")
+    start_on_zeroed_disks(cluster, SERVER_NAMES[:3])
+    subprocess.run(make_command("acknowledge-metadata-loss", cluster.config_path), check=True, timeout=20)
+    result = subprocess.run(make_command("scrub", cluster.config_path), capture_output=True, text=True,
+                            timeout=8)
+    assert "does not serve" not in result.stderr
+
+
+@pytest.mark.xfail(reason="the leader keeps the record that it has restored during the swap", strict=False)
+def test_files_survive_the_return_of_swapped_disks_under_a_running_leader(make_cluster):
+    cluster = make_six_disk_cluster(make_cluster, lease_duration="2s")
+    expected_files = write_random_files(cluster)
+    zeroed_names = SERVER_NAMES[1:4]
+    start_on_zeroed_disks(cluster, zeroed_names)
+    for name in zeroed_names:
+        cluster.kill(name)
+        restore_original_disks(cluster, [name])
+        cluster.start(name)
+        time.sleep(0.5)
+    # The leader repeats its test for a loss in this interval.
+    time.sleep(2)
+    cluster.down()
+    verify_files_after_restart(cluster, expected_files)
+
+
+@pytest.mark.xfail(reason="moves of placement groups copy the empty replicas and their loss", strict=False)
+def test_files_are_readable_after_a_move_of_metadata_during_a_swap(make_cluster):
+    cluster = make_six_disk_cluster(make_cluster, lease_duration="2s")
+    expected_files = write_random_files(cluster)
+    zeroed_names = SERVER_NAMES[1:4]
+    start_on_zeroed_disks(cluster, zeroed_names)
+    # A stopped block server has the same effect, but only after 60 s.
+    added_name = "block-server-6"
+    append_server(cluster, added_name, key="added")
+    subprocess.run(make_command("disk", "add", cluster.config_path, added_name, "--no-wait"), check=True,
+                   timeout=20)
+    cluster.start(added_name)
+    wait_until(lambda: "finishing the move" in cluster.read_logs()["manager-0"], timeout=20)
+    # Further placement groups move in this interval.
+    time.sleep(5)
+    cluster.down()
+    restore_original_disks(cluster, zeroed_names)
+    cluster.start(added_name)
+    verify_files_after_restart(cluster, expected_files)

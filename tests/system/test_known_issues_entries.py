@@ -4,7 +4,9 @@ import contextlib
 import errno
 import functools
 import os
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from delayed_processes import occupy_processor, run_delayed_process
@@ -150,6 +152,20 @@ def test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace(make_clus
             with occupy_processor(), occupy_processor():
                 process.join(5)
             assert len(list_mount_points(local)) == 2
+
+
+@pytest.mark.xfail(reason="the daemon cannot wait for a thread without an id", strict=False)
+def test_mount_follows_its_first_rename_from_outside_the_pid_namespace(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            parent = Path(tempfile.mkdtemp(dir=local))
+            paths = [parent / "old", parent / "new"]
+            paths[0].mkdir()
+            with mount_tmpfs(paths[0] / "scratch"):
+                collect_lookup_errors(functools.partial(rename_repeatedly, *paths, 1), 2 * paths)
+                assert len(list_mount_points(parent)) == 1
 
 
 @pytest.mark.xfail(reason="after an exchange, a mount path passes through each old location", strict=False)
