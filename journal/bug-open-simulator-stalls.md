@@ -66,3 +66,15 @@ It was undone. It passes one seed by returning ENOSPC to a write that is within 
 ## Seed 19000608
 
 Found among the new seeds of 0e7e575e. One operation waits for 60 s while no node reaches one block server, and there is no other fault. That is the trigger of 17300459. We did not trace it further.
+
+It passes on f515fb9. Any change of a message changes a seed's schedule, so that does not show a regression.
+
+## Seed 19009127
+
+Found in the same run, and it fails on f515fb9 too. Only packets from the leader to all five nodes are lost. The leader lost and regained its lease 0.13 s later, expelled the nodes, and then kept its role, although a standby could reach them.
+A leader that no node reaches is meant to resign. We did not trace why this one did not, and tried no fix: it was found too late for an independent test of one.
+
+## Seed 19407074
+
+Found in the same run, with `--wide-stripes`. The faults ended at 12.7 s, no process logged anything afterwards, and the operations in progress did not finish in 60 s. The run wrote 518 MB to the disks and had 481 repeated reads,
+so a long operation is as likely as a hang. It passes on f515fb9 and c238bc7. We did not trace it, and cannot exclude a regression.
