@@ -20,3 +20,5 @@ for an unreachable mount passed in that run. The test now compares them with the
 An independent test of that fix, model-labelled, found that the cost was larger than we had thought. ENODEV ends the update of a directory for good, so a program that called `fchdir` within that second
 never learned of a remote rename, and created `../result` in the old parent. Slow appends are the lesser bug, so every command searches again, and the test above is an expected failure.
 `test_parent_directory_follows_a_remote_rename_just_after_failed_searches` fails with the interval. Left to try: skip only the searches for a size correction that has failed before.
+
+An independent test of that reversal, model-labelled, found a further cost. After an expulsion, each of 1,000 open files caused a search, and remote renames took about 1.1 s among 9,900 processes, against 0.01 s with the interval.

@@ -45,3 +45,8 @@ By reading, `unmoved_ids` then has both moves, and each waits for its 2 s timeou
 
 The mount is still detached if the renaming thread is delayed for over 2 s, or a thread that has found the old entry for over 200 ms before it sends its LOOKUP.
 No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_rename_from_outside_the_pid_namespace` stays as the expected failure, and usually passes.
+
+## Measured cost
+
+An independent test of the search after every rename, model-labelled, lost no mount in 186 renames. Another had lost 28 in 1,242 without it.
+Among 700 visible processes, a directory rename from outside the PID namespace took 33 ms instead of 3.5 ms, and 117 ms without `CAP_SYS_PTRACE`. Other paths through its parent wait as long.

@@ -1,5 +1,7 @@
 """Fixtures that start real clusters, check them after the test, and always remove them."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import tempfile
@@ -16,6 +18,15 @@ PRINTED_LOG_LINE_COUNT = 15
 
 def pytest_configure():
     become_subreaper()
+
+
+@pytest.fixture(autouse=True)
+def reap_orphans():
+    """Ends after the other fixtures. Zombies slow each search of /proc in all later tests."""
+    yield
+    with contextlib.suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0] != 0:
+            pass
 
 
 def print_logs(logs, previous_logs):
