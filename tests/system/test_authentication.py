@@ -180,7 +180,7 @@ class Version2Handler(socketserver.StreamRequestHandler):
 
 class Version99Handler(socketserver.StreamRequestHandler):
     def handle(self):
-        reason = b"the client has protocol version 5, but the server has version 99"
+        reason = b"the client has protocol version 6, but the server has version 99"
         # A frame prefix of type 2, and a reply with refusal_reason.
         self.wfile.write(encode_two_frames(struct.pack("<QQIHBBB", 0, 0, 0, 0, 2, 10, len(reason)) + reason))
         with contextlib.suppress(ConnectionError):
