@@ -20,7 +20,7 @@ nothing in `spec/` or `scripts/` changed. Files that only gained tests are omitt
 | `HolePunchingLeavesTheMetadataReserveToRemovals`, `RefusedTrimIsRepeatedAndDelaysNoOtherTrim` (`e1089a4`) | They fill until the margin is used up. | As strict | None. The assertions are the same. |
 | `PreallocationTest`, `test_preallocation.py`, `RegionTableTest`, `RegionTableFormatTest` (`e1089a4`) | Exact free space, the new index and the new counters. | Stricter or as strict | None |
 | `WriteThatTimesOutBeforeItsReportArrivesHasNoEffect` (`2441df9`) | Accepted any size that does not change later. | **Weaker**; the size is exact again | The write that fails with EIO now takes effect, where it was refused. I14 allows both. The test now requires the size 200. |
-| `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval` (`2441df9`) | The first expects 60 messages for 0. The second is deleted. | **Weaker** | They asserted optimizations that the fix removed. That is a [recorded cost](bug-late-effect-after-abort.md). |
+| `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval` (`2441df9`) | The first expects 60 messages for 0. The second is deleted. | **Weaker** | They asserted optimizations that the fix removed. That is a [recorded cost](bugs/late-effect-after-abort.md). |
 | `AppendThatIsRetriedAcrossAMetanodeFailoverAppearsOnce`, `AppendKeepsItsExtentsIfItFails...` (`2441df9`) | The link is cut after the commit. | As strict | None. The probes still prove a committed append with a lost reply. |
 | `RelayForwardsAnAppendBeforeTheReplyToAnEarlierOne` (`2441df9`) | Sees the second append by its confirmation request. | As strict | None |
 | `StatWaitsForAWriteThatHasStalledInTheLog`, `RevokedRequestIsRefusedBeforeItsDeadline`, two renamed tests of leases (`2441df9`) | `base_period` equals the former `writer_recall_interval / 2`. A request ends with its object. | As strict | None |
@@ -60,7 +60,7 @@ A developer went through the rows above that were still weaker.
 | Guard `crossing_recall` | Restored. Its test requires that the next write sends a report, and fails without the guard. |
 | Guard `expelled_sender` | Restored. `ConfirmedAppendOfAnExpelledSenderIsRefused` fails without it. |
 | `ManyBlockServersCopyAndTheLeaderDoesNot` | Replaces each of the 12 disks. It requires 4 servers from 12 regions on, and 2 from 9 on. Disk 0 has 10 regions and gets 3, so its former bound cannot hold. A first bound of one server for each region after the eighth was a wrong guess. |
-| `test_lookup_during_a_rename_ignores_unrelated_mounts` | Requires no search for 100 renames without a concurrent lookup, at most one for each rename with one, and no retained entry. One run had 88. The former zero [contradicts the fix](bug-rename-detaches-mounts.md#tests). |
+| `test_lookup_during_a_rename_ignores_unrelated_mounts` | Requires no search for 100 renames without a concurrent lookup, at most one for each rename with one, and no retained entry. One run had 88. The former zero [contradicts the fix](bugs/rename-detaches-mounts.md#tests). |
 | `test_statfs_reports_usable_bytes`, `RecoversTheSpaceOfFreedPagesRepeatedly` | Unchanged. The former bounds contradict the padding that `df` deducts and the smaller regions, which are [recorded costs](space-ledger.md). |
 | `FrequentStatsAskNoWriter`, `PromptAppendsNeedNoConfirmationAtAnyInterval`, `WriteThatTimesOutBeforeItsReportArrivesHasNoEffect` | Unchanged. They asserted mechanisms that were removed. The two that remain assert exact values. |
 | `test_partly_failed_write_stores_a_prefix` | Unchanged. Without the offset defect, the kernel decides whether it repeats the request. |

@@ -30,4 +30,4 @@ queue for one inode lock would otherwise add 500 ms each.
 
 A change that takes effect in the second half of its time depends on the second report. A watcher that is unreachable just then misses it until its lease
 ends. The third and fourth options would close that gap, so it is a choice and not a limit of the kernel. The 490,000 notices were computed, not run.
-A [later fix](bug-late-extension.md) built the fourth.
+A [later fix](bugs/late-extension.md) built the fourth.

@@ -13,7 +13,7 @@ namespace gyrefs::fs {
 //
 // The kernel can fail a call at any moment, so no time is safe without a question. While the metanode holds
 // the locks that order the change, it asks the sender whether the call is still in progress
-// (journal/bug-late-effect-after-abort.md).
+// (journal/bugs/late-effect-after-abort.md).
 class RequestLeases {
  public:
   // Returns true once every call in progress has failed, or will fail, whatever its deadline.

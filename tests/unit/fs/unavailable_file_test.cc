@@ -69,7 +69,7 @@ TEST_F(UnavailableFileTest, ReadOfAnOverwrittenFileSucceeds) {
   EXPECT_EQ(read_during_overwrites(), kFileSize);
 }
 
-// An expected failure; see journal/bug-stalled-reads-starve-another-read.md.
+// An expected failure; see journal/bugs/stalled-reads-starve-another-read.md.
 TEST_F(UnavailableFileTest, ReadOfAnOverwrittenFileSucceedsDuringStalledReads) {
   start_unavailable_reads();
   const uint64_t byte_count = read_during_overwrites();
