@@ -15,7 +15,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "system"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/system/support"))
 
 from fault_support import Recording, get_clients_by_node, get_leader  # type: ignore  # noqa: E402
 from harness import Cluster  # type: ignore  # noqa: E402

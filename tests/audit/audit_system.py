@@ -3,7 +3,7 @@
 import sys
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).parents[1] / "system"))
+sys.path.append(str(Path(__file__).parents[1] / "system/support"))
 
 import faulty_disk  # noqa: E402
 import harness  # noqa: E402

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("harness", "fault_support")
+pytest.register_assert_rewrite(*(path.stem for path in Path(__file__).parent.glob("support/*.py")))
 
 from harness import SANITIZER_REPORT, Cluster, become_subreaper, list_mount_points  # noqa: E402
 

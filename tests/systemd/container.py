@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 SYSTEM_TEST_DIRECTORY = Path(__file__).parents[1] / "system"
-sys.path.append(str(SYSTEM_TEST_DIRECTORY))
+sys.path.append(str(SYSTEM_TEST_DIRECTORY / "support"))
 
 from harness import wait_until  # noqa: E402
 

@@ -1,0 +1,45 @@
+"""Reads that stop at the cached size, after an extension that has taken effect and then timed out."""
+
+import ctypes
+import errno
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import open_descriptor, wait_until
+from stalled_extensions_support import read_with_sendfile
+from system_calls import expect_error, get_cached_size, submit_io_uring, submit_libaio
+
+
+def read_with_libaio(descriptor):
+    return submit_libaio(False, descriptor, ctypes.create_string_buffer(100), 100, 2)
+
+
+def read_with_io_uring(descriptor):
+    return submit_io_uring(False, descriptor, ctypes.create_string_buffer(100), 100, 2)
+
+
+READ_FUNCTIONS = [read_with_libaio, read_with_io_uring, read_with_sendfile]
+
+
+def test_reads_do_not_miss_an_extension_that_timed_out_in_the_log(make_cluster):
+    """The leases outlast the pause, so the supervisors do nothing."""
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration="120s",
+                           operation_timeout="8s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    local, remote = cluster.get_paths("file")
+    with (open_descriptor(local) as writer, open_descriptor(remote, os.O_RDONLY) as watcher,
+          ThreadPoolExecutor(6) as executor):
+        os.write(writer, b"ab")
+        cluster.pause(*block_servers)
+        try:
+            with expect_error(errno.EIO):
+                os.write(writer, b"cde")
+            assert min(get_cached_size(writer), get_cached_size(watcher)) >= 5
+            reads = [executor.submit(read, descriptor) for descriptor in (writer, watcher)
+                     for read in READ_FUNCTIONS]
+        finally:
+            cluster.resume(*block_servers)
+        # A call that directly follows a timeout on the same file can fail at once.
+        assert {read.result() for read in reads} <= {3, -errno.EIO}
+        wait_until(lambda: get_cached_size(writer) == get_cached_size(watcher) == 5)
+        assert [read(watcher) for read in READ_FUNCTIONS] == [3, 3, 3]

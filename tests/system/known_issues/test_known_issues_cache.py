@@ -1,0 +1,224 @@
+"""Open bugs of the kernel's cached pages, sizes, entries and permissions. Each test asserts the promise."""
+
+import contextlib
+import os
+import select
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from delayed_processes import occupy_processor
+from directory_moves_support import restart_without_capabilities
+from fault_support import SHORT_LEASE
+from foreign_truncation_support import check_asynchronous_reads_during_attribute_changes
+from harness import (list_children, make_command, mount_in_pid_namespace, open_descriptor, run_concurrently,
+                     wait_until)
+from known_issue_cache_support import SMALL_CLUSTER, is_successful
+from mapped_file_changes_support import poll_mapping
+from page_readers import PageReader
+from splice_barrier_support import run_spinner, splice_page, start_barrier_check
+from system_calls import LIBC, UNPRIVILEGED_ID, drop_privileges, get_cached_size
+
+IN_CREATE = 0x100
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, **SMALL_CLUSTER)
+
+
+@pytest.fixture
+def short_lease_cluster(make_cluster):
+    return make_cluster(nodes=2, lease_duration=SHORT_LEASE, **SMALL_CLUSTER)
+
+
+@contextlib.contextmanager
+def pause_node(cluster):
+    cluster.pause("node-0")
+    try:
+        yield
+    finally:
+        cluster.resume("node-0")
+
+
+def overwrite_file(path):
+    with open_descriptor(path) as descriptor:
+        os.pwrite(descriptor, b"new", 0)
+
+
+@mark_known_issue("getcwd reads cached entries, whose invalidation would detach mounts")
+def test_getcwd_gives_no_old_path_while_the_node_is_out_of_the_cluster(short_lease_cluster):
+    local, remote = short_lease_cluster.mounts
+    (remote / "old").mkdir()
+    with contextlib.chdir(local / "old"), pause_node(short_lease_cluster):
+        (remote / "old").rename(remote / "new")
+        with contextlib.suppress(OSError):
+            assert os.getcwd() == str(local / "new")
+
+
+@mark_known_issue("only a running process can drop cached pages")
+def test_mapping_shows_no_old_page_while_daemon_and_supervisor_are_stopped(short_lease_cluster):
+    local_path, remote_path = short_lease_cluster.get_paths("file")
+    remote_path.write_bytes(b"old")
+    supervisor = short_lease_cluster.find_supervisor("node-0")
+    with PageReader(local_path) as reader:
+        reader.run("mapping", 0)
+        os.kill(supervisor, signal.SIGSTOP)
+        try:
+            with pause_node(short_lease_cluster):
+                overwrite_file(remote_path)
+                reader.start("mapping", 0)
+                result = reader.get_result() if reader.has_result(timeout=1) else None
+        finally:
+            os.kill(supervisor, signal.SIGCONT)
+        wait_until(lambda: is_successful(local_path.stat))
+    assert result != "old"
+
+
+@mark_known_issue("the kernel keeps the pages of an aborted connection")
+def test_sendfile_returns_no_old_page_after_the_death_of_daemon_and_supervisor(short_lease_cluster):
+    local_path, remote_path = short_lease_cluster.get_paths("file")
+    remote_path.write_bytes(b"old")
+    supervisor = short_lease_cluster.find_supervisor("node-0")
+    with PageReader(local_path) as reader:
+        reader.run("sendfile", 0)
+        short_lease_cluster.pause("node-0")
+        os.kill(supervisor, signal.SIGKILL)
+        short_lease_cluster.kill("node-0")
+        os.waitpid(supervisor, 0)
+        overwrite_file(remote_path)
+        assert reader.run("sendfile", 0) != "old"
+
+
+@mark_known_issue("statx with AT_STATX_DONT_SYNC returns the cached size without a request")
+def test_cached_size_is_one_of_the_file_while_the_lease_is_late(short_lease_cluster):
+    local_path, remote_path = short_lease_cluster.get_paths("file")
+    remote_path.write_bytes(b"old")
+    with open_descriptor(local_path, os.O_PATH) as descriptor, PageReader(local_path):
+        with pause_node(short_lease_cluster):
+            remote_path.write_bytes(b"longer")
+            assert get_cached_size(descriptor) in (0, len(b"old"), len(b"longer"))
+
+
+@mark_known_issue("a raise can overtake the truncating thread, and the READ then fails")
+@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
+def test_mapping_outlasts_truncation_and_growth(make_cluster, is_traceable):
+    cluster = make_cluster(nodes=4, **SMALL_CLUSTER)
+    if not is_traceable:
+        cluster.restart_without_tracing("node-0")
+    paths = cluster.get_paths("file")
+    paths[0].write_bytes(b"x" * 200)
+    with (poll_mapping(paths[0]), poll_mapping(paths[1]), open_descriptor(paths[2], os.O_WRONLY) as truncator,
+          open_descriptor(paths[3], os.O_WRONLY) as writer):
+        run_concurrently([lambda: [os.ftruncate(truncator, 100) for _ in range(200)]],
+                         background=[lambda: os.pwrite(writer, b"x" * 100, 100)])
+
+
+@contextlib.contextmanager
+def mount_with_private_proc(cluster):
+    """Yields the path of a mount whose daemon sees no other process in /proc."""
+    mount_point = cluster.directory / "isolated"
+    mount_point.mkdir()
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc",
+               *make_command("mount", cluster.config_path, mount_point)]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: list_children(process.pid, command[4]))
+            [pid] = list_children(process.pid, command[4])
+            wait_until(lambda: f" {mount_point} " in Path(f"/proc/{pid}/mounts").read_text())
+            path = Path(f"/proc/{pid}/root{mount_point}")
+            wait_until(lambda: is_successful(os.listdir, path))
+            yield path
+        finally:
+            for pid in list_children(process.pid, ""):
+                os.kill(pid, signal.SIGTERM)
+
+
+@mark_known_issue("the splice barrier finds threads in the daemon's /proc")
+def test_append_waits_for_a_holder_outside_the_pid_namespace(cluster):
+    remote_path = cluster.mounts[0] / "file"
+    remote_path.write_bytes(b"x")
+    with (mount_with_private_proc(cluster) as mount, open_descriptor(mount / "file", os.O_RDONLY) as reader,
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
+          run_spinner(reader, "inherited") as pid):
+        for _ in range(5):
+            splice_page(reader)
+            assert_barrier_has_waited = start_barrier_check(pid)
+            os.write(writer, b"x")
+            assert_barrier_has_waited()
+
+
+@mark_known_issue("without the agent, the daemon cannot observe when a thread without an id applies a reply")
+def test_asynchronous_read_sees_a_remote_append_during_attribute_changes_without_the_agent(cluster):
+    prefix = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
+    with mount_in_pid_namespace(cluster, cluster.directory / "container", prefix) as mount:
+        check_asynchronous_reads_during_attribute_changes((mount / "file", cluster.mounts[0] / "file"))
+
+
+@mark_known_issue("the size may not rise under a thread that could be preempted in splice")
+def test_starved_reader_fails_no_remote_append(make_cluster):
+    cluster = make_cluster(nodes=2, operation_timeout="2s", **SMALL_CLUSTER)
+    cluster.restart_without_tracing("node-0")
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.write_bytes(b"x")
+    with (open_descriptor(local_path, os.O_RDONLY) as reader,
+          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer):
+        with (run_spinner(reader, "inherited") as pid,
+              occupy_processor() as processor, occupy_processor(), occupy_processor()):
+            os.sched_setaffinity(pid, {processor})
+            os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+            has_appended = is_successful(splice_page, reader) and is_successful(os.write, writer, b"x")
+        # The calls that directly follow a timeout can inherit it.
+        wait_until(lambda: is_successful(os.fstat, writer) and is_successful(os.fstat, reader))
+    assert has_appended
+
+
+@mark_known_issue("the kernel checks its cached owner, and does not report an open with O_PATH")
+def test_new_owner_changes_the_mode_through_a_path_descriptor(cluster):
+    local_path, remote_path = cluster.get_paths("file")
+    remote_path.touch()
+    with open_descriptor(local_path, os.O_PATH) as descriptor:
+        os.chown(remote_path, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+        with drop_privileges():
+            assert is_successful(os.chmod, f"/proc/self/fd/{descriptor}", 0o600)
+
+
+@contextlib.contextmanager
+def open_two_node_ids_without_agent(cluster):
+    """Yields the descriptors of one file from before and after a remote chmod."""
+    restart_without_capabilities(cluster, ["node-0"])
+    local_path, remote_path = cluster.get_paths("file")
+    local_path.write_bytes(b"x" * 10000)
+    with open_descriptor(local_path) as old_descriptor:
+        remote_path.chmod(0o666)
+        with open_descriptor(local_path) as new_descriptor:
+            yield old_descriptor, new_descriptor
+
+
+@mark_known_issue("only the agent lowers the cached size of another node id")
+def test_older_descriptor_is_spliced_after_a_truncation_without_the_agent(cluster):
+    with open_two_node_ids_without_agent(cluster) as (old_descriptor, new_descriptor):
+        os.ftruncate(new_descriptor, 100)
+        assert is_successful(splice_page, old_descriptor)
+
+
+@mark_known_issue("only the agent replaces the cached owner of another node id")
+def test_new_owner_changes_the_mode_through_an_older_descriptor_without_the_agent(cluster):
+    with open_two_node_ids_without_agent(cluster) as (old_descriptor, new_descriptor):
+        os.fchown(new_descriptor, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+        with drop_privileges():
+            assert is_successful(os.fchmod, old_descriptor, 0o600)
+
+
+@mark_known_issue("FUSE reports no watch, and no notification raises an event")
+def test_inotify_reports_a_remote_creation(cluster):
+    local, remote = cluster.mounts
+    with open(LIBC.inotify_init(), "rb") as instance:
+        LIBC.inotify_add_watch(instance.fileno(), bytes(local), IN_CREATE)
+        (remote / "file").touch()
+        assert select.select([instance], [], [], 1)[0]

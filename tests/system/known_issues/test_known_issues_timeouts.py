@@ -1,0 +1,76 @@
+"""Open bugs of the timeout of a call."""
+
+import contextlib
+import errno
+import functools
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import open_descriptor
+from known_issue_support import mark_known_issue
+from system_calls import open_on_failing_node
+from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
+
+
+@mark_known_issue("the requests of a loop of calls equal those of one path with ..")
+def test_each_stalled_call_of_a_loop_has_its_own_timeout(make_cluster):
+    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
+    names = [str(index) for index in range(8)]
+    for index, name in enumerate(names):
+        (cluster.mounts[0] / name).mkdir()
+        (cluster.mounts[1 + index % 2] / name).chmod(0o750)
+    found_names = []
+
+    def stat_directories():
+        for name in names:
+            with contextlib.suppress(OSError):
+                (cluster.mounts[0] / name).stat()
+                found_names.append(name)
+
+    run_with_alternating_stalls(cluster, stat_directories)
+    assert found_names == names
+
+
+def list_block_servers(cluster):
+    return [name for name in cluster.pids if name.startswith("block-server")]
+
+
+@mark_known_issue("a request does not show how long it has been in the kernel's queue")
+def test_pause_of_the_daemon_counts_toward_the_timeout(make_cluster):
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="4s", lease_duration="60s")
+    block_servers = list_block_servers(cluster)
+    with open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.pwrite(descriptor, b"old", 0)
+        cluster.pause("node-0", *block_servers)
+        with ThreadPoolExecutor(1) as executor:
+            write = executor.submit(os.pwrite, descriptor, b"new", 0)
+            time.sleep(3)
+            cluster.resume("node-0")
+            resume_time = time.monotonic()
+            write.exception()
+            duration = time.monotonic() - resume_time
+        cluster.resume(*block_servers)
+    # 1 s of the timeout remains after the pause.
+    assert duration < 3
+
+
+@mark_known_issue("a shutdown cancels the search for nested mounts, so each entry may have one")
+def test_stalled_lookup_without_a_nested_mount_gives_no_enomem_during_a_shutdown(make_cluster):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, operation_timeout="3s", lease_duration="60s")
+    local, remote = cluster.get_paths("file")
+    local.touch()
+    paused_names = ["node-1", *list_block_servers(cluster)]
+    with open_descriptor(local.parent, os.O_PATH) as root, ThreadPoolExecutor(1) as executor:
+        stat_file = functools.partial(os.stat, local.name, dir_fd=root)
+        stat_file()
+        remote.chmod(0o600)
+        cluster.pause(*paused_names)
+        lookup = executor.submit(stat_file)
+        time.sleep(0.5)
+        cluster.send_signal(signal.SIGTERM, "node-0")
+        error = lookup.exception()
+        cluster.resume(*paused_names)
+    cluster.wait_for_exit("node-0")
+    assert error is None or error.errno != errno.ENOMEM

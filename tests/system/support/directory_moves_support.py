@@ -1,0 +1,50 @@
+"""Helpers that test_directory_moves.py shares with other test modules."""
+
+import errno
+import functools
+import os
+import random
+import subprocess
+import time
+
+from harness import make_command, run_concurrently
+
+
+def restart_without_capabilities(cluster, names, capabilities=("dac_read_search",)):
+    """Without CAP_DAC_READ_SEARCH, the agent of a node cannot open a node id."""
+    removals = ",".join(f"-{capability}" for capability in capabilities)
+    for name in names:
+        cluster.terminate(name)
+        subprocess.run(["setpriv", f"--bounding-set={removals}", f"--inh-caps={removals}",
+                        *make_command("cluster", "start", cluster.directory, name)], check=True)
+    cluster.run_command("status")
+
+
+def get_cached_path(descriptor):
+    """Like getcwd, this sends no request."""
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+def verify_equal_renames_are_exclusive(local, remote):
+    """Renames the entry "0" to "1" and back for 20 s, each time by three concurrent calls."""
+    def rename_entry(root, source, target):
+        time.sleep(random.uniform(0, 0.003) if root == local else 0)
+        try:
+            os.rename(root / source, root / target)
+        except OSError as error:
+            assert error.errno in (errno.ENOENT, errno.ESTALE)
+            return error.errno
+        return 0
+
+    def rename_until_deadline():
+        names = ["0", "1"]
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            calls = [functools.partial(rename_entry, root, *names) for root in (local, local, remote)]
+            results = run_concurrently(calls)
+            assert results.count(0) == 1 or (0 not in results and errno.ESTALE in results)
+            if 0 in results:
+                names.reverse()
+
+    run_concurrently([rename_until_deadline],
+                     background=[functools.partial(os.path.exists, local / name) for name in "01"])

@@ -1,0 +1,16 @@
+"""Helpers that test_known_issues_locks.py shares with other test modules."""
+
+import contextlib
+
+import pytest
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+
+
+def is_successful(function, *arguments):
+    with contextlib.suppress(OSError):
+        function(*arguments)
+        return True
+    return False
