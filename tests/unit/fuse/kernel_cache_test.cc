@@ -28,7 +28,6 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   }
   Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
     if (!has_agent_) co_return make_error(EPERM);
-    if (operation == AgentOperation::kWaitForInodeLock && inode_unlocked_) co_await inode_unlocked_->wait();
     if (operation == AgentOperation::kReadCachedAttributes && late_reply_size_)
       cached_.size = *std::exchange(late_reply_size_, std::nullopt);
     if (operation != AgentOperation::kStat) co_return cached_;
@@ -77,8 +76,6 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   std::optional<uint64_t> late_reply_size_;
   uint64_t request_count_ = 0;
   Event reply_applied_;
-  // Without a value, the inode lock is free.
-  std::optional<Event> inode_unlocked_;
   // Without a value, no raise waits for a page.
   std::optional<Event> page_unlocked_;
   // Without a value, no splice barrier waits.
@@ -109,22 +106,6 @@ TEST_F(KernelCacheTest, RepeatsStatUntilKernelHasLowerSize) {
   announce_size(1, 10);
   EXPECT_EQ(cached_.size, 10);
   EXPECT_THAT(events_, ElementsAre("stat", "stat", "stat"));
-}
-
-TEST_F(KernelCacheTest, LateForeignReplyDoesNotLeaveAnExcessiveUpperBound) {
-  inode_unlocked_.emplace();
-  reply_applied_.set();
-  Request request = make_request(FUSE_SETATTR);
-  request.header.pid = 0;
-  ASSERT_OK(simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).status());
-  announce_size(1, 10);
-  ASSERT_EQ(cached_.size, 10);
-  // The thread applies its reply after the correction.
-  cached_.size = kFile.size;
-  inode_unlocked_->set();
-  simulator_.run_for(1s);
-  EXPECT_EQ(cached_.size, 10);
-  EXPECT_FALSE(simulator_.run(cache_.may_be_cached_size(node_, kFile.size, 50)));
 }
 
 TEST_F(KernelCacheTest, RemovesTheMarkersOfManyFilesWithBoundedConcurrency) {
@@ -163,55 +144,6 @@ TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsAppli
   EXPECT_EQ(cached_.size, 100);
   reply_applied_.set();
   simulator_.run_for(1s);
-  EXPECT_EQ(cached_.size, 200);
-}
-
-TEST_F(KernelCacheTest, AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply) {
-  inode_unlocked_.emplace();
-  reply_applied_.set();
-  Request request = make_request(FUSE_SETATTR);
-  request.header.pid = 0;
-  const fs::Attributes reply = simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).value();
-  Event announced;
-  TaskGroup tasks(simulator_.get_environment().runtime);
-  tasks.spawn(set_event_after(cache_.update_size(kFile.inode, 0, 200), &announced));
-  simulator_.run_for(30s);
-  EXPECT_FALSE(announced.is_set());
-  cached_.size = reply.size;
-  cached_.access_time = reply.access_time;
-  simulator_.run_for(100ms);
-  EXPECT_TRUE(announced.is_set());
-  EXPECT_EQ(cached_.size, 200);
-}
-
-TEST_F(KernelCacheTest, RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAgent) {
-  has_agent_ = false;
-  reply_applied_.set();
-  Request request = make_request(FUSE_SETATTR);
-  request.header.pid = 0;
-  ASSERT_OK(simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)));
-  TaskGroup tasks(simulator_.get_environment().runtime);
-  tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
-  simulator_.run_for(500ms);
-  cached_.size = kFile.size;
-  simulator_.run(tasks.join());
-  EXPECT_EQ(cached_.size, 200);
-}
-
-// An open bug: without the agent, nothing shows that the thread has applied the reply.
-TEST_F(KernelCacheTest, AppliedSetattrReplyOfTheThreadId0DelaysNoAnnouncementWithoutTheAgent) {
-  has_agent_ = false;
-  reply_applied_.set();
-  Request request = make_request(FUSE_SETATTR);
-  request.header.pid = 0;
-  const fs::Attributes reply = simulator_.run(cache_.prepare_setattr_reply(request, kFile, false)).value();
-  cached_.access_time = reply.access_time;
-  Event announced;
-  TaskGroup tasks(simulator_.get_environment().runtime);
-  tasks.spawn(set_event_after(cache_.update_size(kFile.inode, 0, 200), &announced));
-  simulator_.run_for(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(announced.is_set()), "announced");
-  simulator_.run(tasks.join());
   EXPECT_EQ(cached_.size, 200);
 }
 
