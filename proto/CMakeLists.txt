@@ -10,3 +10,6 @@ foreach(schema ${schemas})
   target_include_directories(proto_${name} SYSTEM PUBLIC ${CMAKE_BINARY_DIR})
   target_link_libraries(proto_${name} PUBLIC protobuf::libprotobuf-lite)
 endforeach()
+
+# fs.proto imports fs_format.proto.
+target_link_libraries(proto_fs PUBLIC proto_fs_format)

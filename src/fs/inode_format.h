@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "fs/credentials.h"
 #include "fs/types.h"
-#include "proto/fs.pb.h"
+#include "proto/fs_format.pb.h"
 
 namespace gyrefs::fs {
 

@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/range.h"
-#include "proto/fs.pb.h"
+#include "proto/fs_format.pb.h"
 #include "space/extent.h"
 
 namespace gyrefs::fs {

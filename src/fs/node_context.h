@@ -4,6 +4,7 @@
 #include "cluster/membership.h"
 #include "fs/metadata_admission.h"
 #include "fs/request_leases.h"
+#include "proto/fs.pb.h"
 #include "space/client/extent_store.h"
 #include "token/token_client.h"
 

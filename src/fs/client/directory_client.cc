@@ -20,17 +20,18 @@ Status check_name(const std::string& name) {
 Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string name, NewInode properties,
                                                  Credentials caller) {
   proto::DirectoryChangeRequest request;
-  proto::Inode& record = *request.mutable_create()->mutable_properties();
-  record.set_mode(properties.mode);
-  record.set_user_id(caller.user_id);
-  record.set_group_id(caller.group_id);
-  record.set_device(properties.device);
-  record.set_symlink_target(std::move(properties.symlink_target));
+  request.mutable_create()->set_mode(properties.mode);
+  request.mutable_create()->set_device(properties.device);
+  request.mutable_create()->set_symlink_target(std::move(properties.symlink_target));
+  proto::Inode last_record;
+  set_permissions(last_record,
+                  {.mode = properties.mode, .user_id = caller.user_id, .group_id = caller.group_id});
+  last_record.set_device(properties.device);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (S_ISDIR(properties.mode)) watches_.start_token_prefetch(reply.created_inode());
   if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
-  co_return co_await get_result_attributes(reply.created_inode(), record);
+  co_return co_await get_result_attributes(reply.created_inode(), last_record);
 }
 
 // A change has succeeded even if its inode is deleted already. The attributes are then those of

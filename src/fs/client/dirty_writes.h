@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "proto/fs.pb.h"
+#include "proto/fs_format.pb.h"
 #include "proto/size.pb.h"
 #include "storage/recovery_log.h"
 

@@ -9,8 +9,7 @@ namespace gyrefs::fs {
 // Sends dirty writes to their metanodes in batches.
 class Flusher {
  public:
-  Flusher(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, WriteLog& log,
-          RunPacker& packer);
+  Flusher(const NodeContext& context, InodeCache& inodes, WriteLog& log, RunPacker& packer);
 
   // Returns once the metanode has durably committed the writes that were logged before the call (I5).
   Task<> flush(InodeReference inode);
@@ -36,8 +35,6 @@ class Flusher {
   Task<> run_scheduled_flush(InodeReference inode);
   Task<> flush_batch(InodeReference inode);
   Task<> coalesce_payloads(InodeReference inode, std::vector<proto::WriteRecord>& records);
-  // For the lseek of nodes of earlier versions, which takes no token.
-  Task<Result<proto::FlushReply>> serve_flush(const proto::FlushRequest& request, rpc::CallContext& call);
 
   NodeContext context_;
   InodeCache& inodes_;
@@ -45,7 +42,6 @@ class Flusher {
   RunPacker& packer_;
   bool has_flush_timer_ = false;
   Condition flush_due_;
-  rpc::RpcService service_;
   TaskGroup tasks_;
 };
 

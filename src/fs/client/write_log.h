@@ -4,7 +4,7 @@
 #include <set>
 
 #include "fs/node_context.h"
-#include "proto/fs.pb.h"
+#include "proto/fs_format.pb.h"
 #include "storage/recovery_log.h"
 
 namespace gyrefs::fs {
