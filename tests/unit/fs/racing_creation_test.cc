@@ -42,7 +42,7 @@ class RacingCreationTest : public FileSystemFixture {
     const RequestLeases::Request call(context.request_leases, TimePoint::max());
     proto::DirectoryChangeRequest request;
     request.set_name("checkpoint");
-    request.mutable_create()->mutable_properties()->set_mode(S_IFREG);
+    request.mutable_create()->set_mode(S_IFREG);
     *request.mutable_caller() = serialize_credentials({});
     request.set_sequence(1);
     request.set_is_retry(is_retry);
