@@ -130,17 +130,18 @@ Status make_stored_lease_error(const Config& config, Duration stored_duration) {
 Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, Disk& disk, DiskId disk_id,
                               SectorUsageReader read_usage, std::function<void()> on_ready) {
   const Config& config = environment.config;
-  const Result<Duration> stored_duration =
-      co_await block::read_stored_lease_duration(environment, disk, disk_id);
+  const Result<block::StoredSettings> stored =
+      co_await block::read_stored_settings(environment, disk, disk_id);
   std::optional<SettingsService> settings_service;
-  if (stored_duration.ok() && supports_configured_lease(config, *stored_duration))
+  if (stored.ok() && supports_configured_lease(config, stored->lease_duration))
     settings_service.emplace(environment, server);
   SettingsCheck settings(environment, config.block_servers.at(disk_id).name);
   // The cluster's refusal comes first, because it names values of which the disk has only a fingerprint.
   CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await settings.poll_servers());
-  if (!stored_duration.ok()) co_return stored_duration.status();
-  if (!is_accepted && *stored_duration != config.lease_duration) {
-    if (!settings_service) co_return make_stored_lease_error(config, *stored_duration);
+  if (!stored.ok()) co_return stored.status();
+  // A migration cannot be undone, so it waits until most of the cluster runs this version.
+  if (!is_accepted && (!stored->has_current_format || stored->lease_duration != config.lease_duration)) {
+    if (!settings_service) co_return make_stored_lease_error(config, stored->lease_duration);
     // The launcher may start the other processes only after this one is ready.
     if (on_ready) std::exchange(on_ready, {})();
     CO_RETURN_IF_ERROR(co_await settings.wait_for_acceptance());

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'G', 'Y', 'R', 'E', 'D', 'I', 'S', 'K'};
 constexpr uint32_t kOldestFormatVersion = 1;
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 // An added block server has no fixed index in the configuration. This bit and a hash of its name take the
 // place of one.
 constexpr uint32_t kAddedBit = uint32_t{1} << 31;
@@ -253,11 +253,13 @@ Task<Status> format_disk(const Environment& environment, Disk& disk, DiskId disk
   co_return co_await write_format(environment.runtime, disk, superblock, proto::ReplicaState::COMPLETE);
 }
 
-Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk,
+Task<Result<StoredSettings>> read_stored_settings(const Environment& environment, Disk& disk,
                                                   DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const Superblock expected, make_superblock(environment.config, disk, disk_id));
   CO_ASSIGN_OR_RETURN(const SuperblockCopies copies, co_await read_superblock(environment, disk, expected));
-  co_return Duration(copies.stored ? copies.stored->lease_duration.value() : 0);
+  if (!copies.stored) co_return StoredSettings{};
+  co_return StoredSettings{.lease_duration = Duration(copies.stored->lease_duration.value()),
+                           .has_current_format = copies.stored->format_version == kFormatVersion};
 }
 
 Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id) {

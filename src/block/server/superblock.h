@@ -14,9 +14,16 @@ struct DiskIdentity {
   Buffer superblock;
 };
 
-// Checks the superblock against the configuration, except for lease_duration, and writes nothing. Returns 0
-// for a zeroed disk and for format version 1, which store no lease_duration.
-Task<Result<Duration>> read_stored_lease_duration(const Environment& environment, Disk& disk, DiskId disk_id);
+// The fields of a superblock that load_superblock replaces.
+struct StoredSettings {
+  // 0 for a zeroed disk and for format version 1.
+  Duration lease_duration{};
+  // False for a zeroed disk and for an earlier format version.
+  bool has_current_format = false;
+};
+
+// Checks the superblock against the configuration, except for lease_duration, and writes nothing.
+Task<Result<StoredSettings>> read_stored_settings(const Environment& environment, Disk& disk, DiskId disk_id);
 
 // Makes the same checks. Then stores the current format version and the configured lease_duration in both
 // copies of the superblock, or formats a zeroed disk as a replacement. Writes nothing to a disk that it

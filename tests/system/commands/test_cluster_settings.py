@@ -8,6 +8,7 @@ import random
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from authentication_support import get_key_path
@@ -307,4 +308,19 @@ def test_one_host_cannot_define_the_settings_of_a_migration(make_cluster, change
     cluster.up(nodes=1)
     assert describe_tree(cluster.mounts[0]) == expected_files
     # The format version follows the 8-byte magic number.
-    assert {path.read_bytes()[8] for path in disk_path.parent.iterdir()} == {4}
+    assert {path.read_bytes()[8] for path in disk_path.parent.iterdir()} == {5}
+
+
+@pytest.mark.parametrize("version", [3, "4-release"])
+def test_lone_block_server_does_not_migrate_its_disk(make_cluster, version):
+    cluster = make_cluster(start=False)
+    expected_files = extract_image(cluster, version)
+    cluster.config_path.write_text("address_generation = 1\n" + cluster.config_path.read_text())
+    disk_path = cluster.get_disk_path("block-server-0")
+    disk_digest = compute_digest(disk_path)
+    cluster.start("block-server-0")
+    # A migration would follow the first pass of the settings check, which takes at most 2 s.
+    time.sleep(3)
+    assert compute_digest(disk_path) == disk_digest
+    cluster.up(nodes=1)
+    assert describe_tree(cluster.mounts[0]) == expected_files

@@ -11,7 +11,8 @@ IMAGE_DIRECTORY = Path(__file__).parents[1] / "images"
 IMAGE_SHA256_BY_VERSION = {1: "665044fc5a5e1f69489314eac6fc29bc82502f211e5093376a76a975b0ec2e1f",
                            2: "8d04bd42fa48bb811d575fb4f5f4550d529d4fd4f4acc20256562a70aea0dccc",
                            3: "d64bc9beea2229ec08e15e8adecffb28116b5646058e968f3a0d68332ac03d03",
-                           4: "d5b10dfb9db4981361de8883eb898e6be0992f48be2bb82865f26a057d029eee"}
+                           4: "d5b10dfb9db4981361de8883eb898e6be0992f48be2bb82865f26a057d029eee",
+                           "4-release": "3ef6822650d363affd7181ff5f5418f703a8596f7f325bb59807d348a21783ff"}
 # Filled by d6dd66b with file data until ENOSPC, and then with attributes until it stalled.
 FULL_FORMAT_1_IMAGE_PATH = IMAGE_DIRECTORY / "version-1-full.tar.xz"
 FULL_FORMAT_1_IMAGE_SHA256 = "7a40212a5a6c0a23a3bb7d84695007d2bc431cf9d0f8434e9d79b8f4e4b008fc"

@@ -27,8 +27,8 @@ TEST(MigrationTest, SurvivesPowerLossAtAnyPoint) {
     write_version_1_superblock(server.disk);
     // The migration may also start with only one valid copy.
     if (trial % 3 < 2) server.disk.write_now(kSuperblockOffsets.at(trial % 3) + 20, "corrupt");
-    ASSERT_EQ(simulator.run(read_stored_lease_duration(simulator.get_environment(), server.disk, 0)).value(),
-              0s);
+    ASSERT_EQ(
+        simulator.run(read_stored_settings(simulator.get_environment(), server.disk, 0))->lease_duration, 0s);
     for (int crash_count = 0; crash_count < 2; ++crash_count) {
       server.process.restart();
       simulator.run_for(simulator.get_random_duration(0ms, 5ms));
@@ -39,9 +39,9 @@ TEST(MigrationTest, SurvivesPowerLossAtAnyPoint) {
     ASSERT_OK(server.exit_status);
     ASSERT_EQ(simulator.run(cluster.clients.blocks.read(make_object_key(1))).value, "value");
     for (const uint64_t offset : kSuperblockOffsets)
-      ASSERT_EQ(server.disk.read_now(offset, kSectorSize).get_view()[kVersionOffset], 4);
+      ASSERT_EQ(server.disk.read_now(offset, kSectorSize).get_view()[kVersionOffset], 5);
   }
-  EXPECT_EQ(simulator.run(read_stored_lease_duration(simulator.get_environment(), server.disk, 0)).value(),
+  EXPECT_EQ(simulator.run(read_stored_settings(simulator.get_environment(), server.disk, 0))->lease_duration,
             simulator.get_config().lease_duration);
 }
 
