@@ -11,6 +11,8 @@ Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context,
 // Returns the metanode's mappings of all of `range`, holes included.
 Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
                                                             Range range);
+// Returns the size of the file with the dirty writes of all nodes. The caller may hold a data pin.
+Task<Result<uint64_t>> fetch_exact_size(const NodeContext& context, CachedInode& inode);
 
 // The read-ahead of data and mappings for one handle.
 struct ReadAheadState {
@@ -39,13 +41,10 @@ class FileReader {
   Task<Result<BufferList>> read(InodeReference inode, Range range,
                                 std::shared_ptr<ReadAheadState> read_ahead);
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
-  // As in FileSystem.
-  Task<> pin_for_reading(InodeReference inode, uint64_t offset, std::shared_ptr<PinnedCall> call);
 
  private:
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
-  Task<Result<uint64_t>> fetch_exact_size(InodeReference inode);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
   void start_read_ahead(const InodeReference& inode, Range range,
                         const std::shared_ptr<ReadAheadState>& state);

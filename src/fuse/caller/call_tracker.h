@@ -51,8 +51,8 @@ class CallTracker {
 
   // The next methods are for a WRITE, or a READ that bypasses the page cache.
   Transfer make_transfer(const Request& request) const;
-  // Returns an unknown call if the thread cannot be inspected. Fails with EIO after a timeout, and with
-  // another error if the request could not be executed exactly.
+  // Fails with EACCES if the thread cannot be inspected, with EIO after a timeout, and with another error if
+  // the request could not be executed exactly.
   Task<Result<TransferCall>> identify_call(const Request& request, Transfer transfer);
   // Returns all bytes of the write `call`, from the memory of its blocked thread.
   Task<Result<Buffer>> copy_call_data(const Request& request, const TransferCall& call);
@@ -73,9 +73,6 @@ class CallTracker {
   Task<std::optional<Reply>> continue_read(const Request& request, const Transfer& transfer);
   Task<Result<std::optional<CommittedWrite>>> continue_write(const Request& request,
                                                              const Transfer& transfer);
-  // Returns null unless `transfer` is one of several requests of an io_uring entry.
-  std::shared_ptr<fs::PinnedCall> get_pinned_call(const Request& request, const Transfer& transfer,
-                                                  const TransferCall& call);
   // Returns the threads whose split call has been executed, and may send further requests.
   std::set<uint32_t> list_split_call_threads() const;
   // For the RELEASE of the file `number`.
@@ -120,17 +117,6 @@ class CallTracker {
     std::optional<uint64_t> replaced_entry_offset;
   };
 
-  // An io_uring entry of several requests.
-  struct PinnedEntry {
-    std::shared_ptr<fs::PinnedCall> call;
-    // Its latest request, without the data.
-    Transfer transfer;
-    bool is_last_request = false;
-  };
-
-  // Finishes the PinnedEntry of the thread if `request` has its inode, and does not continue it.
-  void check_pinned_entry(const Request& request);
-  void finish_pinned_entry(uint32_t thread_id);
   Task<Result<std::optional<SendfileCall>>> find_sendfile_call(const Request& request);
   Task<> detect_stalled_sendfile(const Request& request);
   Task<> record_splice_pipe(const Request& request);
@@ -147,8 +133,7 @@ class CallTracker {
   const KernelFeatures features_;
   CallTimer timer_{environment_.config.operation_timeout};
   UserMemory user_memory_{environment_.runtime};
-  // All by thread id.
-  absl::flat_hash_map<uint32_t, PinnedEntry> pinned_entries_;
+  // Both by thread id.
   absl::flat_hash_map<uint32_t, std::shared_ptr<ThreadState>> threads_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<SplitCall>> split_calls_;
   // The kernel does not report the end of a thread, so idle ones are removed when threads_ has this size.

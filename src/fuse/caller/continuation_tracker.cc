@@ -5,10 +5,10 @@
 namespace gyrefs::fuse {
 namespace {
 
-// A thread that has ended, or cannot be inspected, leaves elements that no request matches.
+// A thread that has ended leaves elements that no request matches.
 constexpr size_t kMaxElementCount = 8192;
-// The number of entries that are assumed to equal the continuation of an untraceable caller, and the time
-// after one of them within which that continuation must arrive.
+// The number of replaced entries that are assumed to equal a continuation, and the time after one of them
+// within which that continuation must arrive.
 constexpr size_t kUnknownEntryCount = 32;
 constexpr Duration kMaxContinuationDelay = 5s;
 
@@ -47,12 +47,9 @@ void ContinuationTracker::record_result(uint32_t thread_id, const Transfer& tran
   }
 }
 
-void ContinuationTracker::record_failure(uint32_t thread_id, uint64_t offset,
-                                         std::optional<TimePoint> failure_time) {
+void ContinuationTracker::record_failure(uint32_t thread_id, uint64_t offset) {
   const uint64_t begin = take_sequence(thread_id, offset);
-  if (begin >= offset) return;
-  prepend_element(short_calls_, {.thread_id = thread_id, .offsets = {begin, offset}});
-  if (failure_time) short_calls_.front().retention_end_time = *failure_time + kMaxContinuationDelay;
+  if (begin < offset) prepend_element(short_calls_, {.thread_id = thread_id, .offsets = {begin, offset}});
 }
 
 bool ContinuationTracker::take_continuation(uint32_t thread_id, const Transfer& transfer,
@@ -77,12 +74,9 @@ bool ContinuationTracker::take_continuation(uint32_t thread_id, const Transfer& 
   }
   const bool is_continuation = match != short_calls_.end();
   const std::pair request(transfer.offset, transfer.size);
-  // A call that may have been split matches too many ordinary calls to outlast its first match. Only a write
-  // that has just failed does.
-  const bool has_unknown_entries =
-      is_continuation && call.is_untraceable &&
-      (match->sizes.end != kInfinity ||
-       (transfer.direction == Direction::kWrite && now < match->retention_end_time));
+  // If the entry of the short call has been replaced, so may those of other calls that equal its
+  // continuation.
+  const bool has_unknown_entries = is_continuation && call.has_no_candidate_entry;
   if (has_unknown_entries) match->expiry_time = now + kMaxContinuationDelay;
   const size_t entry_count = has_unknown_entries ? kUnknownEntryCount : call.waiting_entry_count;
   if (is_continuation && match->ambiguous_matches.count(request) < entry_count) {
@@ -112,9 +106,7 @@ uint64_t ContinuationTracker::take_sequence(uint32_t thread_id, uint64_t offset)
     if (sequence.thread_id == thread_id && (last.end == offset || last.begin == offset))
       begin = std::min(begin, sequence.begin);
   }
-  // All threads outside the PID namespace of the daemon have the id 0, and their requests interleave.
-  if (thread_id != 0)
-    std::erase_if(sequences_, [&](const Sequence& sequence) { return sequence.thread_id == thread_id; });
+  std::erase_if(sequences_, [&](const Sequence& sequence) { return sequence.thread_id == thread_id; });
   return begin;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <set>
 
 #include "base/range.h"
@@ -21,8 +20,7 @@ class ContinuationTracker {
   void record_result(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
                      uint64_t result_size);
   // The request at `offset` has failed, so its call returns the bytes of its earlier requests.
-  // `failure_time` is unset for EINTR, which record_failure must not amplify: each refusal is a failure too.
-  void record_failure(uint32_t thread_id, uint64_t offset, std::optional<TimePoint> failure_time = {});
+  void record_failure(uint32_t thread_id, uint64_t offset);
   // Returns true if `transfer` may continue a short call.
   bool take_continuation(uint32_t thread_id, const Transfer& transfer, const TransferCall& call,
                          TimePoint now);
@@ -46,10 +44,9 @@ class ContinuationTracker {
     bool ends_at_next_request = false;
     // The matches that may have been new calls, each as its offset and size.
     std::multiset<std::pair<uint64_t, uint64_t>> ambiguous_matches;
-    // Set by a match of an untraceable caller, which may or may not have been the continuation.
+    // Set by a match with TransferCall::has_no_candidate_entry, which may or may not have been the
+    // continuation.
     TimePoint expiry_time = TimePoint::max();
-    // Until then, the element of a failed write outlasts the matches of an untraceable caller.
-    TimePoint retention_end_time = TimePoint::min();
   };
 
   // Returns the lowest offset at which the call of the request at `offset` may have begun.

@@ -7,7 +7,7 @@
 namespace gyrefs::fuse {
 namespace {
 
-// A call of a worker of io_uring or of an untraceable thread leaves an element that no request matches.
+// A call of a worker of io_uring leaves an element that no request matches.
 constexpr size_t kMaxShortReadCount = 8192;
 
 uint64_t compute_prefix_checksum(const BufferList& data, uint64_t size) {

@@ -9,15 +9,15 @@
 #include <unistd.h>
 
 #include <climits>
-#include <set>
 
 #include "base/range.h"
 #include "base/types.h"
+#include "fuse/channel/kernel_features.h"
 
 namespace gyrefs::fuse {
 namespace {
 
-constexpr uint32_t kPlacementFlags = RWF_APPEND | Submission::kNoAppendFlag;
+constexpr uint32_t kPlacementFlags = RWF_APPEND | kNoAppendFlag;
 // The default of fs.aio-max-nr.
 constexpr uint64_t kMaxControlBlockCount = 65536;
 // Opcodes of Linux 6.15, which older headers lack.
@@ -28,16 +28,10 @@ constexpr uint64_t kMaxRingBytes = 16 * kMiB;
 
 // The mappings of the io_uring instances of one process.
 struct RingMappings {
-  struct Mapping {
-    Range range;
-    // Of the instance. All have the same one before Linux 5.16.
-    std::string inode_number;
-  };
-
-  std::vector<Mapping> entry_arrays;
-  // Each begins with the head and the tail of the submission queue, and those of the completion queue. Older
-  // kernels pad each of them, so only the first has a value other than 0.
-  std::vector<Mapping> headers;
+  std::vector<Range> entry_arrays;
+  // Each begins with the head and the tail of the submission queue. Older kernels pad them, so the second
+  // word is 0 there.
+  std::vector<Range> headers;
   bool is_kernel_thread = false;
 };
 
@@ -64,10 +58,10 @@ Result<RingMappings> find_ring_mappings(const CallerThread& thread) {
         !absl::SimpleHexAtoi(fields[2], &offset)) {
       return make_error(EPROTO, "unknown format of /proc/TID/maps");
     }
-    if (offset == IORING_OFF_SQ_RING) mappings.headers.push_back({range, std::string(fields[4])});
+    if (offset == IORING_OFF_SQ_RING) mappings.headers.push_back(range);
     if (offset != IORING_OFF_SQES || total_size + range.get_length() > kMaxRingBytes) continue;
     total_size += range.get_length();
-    mappings.entry_arrays.push_back({range, std::string(fields[4])});
+    mappings.entry_arrays.push_back(range);
   }
   return mappings;
 }
@@ -90,7 +84,7 @@ std::optional<Submission> decode_ring_entry(const io_uring_sqe& entry, Direction
 }
 
 void decode_ring_entries(std::span<const io_uring_sqe> entries, Direction direction, bool has_32_bit_pointers,
-                         uint32_t queue_index, std::vector<Submission>& submissions) {
+                         std::vector<Submission>& submissions) {
   const bool has_links = std::ranges::any_of(entries, [](const io_uring_sqe& entry) {
     return (entry.flags & (IOSQE_IO_LINK | IOSQE_IO_HARDLINK | IOSQE_IO_DRAIN)) != 0;
   });
@@ -98,7 +92,6 @@ void decode_ring_entries(std::span<const io_uring_sqe> entries, Direction direct
     std::optional<Submission> submission = decode_ring_entry(entry, direction);
     if (!submission) continue;
     submission->is_deferred = has_links;
-    submission->queue_index = queue_index;
     submission->has_32_bit_pointers = has_32_bit_pointers;
     submissions.push_back(*submission);
   }
@@ -154,24 +147,17 @@ Result<std::vector<Submission>> read_libaio_submissions(const CallerThread& thre
 Result<RingContents> read_ring_submissions(const CallerThread& thread, Direction direction) {
   ASSIGN_OR_RETURN(const RingMappings mappings, find_ring_mappings(thread));
   RingContents contents{.is_kernel_thread = mappings.is_kernel_thread};
-  for (uint32_t queue_index = 0; queue_index < mappings.entry_arrays.size(); ++queue_index) {
-    const Range range = mappings.entry_arrays[queue_index].range;
+  for (const Range range : mappings.entry_arrays) {
     ASSIGN_OR_RETURN(const auto entries,
                      thread.read_array<io_uring_sqe>(range.begin, range.get_length() / sizeof(io_uring_sqe)));
     contents.has_entries |= !entries.empty();
+    contents.has_unreadable_queue |= entries.empty();
     // The kernel maps the queue of a 64-bit process at a high address.
-    decode_ring_entries(entries, direction, range.begin <= UINT32_MAX, queue_index, contents.submissions);
+    decode_ring_entries(entries, direction, range.begin <= UINT32_MAX, contents.submissions);
   }
-  std::set<std::string> active_inode_numbers;
-  for (const auto& [range, inode_number] : mappings.headers) {
-    ASSIGN_OR_RETURN(const auto counters, thread.read_array<uint32_t>(range.begin, 4));
-    if (counters.size() < 4) continue;
-    contents.is_submitting |= counters[0] != counters[1];
-    if (counters[1] != counters[3]) active_inode_numbers.insert(inode_number);
-  }
-  for (Submission& submission : contents.submissions) {
-    submission.is_in_active_queue =
-        active_inode_numbers.contains(mappings.entry_arrays[submission.queue_index].inode_number);
+  for (const Range range : mappings.headers) {
+    ASSIGN_OR_RETURN(const auto counters, thread.read_array<uint32_t>(range.begin, 2));
+    contents.is_submitting |= counters.size() == 2 && counters[0] != counters[1];
   }
   return contents;
 }

@@ -12,8 +12,6 @@ enum class Direction : uint8_t { kRead, kWrite };
 // The arguments of one read or write: those of a system call, an iocb of libaio, or an entry of io_uring.
 struct Submission {
   static constexpr uint64_t kFilePosition = ~0ULL;
-  // RWF_NOAPPEND of Linux 6.9, which older headers lack.
-  static constexpr uint32_t kNoAppendFlag = 0x20;
 
   auto operator<=>(const Submission&) const = default;
   uint64_t get_buffer_count() const { return is_vector ? length : 1; }
@@ -32,10 +30,6 @@ struct Submission {
   bool is_deferred = false;
   // The members of each iovec have 32 bits.
   bool has_32_bit_pointers = false;
-  // Identifies the io_uring queue within one RingContents.
-  uint32_t queue_index = 0;
-  // That queue is known to have an entry without a completion.
-  bool is_in_active_queue = false;
 };
 
 // Returns nullopt unless `call` belongs to the read or write family of `direction`.
@@ -53,6 +47,8 @@ struct RingContents {
   bool is_submitting = false;
   // At least one queue is readable.
   bool has_entries = false;
+  // A queue is mapped, and unreadable: process_vm_readv cannot read it on most kernels before Linux 6.10.
+  bool has_unreadable_queue = false;
   // The thread has no address space, so the kernel itself reads or writes.
   bool is_kernel_thread = false;
 };

@@ -34,7 +34,7 @@ struct Candidate : Submission {
 bool is_appending(const Submission& submission, const Transfer& transfer) {
   return transfer.direction == Direction::kWrite &&
          ((submission.flags & RWF_APPEND) != 0 ||
-          (transfer.has_append_descriptor && (submission.flags & Submission::kNoAppendFlag) == 0));
+          (transfer.has_append_descriptor && (submission.flags & kNoAppendFlag) == 0));
 }
 
 bool uses_position(const Submission& submission, const Transfer& transfer) {
@@ -117,9 +117,10 @@ Candidate examine_submission(const CallerThread& thread, const Submission& submi
   return candidate;
 }
 
-// Returns those of `submissions` that have the highest MatchLevel.
+// Returns those of `submissions` that have the highest MatchLevel. If there is only one, compares at most
+// `sample_size` bytes of its data.
 std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector<Submission> submissions,
-                                         const Transfer& transfer) {
+                                         const Transfer& transfer, size_t sample_size = kSampleSize) {
   std::ranges::sort(submissions);
   submissions.erase(std::ranges::unique(submissions).begin(), submissions.end());
   std::erase_if(submissions, [&](const Submission& submission) {
@@ -128,7 +129,7 @@ std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector
   std::vector<Candidate> candidates;
   for (const Submission& submission : submissions) {
     Candidate candidate =
-        examine_submission(thread, submission, transfer, submissions.size() > 1 ? SIZE_MAX : kSampleSize);
+        examine_submission(thread, submission, transfer, submissions.size() > 1 ? SIZE_MAX : sample_size);
     if (!candidates.empty() && candidate.match > candidates[0].match) candidates.clear();
     if (candidates.empty() || candidate.match == candidates[0].match)
       candidates.push_back(std::move(candidate));
@@ -299,16 +300,16 @@ bool is_ring_kernel_thread(const CallerThread& thread) {
 TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submission> entries,
                                 const Transfer& transfer) {
   const std::vector<Submission> matching_entries = filter_by_request(entries, transfer);
-  // These may all be finished entries, so only the treatment of an unknown call needs no check of their
-  // buffers.
-  if (find_common_append_flag(matching_entries, transfer) == transfer.has_append_descriptor &&
-      (transfer.has_append_descriptor || (!transfer.may_be_append && !transfer.may_be_overtaken_append)) &&
+  const bool needs_flags =
+      transfer.has_append_descriptor || transfer.may_be_append || transfer.may_be_overtaken_append;
+  if (!needs_flags && find_common_append_flag(matching_entries, transfer) == false &&
       are_single_requests(matching_entries, transfer)) {
     return {.is_identified = true};
   }
 
   TransferCall call;
-  std::vector<Candidate> candidates = select_candidates(thread, matching_entries, transfer);
+  std::vector<Candidate> candidates =
+      select_candidates(thread, matching_entries, transfer, needs_flags ? SIZE_MAX : kSampleSize);
   // An entry for an unknown descriptor may be one for a socket, where the offset -1 is usual.
   const bool has_offset = std::ranges::any_of(
       candidates, [&](const Candidate& candidate) { return !uses_position(candidate, transfer); });
@@ -327,26 +328,7 @@ TransferCall match_ring_entries(const CallerThread& thread, std::vector<Submissi
   }
   call.is_identified = !candidates.empty() && candidates[0].match != MatchLevel::kUnconfirmed;
   if (call.is_identified) call.is_append = find_common_append_flag(candidates, transfer);
-  if (call.is_identified && candidates[0].match == MatchLevel::kExact)
-    call.remaining_entry_size = std::ranges::min_element(candidates, {}, &Candidate::size)->size;
-  bool has_active_overwrite = false;
-  for (const Candidate& candidate : candidates) {
-    if (candidate.match != MatchLevel::kExact || candidate.offset == Submission::kFilePosition ||
-        is_appending(candidate, transfer))
-      continue;
-    call.has_overwriting_entry = true;
-    has_active_overwrite |= candidate.is_in_active_queue;
-  }
-  // An idle queue keeps a finished append for ever, which must not refuse the writes of another queue. But
-  // one entry is pending, so the counters are wrong if both queues seem idle.
-  const auto may_be_pending_append = [&](const Candidate& candidate) {
-    return candidate.match == MatchLevel::kExact && is_appending(candidate, transfer) &&
-           (candidate.is_in_active_queue || !has_active_overwrite);
-  };
-  call.has_appending_entry = std::ranges::any_of(candidates, may_be_pending_append) &&
-                             std::ranges::none_of(candidates, [&](const Candidate& entry) {
-                               return begins_earlier(entry, transfer);
-                             });
+  call.has_no_candidate_entry = candidates.empty();
   // A read that is longer may be the one that this request continues.
   if (call.is_identified && transfer.direction == Direction::kRead)
     call.is_identified = candidates[0].match == MatchLevel::kExact;
@@ -357,8 +339,11 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
                                          const Transfer& transfer) {
   ASSIGN_OR_RETURN(const RingContents rings, read_ring_submissions(thread, transfer.direction));
   if (rings.is_kernel_thread)
-    return is_ring_kernel_thread(thread) ? TransferCall() : make_kernel_call(transfer);
+    return is_ring_kernel_thread(thread) ? TransferCall{.has_unreadable_queue = true}
+                                         : make_kernel_call(transfer);
   TransferCall call = match_ring_entries(thread, rings.submissions, transfer);
+  call.has_unreadable_queue = rings.has_unreadable_queue;
+  call.has_no_candidate_entry &= rings.has_entries;
   if (!transfer.has_offset_defect) return call;
 
   call.has_replaced_entry = rings.has_entries && !call.is_identified;
@@ -400,7 +385,7 @@ std::optional<int> find_transfer_descriptor(const SystemCall& call, Direction di
 }
 
 // Returns true if the kernel stack shows that io_uring has sent the thread's WRITE, and false if a function
-// whose name contains `call_function` has. Reading the stack needs CAP_SYS_ADMIN and the kernel's symbols.
+// whose name contains `call_function` has. A kernel may be built without stack traces or symbols.
 std::optional<bool> is_in_ring_write(const CallerThread& thread, const char* call_function) {
   const std::string stack = thread.read_file("stack").value_or("");
   if (absl::StrContains(stack, " io_write") || absl::StrContains(stack, "io_issue_sqe")) return true;
@@ -453,8 +438,7 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
   if (transfer.direction == Direction::kRead && !transfer.has_offset_defect) {
     if (!transfer.limit.can_be_filled_by(transfer.size, IOV_MAX)) return TransferCall();
     const TransferCall call = identify_ring_entry(thread, system_call, transfer).value_or(TransferCall());
-    return TransferCall{.remaining_entry_size = call.remaining_entry_size,
-                        .max_buffer_count = call.max_buffer_count};
+    return TransferCall{.max_buffer_count = call.max_buffer_count};
   }
   return identify_ring_entry(thread, system_call, transfer);
 }

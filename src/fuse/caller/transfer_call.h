@@ -44,29 +44,25 @@ struct TransferCall {
 
   // A system call or an io_uring entry explains the request.
   bool is_identified = false;
-  // The inspection has failed.
-  bool is_untraceable = false;
   bool is_libaio = false;
   // The call is known to leave the file position unchanged.
   bool has_explicit_offset = false;
   // The number of bytes in all requests of the call.
   std::optional<uint64_t> size;
-  // The least number of bytes, from this request on, of the io_uring entries that explain it, or 0. It is a
-  // guess, so it may only delay other calls.
-  uint64_t remaining_entry_size = 0;
   uint64_t max_buffer_count = 1;
   // Present if `size` exceeds that of the Transfer, or if the Transfer lacks data, unless they are unknown.
   std::vector<iovec> buffers;
-  // For a WRITE.
+  // For a WRITE. For io_uring, it is set only if an entry has the file, the offset and the data of the
+  // request, and all such entries agree.
   std::optional<bool> is_append;
-  // An io_uring entry that does not append has the offset and the data of the request.
-  bool has_overwriting_entry = false;
-  // An io_uring entry that appends has the data of the request, which continues no other entry.
-  bool has_appending_entry = false;
+  // The kernel does not let the daemon read the io_uring queues of the thread.
+  bool has_unreadable_queue = false;
 
-  // The next five members are set only for Transfer::has_offset_defect.
+  // The next six members are set only for Transfer::has_offset_defect.
   // The process has an io_uring queue, but the entry of the request is no longer in it.
   bool has_replaced_entry = false;
+  // No entry of that queue has even the file and the offset of the request.
+  bool has_no_candidate_entry = false;
   // An io_uring entry with the offset -1, or a replaced entry that may have had it.
   bool uses_ring_position = false;
   // A WRITE of io_uring that ends at RLIMIT_FSIZE, so the kernel may have shortened it.

@@ -128,6 +128,14 @@ Result<bool> probe_ring_offset(int root, int open_flags) {
   return syscall(SYS_lseek, file, off_t{0}, SEEK_CUR) == 2;
 }
 
+Result<bool> probe_noappend_flag(int root) {
+  ASSIGN_OR_RETURN(const int file, invoke_system_call(SYS_openat, root, "file", O_WRONLY));
+  uint8_t byte = 0;
+  const iovec buffer{&byte, sizeof(byte)};
+  return syscall(SYS_pwritev2, file, &buffer, 1, off_t{0}, off_t{0}, kNoAppendFlag) >= 0 ||
+         errno != EOPNOTSUPP;
+}
+
 // The calling thread gets a private descriptor table, whose descriptors and mount end with the thread. That
 // table lacks `device`, so the kernel aborts the thread's request if the daemon is killed.
 Result<KernelFeatures> run_probe_calls(int device) {
@@ -137,6 +145,7 @@ Result<KernelFeatures> run_probe_calls(int device) {
   KernelFeatures features{.is_probed = true};
   ASSIGN_OR_RETURN(features.advances_ring_offset, probe_ring_offset(root, O_RDWR));
   ASSIGN_OR_RETURN(features.advances_direct_ring_offset, probe_ring_offset(root, O_RDWR | O_DIRECT));
+  ASSIGN_OR_RETURN(features.has_noappend_flag, probe_noappend_flag(root));
   return features;
 }
 
@@ -191,8 +200,9 @@ KernelFeatures probe_kernel_features(spdlog::logger& logger) {
   const Result<KernelFeatures> result = serve_probe();
   if (!result.ok()) logger.info("cannot probe the kernel: {}", std::string(result.status().message()));
   const KernelFeatures features = result.value_or(KernelFeatures());
-  logger.info("kernel features: advances_ring_offset={} advances_direct_ring_offset={}",
-              features.advances_ring_offset, features.advances_direct_ring_offset);
+  logger.info("kernel features: advances_ring_offset={} advances_direct_ring_offset={} has_noappend_flag={}",
+              features.advances_ring_offset, features.advances_direct_ring_offset,
+              features.has_noappend_flag);
   return features;
 }
 

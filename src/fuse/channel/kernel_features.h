@@ -14,6 +14,9 @@ inline const std::string kMaxPagesLimitPath = "/proc/sys/fs/fuse/max_pages_limit
 // The requests of a split call are serial, so each wake-up of a worker would add to its duration.
 constexpr size_t kMaxInlineRequestSize = 1024 * 1024;
 
+// RWF_NOAPPEND of Linux 6.9, which older headers lack.
+constexpr uint32_t kNoAppendFlag = 0x20;
+
 // The kernel splits a call into requests of `page_count` pages. A page counts once for each buffer in it.
 struct RequestLimit {
   // The max_write and max_read of the mount.
@@ -36,12 +39,14 @@ struct KernelFeatures {
   // An io_uring request on a FOPEN_DIRECT_IO file advances its offset: without and with O_DIRECT.
   bool advances_ring_offset = false;
   bool advances_direct_ring_offset = false;
-  // If false, the kernel may have each feature nevertheless.
+  // The kernel accepts RWF_NOAPPEND (Linux 6.9), so a write with O_APPEND need not be an append.
+  bool has_noappend_flag = true;
+  // If false, the other members are assumptions.
   bool is_probed = false;
 };
 
-// Tests the kernel on a private FUSE file system that is attached to no directory, and logs the result. That
-// needs CAP_SYS_ADMIN and io_uring; without them, all features count as missing. Blocks for milliseconds.
+// Tests the kernel on a private FUSE file system that is attached to no directory, and logs the result.
+// Returns the defaults if the daemon may not use io_uring. Blocks for milliseconds.
 KernelFeatures probe_kernel_features(spdlog::logger& logger);
 
 }  // namespace gyrefs::fuse

@@ -84,11 +84,7 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
   CO_ASSIGN_OR_RETURN(UserMemory::Permit permit, co_await context.calls.get_user_memory().acquire(
                                                      request.header.uid, size, request.deadline));
   co_await early_read.join();
-  const std::shared_ptr<fs::PinnedCall> pinned_call = context.calls.get_pinned_call(request, transfer, call);
-  if (pinned_call != nullptr)
-    CO_RETURN_IF_ERROR(
-        co_await context.call(request, &fs::FileSystem::pin_for_reading, file, transfer.offset, pinned_call));
-  if (!reads_early || size != transfer.size || pinned_call != nullptr)
+  if (!reads_early || size != transfer.size)
     result = co_await context.call(request, &fs::FileSystem::read, file, transfer.offset, size);
   CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
   if (context.lock_holders.needs_version_check(request)) {

@@ -8,6 +8,7 @@ import mmap
 import os
 import random
 import re
+import select
 import subprocess
 import sys
 import threading
@@ -16,14 +17,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
-                                   check_overwrites_with_reused_entries, check_reads_of_a_growing_file,
-                                   make_read, make_write)
+from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, check_reads_of_a_growing_file, make_read,
+                                   make_write, run_after_reuse_of_slot)
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from node_id_modes import stop_agents
-from system_calls import (IORING_OP_MSG_RING, IORING_OP_NOP, IORING_OP_WRITE, IORING_OP_WRITEV,
-                          IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, LIBC, RWF_NOAPPEND, Ring,
-                          get_address, make_ring_entry, make_vector, submit_io_uring)
+from system_calls import (IORING_OP_MSG_RING, IORING_OP_NOP, IORING_OP_POLL_ADD, IORING_OP_WRITE,
+                          IORING_OP_WRITEV, IORING_SETUP_SQPOLL, IOSQE_ASYNC, IOSQE_IO_HARDLINK, LIBC,
+                          RWF_NOAPPEND, Ring, get_address, make_ring_entry, make_vector, submit_io_uring)
 
 pytestmark = pytest.mark.sanitizer
 # The setup flags, the entry flags and the open flags with which each kind of thread performs an entry.
@@ -119,23 +119,25 @@ def test_write_ends_at_the_file_size_limit(cluster):
 
 
 def test_partly_failed_write_stores_a_prefix(cluster):
-    """A further request begins at the cached size and has unknown flags, so it may not overwrite data.
+    """A further request begins at the cached size and has unknown flags, so it is refused in a longer file.
 
     The refusal raises the cached size. Without the offset defect, io_uring may then repeat the request.
     """
     buffer = ctypes.create_string_buffer(random.Random(1).randbytes(4 * MIB), 4 * MIB)
-    remote_offset = 2 * MIB + 8 * KIB
+    # The first request does not begin at the cached size.
+    offset, remote_offset = 4 * KIB, 2 * MIB + 8 * KIB
     for open_flags in (0, os.O_DIRECT):
         local, remote = cluster.get_paths(str(open_flags))
         refusal_count = cluster.get_stats(0).get("refused_call_count", 0)
         with (open_descriptor(local, os.O_WRONLY | os.O_CREAT | open_flags) as descriptor,
               open_descriptor(remote) as remote_descriptor):
             os.pwrite(remote_descriptor, REMOTE_DATA, remote_offset)
-            count = run_after_reuse_of_slot(make_write(descriptor, buffer))
+            count = run_after_reuse_of_slot(make_write(descriptor, buffer, offset))
         assert cluster.get_stats(0)["refused_call_count"] > refusal_count
         is_repeated = count == len(buffer) and not cluster.has_ring_offset_defect(open_flags)
-        assert MIB < count <= 2 * MIB or is_repeated
-        assert remote.read_bytes() == buffer[:count] + (bytes(remote_offset) + REMOTE_DATA)[count:]
+        assert MIB - 4 * KIB < count <= MIB or is_repeated
+        previous_data = bytes(remote_offset) + REMOTE_DATA
+        assert remote.read_bytes() == bytes(offset) + buffer[:count] + previous_data[offset + count:]
 
 
 def test_read_after_a_short_pread_is_no_continuation(cluster):
@@ -164,31 +166,6 @@ def test_read_that_equals_a_continuation_gets_no_repeated_data(cluster, sizes):
         assert (results[1], buffers[1].value) == ((-errno.EINTR, b"") if is_refused else (5, b"first"))
 
 
-def test_read_of_an_untraceable_caller_is_exact(cluster):
-    cluster.restart_without_tracing("node-0")
-    path = cluster.mounts[0] / "file"
-    path.write_bytes(b"first")
-    buffer = ctypes.create_string_buffer(3 * MIB)
-    with open_descriptor(path) as descriptor:
-        for size in (100, 3 * MIB):
-            assert submit_io_uring(False, descriptor, buffer, size, 0) == 5
-            assert buffer.value == b"first"
-        # Python repeats a call that fails with EINTR.
-        assert [os.pread(descriptor, size, 0) for size in (100, 95)] == [b"first"] * 2
-
-
-def test_equal_entries_of_an_untraceable_caller_do_not_extend_a_short_read(cluster):
-    cluster.restart_without_tracing("node-0")
-    path = cluster.mounts[0] / "file"
-    path.write_bytes(b"first")
-    for open_flags in (0, os.O_DIRECT):
-        buffers = [ctypes.create_string_buffer(size) for size in (100, 95, 95)]
-        with open_descriptor(path, os.O_RDONLY | open_flags) as descriptor, Ring() as ring:
-            results = ring.run_entries(*(make_read(descriptor, buffer) for buffer in buffers))
-        assert set(results) <= {5, -errno.EINTR}
-        assert {buffer.value for buffer in buffers} <= {b"first", b""}
-
-
 def test_offset_of_minus_one_advances_the_position_or_is_refused(cluster):
     local, remote = cluster.get_paths("file")
     for setup_flags, entry_flags, open_flags in RING_MODES:
@@ -206,6 +183,16 @@ def test_offset_of_minus_one_advances_the_position_or_is_refused(cluster):
                 else:
                     contents = REMOTE_DATA[:position + 4] + LOCAL_DATA.raw + REMOTE_DATA[position + 10:]
                     assert actual == ([4, 6], REMOTE_DATA[position:position + 4], position + 10, contents)
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT])
+def test_probe_predicts_the_position_after_an_io_uring_write(cluster, open_flags):
+    """The offset -1 is not in the request, so the kernel's own behaviour shows."""
+    assert "cannot probe the kernel" not in cluster.read_logs()["node-0"]
+    with open_descriptor(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT | open_flags) as descriptor:
+        assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, -1)) == len(LOCAL_DATA)
+        position = os.lseek(descriptor, 0, os.SEEK_CUR)
+    assert position == (0 if cluster.has_ring_offset_defect(open_flags) else len(LOCAL_DATA))
 
 
 def test_entries_of_other_files_do_not_affect_a_write(cluster, tmp_path):
@@ -235,19 +222,6 @@ def test_append_flags_are_obeyed(cluster):
         assert remote.read_bytes() == b"HEADER" + ((REMOTE_DATA + LOCAL_DATA.raw) * 3)[6:]
 
 
-def run_after_reuse_of_slot(entry):
-    """Returns the result of `entry`, which starts after other entries have replaced it in the queue."""
-    reader, writer = os.pipe()
-    buffer = ctypes.create_string_buffer(1)
-    with Ring(2) as ring:
-        ring.submit_entries(make_read(reader, buffer, 0, IOSQE_IO_HARDLINK), entry)
-        ring.submit_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 2)
-        os.close(writer)
-        results = ring.wait_for_results()
-    os.close(reader)
-    return results[1]
-
-
 def test_offset_of_minus_one_in_a_replaced_entry_does_not_overwrite(cluster):
     local, remote = cluster.get_paths("file")
     other_data = ctypes.create_string_buffer(b"other\n", 6)
@@ -258,23 +232,6 @@ def test_offset_of_minus_one_in_a_replaced_entry_does_not_overwrite(cluster):
         for _ in range(2):
             assert run_after_reuse_of_slot(make_write(descriptor, other_data, 6)) == 6
     assert remote.read_bytes() == LOCAL_DATA.raw + other_data.raw
-
-
-@pytest.mark.parametrize("is_traceable", [True, False])
-def test_append_with_unknown_flags_does_not_overwrite(cluster, is_traceable):
-    if not is_traceable:
-        cluster.restart_without_tracing("node-0")
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
-        remote.write_bytes(REMOTE_DATA)
-        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
-        # The cached size of an untraceable caller is current.
-        if is_traceable:
-            assert run_after_reuse_of_slot(append) == -errno.EINTR
-        assert remote.read_bytes() == REMOTE_DATA
-        assert run_after_reuse_of_slot(append) == 6
-        assert run_after_reuse_of_slot(make_write(descriptor, LOCAL_DATA, 1)) == 6
-    assert remote.read_bytes() == b"r" + LOCAL_DATA.raw + REMOTE_DATA[7:] + LOCAL_DATA.raw
 
 
 def write_to_pipe(pipe, call_name):
@@ -364,25 +321,12 @@ def test_overwrite_with_the_buffer_of_a_finished_append_is_not_appended(cluster)
     assert remote.read_bytes() == LOCAL_DATA.raw[:2] + 2 * LOCAL_DATA.raw
 
 
-@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
-@pytest.mark.parametrize("opening_size", [0, 96])
-def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_rewrite(cluster, access_mode, opening_size):
-    local, remote = cluster.get_paths("file")
-    remote.write_bytes(bytes(opening_size))
-    with open_descriptor(local, access_mode) as descriptor, Ring(8) as ring:
-        os.write(descriptor, b"a" * 96)
-        remote.write_bytes(b"b" * 96)
-        check_overwrites_with_reused_entries(ring, descriptor, remote)
-
-
-def test_overwrite_with_a_reused_entry_succeeds_after_the_exit_of_the_opening_thread(cluster):
-    local, remote = cluster.get_paths("file")
-    with ThreadPoolExecutor(1) as executor:
-        file = executor.submit(open, local, "wb", buffering=0).result()
-    with file, Ring(8) as ring:
-        file.write(b"a" * 96)
-        remote.write_bytes(b"b" * 96)
-        check_overwrites_with_reused_entries(ring, file.fileno(), remote)
+def check_overwrites_with_reused_entries(ring, descriptor, path):
+    """Overwrites 96 bytes with 16 entries. `ring` has room for 8."""
+    entries = [make_write(descriptor, LOCAL_DATA, offset) for offset in range(0, 96, 6)]
+    ring.submit_entries(*entries[:8])
+    assert ring.run_entries(*entries[8:]) == [6] * 16
+    assert path.read_bytes() == LOCAL_DATA.raw * 16
 
 
 @pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
@@ -454,10 +398,8 @@ def test_append_with_a_reused_entry_keeps_the_data_of_a_concurrent_rewrite(make_
     cluster = make_cluster(nodes=3, disk_size="128MiB")
     local, remote, _ = cluster.get_paths("log")
     remote.write_bytes(bytes(64))
-    # The node watches no size for a thread that has ended, so the new data does not raise its cached size.
-    with ThreadPoolExecutor(1) as executor:
-        descriptor = executor.submit(os.open, local, os.O_WRONLY).result()
-    with open(descriptor, "wb"):
+    # The new data does not raise the cached size of a write-only file.
+    with open_descriptor(local, os.O_WRONLY) as descriptor:
         run_delayed_append(cluster, descriptor, lambda: remote.write_bytes(REMOTE_DATA * 10))
     assert remote.read_bytes().startswith(REMOTE_DATA * 10)
 
@@ -502,6 +444,18 @@ def test_overwrite_succeeds_after_a_remote_rewrite_of_a_closed_file(cluster, rin
     assert remote.read_bytes() == (b"b" * 6 + LOCAL_DATA.raw) * 16
 
 
+def append_after_remote_hole(cluster):
+    """Returns the results of an RWF_APPEND beside a finished write of its buffer, and of a retry on EINTR."""
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
+        ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        os.ftruncate(descriptor, 0)
+        os.truncate(remote, 100)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        results = ring.run_entries(append)
+        return results + ring.run_entries(append) if results == [-errno.EINTR] else results
+
+
 def test_ambiguous_append_is_not_stored_in_a_hole(cluster):
     assert append_after_remote_hole(cluster)[-1] == 6
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
@@ -513,10 +467,13 @@ def test_ambiguous_append_beside_an_unused_queue_is_not_stored_in_a_hole(cluster
     assert (cluster.mounts[1] / "file").read_bytes() == bytes(100) + LOCAL_DATA.raw
 
 
+@pytest.mark.parametrize("has_pending_poll", [False, True])
 @pytest.mark.parametrize("has_message", [False, True])
-def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole(cluster, has_message):
+def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_hole(cluster, has_message,
+                                                                                     has_pending_poll):
     local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as idle_ring, Ring() as ring:
+    with (open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, open(os.eventfd(0)) as event,
+          Ring() as idle_ring, Ring() as ring):
         if has_message:
             # The extra completion makes `ring` seem idle during its append.
             if idle_ring.run_entries(make_ring_entry(IORING_OP_MSG_RING, ring.get_descriptor(), 0)) != [0]:
@@ -524,6 +481,9 @@ def test_append_beside_a_finished_overwrite_of_another_queue_is_not_stored_in_a_
             ring.submitted_count += 1
             ring.wait_for_results()
         idle_ring.run_entries(make_write(descriptor, LOCAL_DATA))
+        if has_pending_poll:
+            poll = make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, flags=select.POLLIN)
+            idle_ring.submit_entries(poll)
         os.ftruncate(descriptor, 0)
         os.truncate(remote, 100)
         append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
@@ -563,13 +523,3 @@ def test_appends_and_sparse_writes_of_one_buffer_succeed_on_one_node(cluster):
         os.pwrite(descriptor, LOCAL_DATA.raw, 30)
         write_record(24)
     assert remote.read_bytes() == LOCAL_DATA.raw * 6
-
-
-def test_untraceable_caller_overwrites_existing_data(cluster):
-    cluster.restart_without_tracing("node-0")
-    local, remote = cluster.get_paths("file")
-    remote.write_bytes(REMOTE_DATA)
-    with open_descriptor(local, os.O_WRONLY) as descriptor:
-        for offset in (0, 20, 20, 22):
-            assert submit_io_uring(True, descriptor, LOCAL_DATA, 6, offset) == 6
-    assert remote.read_bytes() == b"local\n" + REMOTE_DATA[6:] + bytes(8) + b"lolocal\n"

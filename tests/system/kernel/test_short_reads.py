@@ -1,16 +1,15 @@
 """io_uring's continuation of a short read, and new reads that have its offset and size."""
 
 import ctypes
+import errno
 import os
 import subprocess
 import sys
 
 import pytest
-from fuse_io_uring_support import check_reads_of_a_growing_file
+from fuse_io_uring_support import check_reads_of_a_growing_file, make_read, run_replaced_entries
 from harness import KIB, make_command, open_descriptor, run_concurrently
-from large_ring_calls_support import IORING_OP_READV
-from short_reads_support import check_read_at_the_previous_end, read_with_io_uring
-from system_calls import LIBC, get_address, make_vector, submit_ring_entry
+from system_calls import IORING_OP_READV, get_address, make_vector, submit_io_uring, submit_ring_entry
 
 REQUEST_SIZE = 128 * KIB
 # Executes argv[1:] under a seccomp filter with which io_uring_setup fails with ENOSYS.
@@ -33,19 +32,37 @@ def cluster(make_cluster):
     return make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="128KiB")
 
 
-def read_with_pread(descriptor, buffer, offset):
-    """Unlike os.pread, it does not repeat the call after EINTR."""
-    return LIBC.pread(descriptor, buffer, ctypes.c_size_t(len(buffer)), ctypes.c_int64(offset))
-
-
 @pytest.mark.parametrize("sizes", [(4096, 3996), (REQUEST_SIZE, REQUEST_SIZE)], ids=["remainder", "full"])
-@pytest.mark.parametrize("read_data", [read_with_io_uring, read_with_pread])
-def test_read_at_the_previous_end_of_a_rewritten_file_succeeds(cluster, read_data, sizes):
+def test_read_at_the_previous_end_of_a_rewritten_file_succeeds(cluster, sizes):
     if cluster.has_ring_offset_defect():
         pytest.skip("with the offset defect, every possible continuation is refused")
-    if read_data is read_with_pread:
-        cluster.restart_without_tracing("node-0")
-    check_read_at_the_previous_end(cluster.mounts[0] / "file", read_data, *sizes)
+    first_size, second_size = sizes
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        os.pwrite(descriptor, b"a" * 100, 0)
+        for _ in range(3):
+            buffer = ctypes.create_string_buffer(first_size)
+            assert submit_io_uring(False, descriptor, buffer, first_size, 0) == 100
+        os.pwrite(descriptor, b"b" * 150, 0)
+        for _ in range(3):
+            buffer = ctypes.create_string_buffer(second_size)
+            assert submit_io_uring(False, descriptor, buffer, second_size, 100) == 50
+            assert buffer.value == b"b" * 50
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
+@pytest.mark.parametrize("sizes", [(100, 95, 95), (2 * REQUEST_SIZE,) * 3], ids=["small", "large"])
+def test_overlapping_reads_with_replaced_entries_end_at_the_end_of_the_file(cluster, sizes, open_flags):
+    """With the offset defect, the later entries equal the continuation of the first, and may be refused."""
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"first")
+    buffers = [ctypes.create_string_buffer(size) for size in sizes]
+    with open_descriptor(path, os.O_RDONLY | open_flags) as descriptor:
+        results = run_replaced_entries(*(make_read(descriptor, buffer) for buffer in buffers))
+    expected_outcomes = {(5, b"first")}
+    if cluster.has_ring_offset_defect(open_flags):
+        expected_outcomes.add((-errno.EINTR, b""))
+    assert 5 in results
+    assert {(result, buffer.value) for result, buffer in zip(results, buffers)} <= expected_outcomes
 
 
 def test_read_across_the_end_is_atomic_without_a_kernel_probe(make_cluster):
@@ -59,6 +76,7 @@ def test_read_across_the_end_is_atomic_without_a_kernel_probe(make_cluster):
 
 
 def test_io_uring_read_of_many_buffers_across_the_end_shows_one_write(make_cluster):
+    """The first request has at least 16 buffers, so it includes the truncated end."""
     cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
     if cluster.has_ring_offset_defect():
         pytest.skip("with the offset defect, every possible continuation is refused")
@@ -73,7 +91,7 @@ def test_io_uring_read_of_many_buffers_across_the_end_shows_one_write(make_clust
 
     def read_versions():
         size = submit_ring_entry(IORING_OP_READV, reader, 0, get_address(vector), len(buffers))
-        version_counts.add(len(set(b"".join(buffers)[:max(size, 0)])))
+        version_counts.add(len(set(b"".join(buffers[:16])[:max(size, 0)])))
 
     version_counts = set()
     with open_descriptor(local) as reader, open_descriptor(remote) as writer:

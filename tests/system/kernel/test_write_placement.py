@@ -65,22 +65,11 @@ def test_last_request_of_a_ring_write_is_not_taken_for_a_finished_append(cluster
     with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
         assert ring.run_entries(make_write(descriptor, record, 0, os.RWF_APPEND)) == [len(record)]
         os.truncate(remote, MIB)
-        assert ring.run_entries(make_write(descriptor, aligned, PAGE_SIZE)) == [len(data)]
+        # Both entries have the data of the last request, so that is refused.
+        assert ring.run_entries(make_write(descriptor, aligned, PAGE_SIZE)) == [REQUEST_SIZE]
+        assert remote.read_bytes() == (record.raw + data[:REQUEST_SIZE]).ljust(MIB, b"\0")
+        assert ring.run_entries(make_write(descriptor, record, PAGE_SIZE + REQUEST_SIZE)) == [len(record)]
     assert remote.read_bytes() == (record.raw + data).ljust(MIB, b"\0")
-
-
-def test_finished_entry_of_an_older_ring_does_not_hide_a_newer_ring(cluster, request):
-    local, remote = cluster.get_paths("file")
-    record = make_buffer(b"record")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor, Ring() as older_ring:
-        if older_ring.has_padded_counters():
-            request.applymarker(pytest.mark.xfail(reason="the daemon detects no active queue on this kernel",
-                                                  raises=AssertionError, strict=False))
-        assert older_ring.run_entries(make_write(descriptor, record, 0, os.RWF_APPEND)) == [len(record)]
-        os.truncate(remote, 100)
-        with Ring() as newer_ring:
-            assert newer_ring.run_entries(make_write(descriptor, record, len(record))) == [len(record)]
-    assert remote.read_bytes() == (2 * record.raw).ljust(100, b"\0")
 
 
 def test_truncation_during_a_split_append_is_not_undone_in_the_cached_size(cluster):

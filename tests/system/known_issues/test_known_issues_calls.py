@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import functools
 import os
 import random
@@ -19,16 +18,13 @@ import pytest
 import timeouts_support
 from concurrent_extensions_support import check_after_concurrent_extensions, overwrite_record
 from directory_moves_support import restart_without_capabilities
-from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, append_after_remote_hole,
-                                   check_overwrites_with_reused_entries, make_read, make_write)
+from fuse_io_uring_support import REMOTE_DATA
 from fuse_split_calls_support import stop_node_during_split_call
 from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
 from known_issue_support import is_successful, mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit, check_append_without_capabilities
-from short_reads_support import check_read_at_the_previous_end, read_with_io_uring
-from system_calls import (IORING_OP_MSG_RING, IORING_OP_NOP, IORING_OP_POLL_ADD, LIBC, RWF_NOAPPEND, Ring,
-                          make_ring_entry, open_on_failing_node, submit_io_uring)
+from system_calls import LIBC, RWF_NOAPPEND, open_on_failing_node
 from timeouts_support import (PAUSED_NODE_SETTINGS, STALL_DURATION, check_timeout_of_splices_from_one_pipe,
                               run_with_alternating_stalls)
 from users import User, impersonate
@@ -110,79 +106,6 @@ def test_group_member_outside_the_pid_namespace_keeps_the_set_group_id_bit(forei
     assert stat.S_IMODE(remote.stat().st_mode) == 0o2660
 
 
-@mark_known_issue("a write with RWF_NOAPPEND at a stale cached size equals an append")
-def test_ambiguous_overwrite_at_the_cached_size_is_not_appended(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, APPEND_FLAGS) as descriptor, Ring() as ring:
-        ring.run_entries(make_write(descriptor, LOCAL_DATA))
-        with open_descriptor(remote, APPEND_FLAGS) as remote_descriptor:
-            os.write(remote_descriptor, REMOTE_DATA)
-        ring.run_entries(make_write(descriptor, LOCAL_DATA, 6, RWF_NOAPPEND))
-    assert remote.read_bytes() == 2 * LOCAL_DATA.raw + REMOTE_DATA[6:]
-
-
-@mark_known_issue("a write with RWF_APPEND at a stale cached size equals a write into the hole")
-def test_append_with_a_reused_entry_is_not_stored_in_a_hole(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring(8) as ring:
-        os.truncate(remote, 100)
-        ring.submit_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
-        ring.run_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 8)
-    assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
-
-
-@mark_known_issue("an append beside a finished write of the same buffer is refused with EINTR")
-def test_ambiguous_append_succeeds_after_a_remote_extension(cluster):
-    assert append_after_remote_hole(cluster) == [6]
-
-
-@mark_known_issue("the counters of a queue do not show which of its entries is pending")
-def test_overwrite_succeeds_beside_a_finished_append_of_an_active_queue(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as other_ring, Ring() as ring:
-        other_ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
-        with open(os.eventfd(0)) as event:
-            poll = make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, flags=select.POLLIN)
-            other_ring.submit_entries(poll)
-            os.truncate(remote, 100)
-            assert ring.run_entries(make_write(descriptor, LOCAL_DATA, len(LOCAL_DATA))) == [len(LOCAL_DATA)]
-
-
-def post_extra_completion(ring):
-    """Afterwards the submission and completion tails of `ring` are equal while one entry is pending."""
-    with Ring() as sender:
-        if sender.run_entries(make_ring_entry(IORING_OP_MSG_RING, ring.get_descriptor(), 0)) != [0]:
-            pytest.skip("the kernel has no IORING_OP_MSG_RING")
-    ring.submitted_count += 1
-    ring.wait_for_results()
-
-
-@pytest.mark.xfail(reason="after an extra completion, both queues seem idle", strict=False)
-def test_overwrite_after_an_extra_completion_succeeds_beside_a_finished_append(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as idle_ring, Ring() as ring:
-        idle_ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
-        post_extra_completion(ring)
-        os.truncate(remote, 100)
-        assert ring.run_entries(make_write(descriptor, LOCAL_DATA, len(LOCAL_DATA))) == [len(LOCAL_DATA)]
-
-
-@pytest.mark.xfail(reason="only the queue of the finished overwrite seems active", strict=False)
-def test_append_after_an_extra_completion_is_not_stored_in_a_hole_beside_an_active_queue(cluster):
-    local, remote = cluster.get_paths("file")
-    with (open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, open(os.eventfd(0)) as event,
-          Ring() as other_ring, Ring() as ring):
-        other_ring.run_entries(make_write(descriptor, LOCAL_DATA))
-        other_ring.submit_entries(make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, flags=select.POLLIN))
-        os.ftruncate(descriptor, 0)
-        post_extra_completion(ring)
-        os.truncate(remote, 100)
-        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
-        if ring.run_entries(append) == [-errno.EINTR]:
-            ring.run_entries(append)
-    assert remote.read_bytes() == bytes(100) + LOCAL_DATA.raw
-
-
 @pytest.mark.xfail(reason="the cached size is not lowered, and a WRITE omits RWF_APPEND", strict=False)
 def test_untraceable_append_with_a_flag_follows_a_remote_truncation_without_the_agent(cluster, tmp_path):
     remote = cluster.mounts[0] / "log"
@@ -193,25 +116,6 @@ def test_untraceable_append_with_a_flag_follows_a_remote_truncation_without_the_
         os.truncate(remote, 2000)
         os.pwritev(descriptor, [b"record"], 0, os.RWF_APPEND)
     assert remote.stat().st_size == 2006
-
-
-@mark_known_issue("a write at the truncated size may be an append, so it is refused with EINTR")
-def test_overwrite_through_a_later_ring_succeeds_after_a_remote_rewrite(cluster):
-    local, remote = cluster.get_paths("file")
-    remote.write_bytes(b"a" * 96)
-    with open_descriptor(local, os.O_WRONLY) as descriptor:
-        remote.write_bytes(b"b" * 96)
-        with Ring(8) as ring:
-            check_overwrites_with_reused_entries(ring, descriptor, remote)
-
-
-@mark_known_issue("an open with O_WRONLY keeps a stale cached size, at which a write may be an append")
-def test_overwrite_with_a_reused_entry_succeeds_after_a_remote_extension(cluster):
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring(8) as ring:
-        with open(remote, "ab") as remote_file:
-            remote_file.write(b"b" * 96)
-        check_overwrites_with_reused_entries(ring, descriptor, remote)
 
 
 @mark_known_issue("a correction waits 20 ms for an agent for each blocked inode lock before it")
@@ -279,11 +183,6 @@ def test_copy_within_a_file_succeeds_after_a_remote_truncation_without_the_agent
         assert os.copy_file_range(descriptor, descriptor, 1000, 0, 200) == 100
 
 
-@mark_known_issue("a read at the end of an earlier short read equals the continuation of io_uring")
-def test_untraceable_io_uring_read_at_the_previous_end_succeeds(untraceable_paths):
-    check_read_at_the_previous_end(untraceable_paths[0], read_with_io_uring)
-
-
 @mark_known_issue("the requests of a large RWF_APPEND write equal those of a large extending write")
 def test_large_untraceable_append_with_a_flag_is_one_write_or_is_refused(cluster, untraceable_paths):
     with open_descriptor(untraceable_paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
@@ -296,76 +195,6 @@ def test_untraceable_vector_with_many_buffers_is_one_write(cluster, untraceable_
     with open_descriptor(untraceable_paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
         assert os.writev(descriptor, [bytearray(b"x") for _ in range(1000)]) == 1000
     assert cluster.get_stats(0)["write_count"] == 1
-
-
-@mark_known_issue("with the offset defect the position does not advance, and a WRITE does not show -1")
-def test_untraceable_io_uring_writes_at_the_position_follow_each_other(untraceable_paths):
-    local, remote = untraceable_paths
-    with open_descriptor(local, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
-        for data in (b"head", b"body"):
-            assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(data), 4, -1) == 4
-    assert remote.read_bytes() == b"headbody"
-
-
-@mark_known_issue("each request of io_uring is committed by itself")
-def test_io_uring_write_above_the_request_size_is_one_write(cluster):
-    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
-        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(MIB), MIB, 0) == MIB
-    assert cluster.get_stats(0)["write_count"] == 1
-
-
-@mark_known_issue("the pin times out beside truncations and page READs, so other calls can tear the write")
-def test_extending_io_uring_writes_keep_their_pins_beside_page_readers(cluster):
-    buffer = ctypes.create_string_buffer(400_008)
-    paths = cluster.get_paths("file")
-    paths[0].touch()
-    deadline = time.monotonic() + 15
-
-    def get_timeout_count():
-        return sum(cluster.get_stats(index).get("call_pin_timeout_count", 0) for index in range(len(paths)))
-
-    def write_records(path):
-        with open_descriptor(path) as descriptor:
-            while time.monotonic() < deadline and get_timeout_count() == 0:
-                for _ in range(3):
-                    submit_io_uring(True, descriptor, buffer, len(buffer), os.fstat(descriptor).st_size)
-                os.ftruncate(descriptor, 0)
-
-    def read_last_record(path):
-        with open_descriptor(path, os.O_RDONLY) as descriptor, open(os.devnull, "wb") as output:
-            offset = max(0, os.fstat(descriptor).st_size - len(buffer))
-            is_successful(os.sendfile, output.fileno(), descriptor, offset, len(buffer))
-
-    run_concurrently([functools.partial(write_records, path) for path in paths],
-                     [functools.partial(read_last_record, path) for path in paths])
-    assert get_timeout_count() == 0
-
-
-@mark_known_issue("with the offset defect, the offset -1 is refused with EINVAL")
-def test_io_uring_write_at_the_position_succeeds(cluster):
-    with open_descriptor(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
-        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(4), 4, -1) == 4
-
-
-def read_with_one_submission(path, sizes):
-    """Returns the result of a read at the offset 0 for each of `sizes`."""
-    buffers = [ctypes.create_string_buffer(size) for size in sizes]
-    with open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor, Ring() as ring:
-        return ring.run_entries(*(make_read(descriptor, buffer) for buffer in buffers))
-
-
-@mark_known_issue("with the offset defect, a read that equals a continuation is refused with EINTR")
-def test_overlapping_io_uring_reads_at_the_end_succeed(cluster):
-    path = cluster.mounts[0] / "file"
-    path.write_bytes(b"first")
-    assert read_with_one_submission(path, [100, 95]) == [5, 5]
-
-
-@mark_known_issue("with the offset defect, another entry hides the continuation of a large read")
-def test_large_untraceable_io_uring_read_ends_at_the_end_of_the_file(untraceable_paths):
-    local, remote = untraceable_paths
-    remote.write_bytes(b"first")
-    assert read_with_one_submission(local, [2 * REQUEST_SIZE] * 2)[0] == 5
 
 
 @mark_known_issue("the kernel drops an error once it has transferred bytes")

@@ -1,11 +1,11 @@
-"""Helpers that test_fuse_io_uring.py shares with other test modules."""
+"""Helpers of the io_uring tests."""
 
 import ctypes
-import errno
 import os
 
 from harness import KIB, open_descriptor, run_concurrently
-from system_calls import IORING_OP_READ, IORING_OP_WRITE, Ring, get_address, make_ring_entry, submit_io_uring
+from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IOSQE_IO_HARDLINK, Ring,
+                          get_address, make_ring_entry, submit_io_uring)
 
 REMOTE_DATA = b"remote data\n"
 LOCAL_DATA = ctypes.create_string_buffer(b"local\n", 6)
@@ -19,6 +19,38 @@ def make_read(descriptor, buffer, offset=0, entry_flags=0):
 def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
     return make_ring_entry(IORING_OP_WRITE, descriptor, offset, get_address(buffer), len(buffer), flags,
                            entry_flags)
+
+
+def run_deferred_entries(ring, entries, prepare_start):
+    """Submits `entries`, lets them start after `prepare_start` has returned, and returns their results."""
+    buffer = ctypes.create_string_buffer(1)
+    pipes = [os.pipe() for _ in entries]
+    for entry, (reader, _) in zip(entries, pipes):
+        ring.submit_entries(make_read(reader, buffer, 0, IOSQE_IO_HARDLINK), entry)
+    prepare_start()
+    for _, writer in pipes:
+        os.close(writer)
+    results = ring.wait_for_results()
+    for reader, _ in pipes:
+        os.close(reader)
+    return results[1:2 * len(entries):2]
+
+
+def run_replaced_entries(*entries):
+    """Returns the results of `entries`, which start after other entries have replaced them in the queue."""
+    with Ring(8) as ring:
+        return run_deferred_entries(ring, entries,
+                                    lambda: ring.submit_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 8))
+
+
+def run_after_reuse_of_slot(entry):
+    return run_replaced_entries(entry)[0]
+
+
+def run_with_unreadable_queue(entry):
+    """Returns the result of `entry`. As on older kernels, process_vm_readv cannot read its queue."""
+    with Ring() as ring:
+        return run_deferred_entries(ring, [entry], ring.protect_entries)[0]
 
 
 def check_reads_of_a_growing_file(cluster):
@@ -35,23 +67,3 @@ def check_reads_of_a_growing_file(cluster):
             assert size >= 0 and buffer[:size] == bytes([size % 256]) * size
 
         run_concurrently([replace_contents], [check_contents])
-
-
-def check_overwrites_with_reused_entries(ring, descriptor, path):
-    """Overwrites 96 bytes with 16 entries. `ring` has room for 8."""
-    entries = [make_write(descriptor, LOCAL_DATA, offset) for offset in range(0, 96, 6)]
-    ring.submit_entries(*entries[:8])
-    assert ring.run_entries(*entries[8:]) == [6] * 16
-    assert path.read_bytes() == LOCAL_DATA.raw * 16
-
-
-def append_after_remote_hole(cluster):
-    """Returns the results of an RWF_APPEND beside a finished write of its buffer, and of a retry on EINTR."""
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor, Ring() as ring:
-        ring.run_entries(make_write(descriptor, LOCAL_DATA))
-        os.ftruncate(descriptor, 0)
-        os.truncate(remote, 100)
-        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
-        results = ring.run_entries(append)
-        return results + ring.run_entries(append) if results == [-errno.EINTR] else results

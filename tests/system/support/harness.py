@@ -285,7 +285,10 @@ class Cluster:
     def has_ring_offset_defect(self, open_flags=0):
         """Returns what node-0 has probed: io_uring does not advance offsets in a file with `open_flags`."""
         feature = "advances_direct_ring_offset" if open_flags & os.O_DIRECT else "advances_ring_offset"
-        return f"{feature}=true" not in self.read_logs()["node-0"]
+        return not self.has_kernel_feature(feature)
+
+    def has_kernel_feature(self, name):
+        return f"{name}=true" in self.read_logs()["node-0"]
 
     def get_disk_path(self, name):
         return Path(self.get_status()[name]["disk"])

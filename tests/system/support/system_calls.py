@@ -26,7 +26,7 @@ IO_SETUP, IO_DESTROY, IO_SUBMIT, IO_GETEVENTS = {
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV = 0, 1, 8
 IORING_OP_NOP, IORING_OP_WRITEV, IORING_OP_READ, IORING_OP_WRITE, IORING_OP_FTRUNCATE = 0, 2, 22, 23, 55
 IOSQE_IO_HARDLINK, IOSQE_ASYNC = 8, 16
-IORING_OP_POLL_ADD, IORING_OP_MSG_RING = 6, 40
+IORING_OP_READV, IORING_OP_POLL_ADD, IORING_OP_MSG_RING = 1, 6, 40
 IORING_SETUP_SQPOLL = 2
 # Larger than struct io_uring of any liburing version.
 RING_STRUCTURE_SIZE = 1024
@@ -95,10 +95,11 @@ class Ring(contextlib.AbstractContextManager):
         # ring_fd follows the two queues and the flags in struct io_uring.
         return struct.unpack_from("i", self.ring, 196)[0]
 
-    def has_padded_counters(self):
-        # struct io_uring begins with the addresses of the head and the tail of its submission queue.
-        head_address, tail_address = struct.unpack_from("PP", self.ring)
-        return tail_address - head_address > 4
+    def protect_entries(self):
+        """Makes the first page of the submission queue entries inaccessible."""
+        # Their address is the eighth pointer of struct io_uring.
+        entries = ctypes.c_void_p.from_buffer(self.ring, 7 * ctypes.sizeof(ctypes.c_void_p))
+        raise_if_failed(LIBC.mprotect(entries, ctypes.c_size_t(1), 0))
 
     def submit_entries(self, *entries):
         for entry in entries:

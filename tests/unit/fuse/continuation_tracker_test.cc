@@ -42,13 +42,6 @@ TEST_F(ContinuationTrackerTest, RefusesTheStartOfAReadThatEndsAtARequestBoundary
   EXPECT_FALSE(serve_full_request(1, 1));
 }
 
-TEST_F(ContinuationTrackerTest, TracksInterleavedReadsOfUnknownThreads) {
-  for (const uint64_t index : {0, 1, 1}) EXPECT_TRUE(serve_full_request(0, index));
-  for (int count = 0; count < 2; ++count) EXPECT_TRUE(serve_request(0, 2 * full_size, full_size, 0));
-  EXPECT_FALSE(serve_full_request(0, 1));
-  EXPECT_FALSE(serve_full_request(0, 0));
-}
-
 TEST_F(ContinuationTrackerTest, OtherEntriesOfTheSubmissionDoNotHideTheContinuation) {
   for (const uint64_t index : {2, 3, 4}) EXPECT_TRUE(serve_full_request(1, index));
   EXPECT_TRUE(serve_request(1, 5 * full_size, full_size, 10));
@@ -80,35 +73,26 @@ TEST_F(ContinuationTrackerTest, RefusesTheRemainderOfAPartlyFailedWriteOnAnyThre
   }
 }
 
-TEST_F(ContinuationTrackerTest, EqualEntriesOfAnUntraceableCallerDoNotHideTheContinuation) {
-  next_call.is_untraceable = true;
-  EXPECT_TRUE(serve_request(0, 0, 100, 5));
-  for (int count = 0; count < 8; ++count) EXPECT_FALSE(serve_request(0, 0, 95, 5));
-  now += 1min;
-  EXPECT_TRUE(serve_request(0, 0, 95, 5));
-}
-
-TEST_F(ContinuationTrackerTest, OverlappingWriteOfAnUntraceableCallerDoesNotHideTheContinuation) {
-  direction = Direction::kWrite;
-  next_call.is_untraceable = true;
-  EXPECT_TRUE(serve_full_request(0, 0));
-  tracker.record_failure(0, full_size, now);
-  EXPECT_FALSE(serve_request(0, 100, 10, 10));
-  EXPECT_FALSE(serve_full_request(0, 0));
-}
-
-TEST_F(ContinuationTrackerTest, OldFailureRefusesOneWriteOfAnUntraceableCaller) {
-  direction = Direction::kWrite;
-  next_call.is_untraceable = true;
-  for (const uint64_t index : {0, 1, 2}) EXPECT_TRUE(serve_full_request(0, index));
-  tracker.record_failure(0, 3 * full_size, now);
-  now += 1min;
-  for (const uint64_t index : {2, 1, 0}) {
-    EXPECT_FALSE(serve_request(0, index * full_size, 10, 10));
-    tracker.record_failure(0, index * full_size);
-    EXPECT_TRUE(serve_request(0, index * full_size, 10, 10));
+TEST_F(ContinuationTrackerTest, ReplacedEntriesDoNotHideTheContinuation) {
+  next_call.has_no_candidate_entry = true;
+  for (const auto& [first_size, remaining_size] :
+       {std::pair<uint64_t, uint64_t>(100, 95), {full_size, full_size}}) {
+    EXPECT_TRUE(serve_request(1, 0, first_size, 5));
+    for (int count = 0; count < 8; ++count) EXPECT_FALSE(serve_request(1, 0, remaining_size, 5));
+    now += 1min;
+    EXPECT_TRUE(serve_request(1, 0, remaining_size, remaining_size));
   }
-  EXPECT_TRUE(serve_request(0, 100, 10, 10));
+}
+
+TEST_F(ContinuationTrackerTest, OverlappingWriteWithAReplacedEntryDoesNotHideTheContinuation) {
+  direction = Direction::kWrite;
+  next_call.has_no_candidate_entry = true;
+  EXPECT_TRUE(serve_full_request(1, 0));
+  tracker.record_failure(1, full_size);
+  EXPECT_FALSE(serve_request(1, 100, 10, 10));
+  EXPECT_FALSE(serve_full_request(1, 0));
+  now += 1min;
+  EXPECT_TRUE(serve_full_request(1, 0));
 }
 
 }  // namespace
