@@ -127,7 +127,7 @@ Status run_node(const MountOptions& options) {
   ProcessContext context(config, options.name);
   raise_thread_priority();
   const Environment& environment = context.get_environment();
-  RETURN_IF_ERROR(fuse::check_mount_point(options.mount_point, environment.logger));
+  RETURN_IF_ERROR(fuse::reserve_mount_point(options.mount_point, environment.logger));
   MountStartup startup(context, options);
   if (const auto timeout = options.startup_timeout_microseconds)
     RETURN_IF_ERROR(startup.cover_mount_point(std::chrono::microseconds(*timeout)));

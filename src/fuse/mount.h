@@ -21,7 +21,8 @@ class Mount {
   explicit Mount(Runtime& runtime);
   ~Mount();
 
-  // Waits until the kernel has ended the connection, as after umount(8).
+  // Waits until the kernel has ended the connection, or the mount namespace of this process has no reachable
+  // mount of the root directory, as after `umount --lazy`.
   Task<> wait_until_unmounted();
   // Detaches the mount, even a busy one, answers the calls in progress and closes all files. Descriptors that
   // are still open then fail with ENOTCONN. Must be awaited before destruction, also after

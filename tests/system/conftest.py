@@ -11,7 +11,8 @@ import pytest
 
 pytest.register_assert_rewrite(*(path.stem for path in Path(__file__).parent.glob("support/*.py")))
 
-from harness import SANITIZER_REPORT, Cluster, become_subreaper, list_mount_points  # noqa: E402
+from harness import (SANITIZER_REPORT, Cluster, become_subreaper, clear_immutable_flags,  # noqa: E402
+                     list_mount_points)
 
 PRINTED_LOG_LINE_COUNT = 15
 
@@ -27,6 +28,13 @@ def reap_orphans():
     with contextlib.suppress(ChildProcessError):
         while os.waitpid(-1, os.WNOHANG)[0] != 0:
             pass
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """Like that of pytest, which could not remove an immutable mount point."""
+    yield tmp_path
+    clear_immutable_flags(tmp_path)
 
 
 def print_logs(logs, previous_logs):
@@ -52,6 +60,7 @@ def check_and_remove_cluster(cluster):
         reporting_processes = [name for name, log in cluster.read_logs().items()
                                if SANITIZER_REPORT.search(log)]
         assert list_mount_points(cluster.directory) == []
+        clear_immutable_flags(cluster.directory.parent)
         shutil.rmtree(cluster.directory, ignore_errors=True)
     assert cluster.pids == {}
     assert cluster.unexpected_exits == []

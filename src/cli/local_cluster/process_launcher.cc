@@ -14,6 +14,8 @@
 #include <thread>
 
 #include "cli/readiness.h"
+#include "fuse/channel/immutable_flag.h"
+#include "runtime/linux/event_loop.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -64,11 +66,9 @@ Status remove_mounts(const std::vector<ClusterProcess>& processes, int flags = 0
   const std::set<std::filesystem::path> mount_points = list_fuse_mounts();
   for (const ClusterProcess& process : processes) {
     if (!mount_points.contains(process.mount_point)) continue;
-    if (::umount2(process.mount_point.c_str(), flags | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
-    RETURN_IF_ERROR(run_program({"fusermount3", "-uz", process.mount_point}));
-    if (list_fuse_mounts().contains(process.mount_point)) {
-      return make_error(EBUSY, "cannot unmount " + process.mount_point.string());
-    }
+    // EINVAL means that a daemon has removed its mount meanwhile.
+    if (::umount2(process.mount_point.c_str(), flags | MNT_DETACH | UMOUNT_NOFOLLOW) != 0 && errno != EINVAL)
+      return make_system_error(errno, "cannot unmount " + process.mount_point.string());
   }
   return {};
 }
@@ -87,8 +87,17 @@ Status stop_role(const std::vector<ClusterProcess>& processes) {
   return status;
 }
 
-// Waits until each of `nodes` is mounted or dead. A daemon outlives its mount while it leaves the cluster,
-// and after a lazy unmount until the last file is closed.
+Status stop_all_roles(const std::vector<ClusterProcess>& processes) {
+  // All at once, because a node needs the other roles to leave the cluster.
+  for (const ClusterProcess& process : processes) process.get_identity().send_signal(SIGCONT);
+  Status status;
+  for (const Role role : {Role::kNode, Role::kManager, Role::kBlockServer}) {
+    status.Update(stop_role(select_role(processes, role)));
+  }
+  return status;
+}
+
+// Waits until each of `nodes` is mounted or dead. A daemon outlives its mount while it leaves the cluster.
 Status wait_for_mount_or_exit(std::vector<ClusterProcess> nodes) {
   for (const auto deadline = Clock::now() + kTerminateTimeout;; std::this_thread::sleep_for(kPollInterval)) {
     const std::set<std::filesystem::path> mount_points = list_fuse_mounts();
@@ -97,10 +106,8 @@ Status wait_for_mount_or_exit(std::vector<ClusterProcess> nodes) {
     });
     if (nodes.empty()) return {};
     if (Clock::now() > deadline) {
-      return make_error(EBUSY,
-                        fmt::format("{} is running, but {} is not mounted; after a lazy unmount, close "
-                                    "the files that are open there",
-                                    nodes.front().name, nodes.front().mount_point.string()));
+      return make_error(EBUSY, fmt::format("{} is running, but {} is not mounted; unmount its bind mounts",
+                                           nodes.front().name, nodes.front().mount_point.string()));
     }
   }
 }
@@ -212,7 +219,7 @@ Status start_processes(const std::vector<ClusterProcess>& processes) {
       const std::vector<ClusterProcess> started_processes = launcher->get_started_processes();
       // Closes the readiness socket, so that no daemon blocks on it.
       launcher.reset();
-      stop_processes(started_processes).IgnoreError();
+      stop_all_roles(started_processes).IgnoreError();
       return status;
     }
   }
@@ -220,11 +227,11 @@ Status start_processes(const std::vector<ClusterProcess>& processes) {
 }
 
 Status stop_processes(const std::vector<ClusterProcess>& processes) {
-  // All at once, because a node needs the other roles to leave the cluster.
-  for (const ClusterProcess& process : processes) process.get_identity().send_signal(SIGCONT);
+  RETURN_IF_ERROR(stop_all_roles(processes));
   Status status;
-  for (const Role role : {Role::kNode, Role::kManager, Role::kBlockServer}) {
-    status.Update(stop_role(select_role(processes, role)));
+  for (const ClusterProcess& node : select_role(processes, Role::kNode)) {
+    const Status result = fuse::set_immutable_flag(node.mount_point, false);
+    if (!has_error(result, ENOENT) && !has_error(result, ENOTDIR)) status.Update(result);
   }
   return status;
 }

@@ -113,6 +113,11 @@ Result<uint64_t> CallerThread::count_finished_calls(std::string_view label) cons
   return find_labelled_number(text, label).value_or(0);
 }
 
+Result<uint64_t> CallerThread::read_file_size_limit() const {
+  ASSIGN_OR_RETURN(const std::string limits, read_file("limits"));
+  return find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
+}
+
 // The fdinfo file has this number only from Linux 5.14 on.
 Result<uint64_t> CallerThread::get_inode_number(int descriptor) const {
   if (is_cancelled_) return make_error(ECANCELED);

@@ -65,6 +65,8 @@ class CallerThread {
   std::string read_name() const { return read_file("comm").value_or(""); }
   // Returns the counter `label` of the thread's finished system calls: "syscr:" or "syscw:".
   Result<uint64_t> count_finished_calls(std::string_view label) const;
+  // Returns RLIMIT_FSIZE, or UINT64_MAX. Does not block, and unlike prlimit needs no CAP_SYS_RESOURCE.
+  Result<uint64_t> read_file_size_limit() const;
   // Returns the inode number of the thread's `descriptor`. Sends no request to its file system.
   Result<uint64_t> get_inode_number(int descriptor) const;
   // Waits until the thread, which a reply has woken, has blocked again, has ended or has used two clock
@@ -129,7 +131,7 @@ class RunnableThread {
       : thread_id_(thread_id), id_namespace_(id_namespace), function_names_(function_names) {}
 
   // Returns true if the thread has blocked or ended, has used enough processor time since the first call, or
-  // is preempted in other code. The last test needs CAP_SYS_ADMIN.
+  // is preempted in other code.
   bool has_left_section(const CallerThread& observer);
 
  private:

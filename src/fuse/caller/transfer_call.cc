@@ -137,18 +137,13 @@ std::vector<Candidate> select_candidates(const CallerThread& thread, std::vector
   return candidates;
 }
 
-Result<uint64_t> read_file_size_limit(const CallerThread& thread) {
-  ASSIGN_OR_RETURN(const std::string limits, thread.read_file("limits"));
-  return find_labelled_number(limits, "Max file size").value_or(UINT64_MAX);
-}
-
 // Sets the size and the buffers of `call`, whose submission is that of `candidate`.
 Status set_call_buffers(const CallerThread& thread, Candidate candidate, const Transfer& transfer,
                         TransferCall& call) {
   uint64_t size =
       transfer.limit.is_filled_by(transfer.size, candidate.buffers) ? candidate.size : transfer.size;
   if (transfer.direction == Direction::kWrite && size > transfer.size) {
-    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, thread.read_file_size_limit());
     const uint64_t end = std::min(file_size_limit, transfer.max_file_size);
     size = std::clamp(end - std::min(end, transfer.offset), transfer.size, size);
   }
@@ -350,7 +345,7 @@ Result<TransferCall> identify_ring_entry(const CallerThread& thread, const Syste
   if (call.has_replaced_entry && transfer.repeats_replaced_entry && !transfer.has_append_descriptor)
     call.uses_ring_position |= has_descriptor_at_offset(thread, transfer);
   if (transfer.direction == Direction::kWrite) {
-    ASSIGN_OR_RETURN(const uint64_t file_size_limit, read_file_size_limit(thread));
+    ASSIGN_OR_RETURN(const uint64_t file_size_limit, thread.read_file_size_limit());
     call.ends_at_size_limit =
         transfer.offset + transfer.size == std::min(file_size_limit, transfer.max_file_size);
   } else if (system_call.has_no_user_code) {

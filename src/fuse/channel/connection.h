@@ -12,12 +12,11 @@ constexpr uint16_t kMaxBackgroundCount = 1024;
 
 // A mount whose protocol is negotiated. Its requests wait until something reads the device.
 struct Connection {
-  // Mounts at the directory `path`, after a lazy unmount of a mount that a dead daemon left there. The
-  // message of a failure names its cause: /dev/fuse is missing or inaccessible, or `path` is no directory or
-  // is already mounted. Blocks.
+  // Mounts at the directory `path`, after a lazy unmount of a mount that a dead daemon left there. Follows
+  // reserve_mount_point. Blocks.
   static Result<Connection> create(const Environment& environment, const std::string& path);
 
-  // Fails every request with EIO. Returns when the kernel has ended the connection, as after umount(8).
+  // Fails every request with EIO. Returns after an unmount.
   Task<> reject_requests(Environment environment) const;
 
   std::unique_ptr<MountPoint> mount_point;

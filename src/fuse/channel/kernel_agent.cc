@@ -148,7 +148,7 @@ Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, Age
     co_return make_error(ClusterError::kConflict, "the agent process has ended");
   }
   finished_sequence_ = result.sequence;
-  if (result.has_searched_processes) environment_.count_event("agent_process_search_count");
+  if (result.error_number == ENODEV) launcher_.report_unreachable_mount();
   if (result.is_process_exiting) process_.reset();
   if (result.error_number != 0) co_return make_error(result.error_number);
   co_return result;

@@ -23,11 +23,17 @@ class AgentLauncher {
     uint32_t process_id = 0;
   };
 
-  // The parameters are those of run_agent_process.
-  AgentLauncher(Runtime& runtime, std::string mount_path, std::string device)
-      : runtime_(runtime), mount_path_(std::move(mount_path)), device_(std::move(device)) {}
+  // `mount_path` and `device` are those of run_agent_process. `on_unreachable_mount` is called before each
+  // command of an agent fails with ENODEV.
+  AgentLauncher(Runtime& runtime, std::string mount_path, std::string device,
+                std::function<void()> on_unreachable_mount)
+      : runtime_(runtime),
+        mount_path_(std::move(mount_path)),
+        device_(std::move(device)),
+        on_unreachable_mount_(std::move(on_unreachable_mount)) {}
 
   const std::string& get_device() const { return device_; }
+  void report_unreachable_mount() const { on_unreachable_mount_(); }
   Status start_process();
   // Fails with ClusterError::kConflict if the launcher has been killed. The next call starts it again.
   Task<Result<Agent>> launch_agent();
@@ -39,6 +45,7 @@ class AgentLauncher {
   Runtime& runtime_;
   const std::string mount_path_;
   const std::string device_;
+  const std::function<void()> on_unreachable_mount_;
   // The process ends when this is closed.
   std::optional<Descriptor> socket_;
   pid_t process_id_ = 0;
@@ -54,8 +61,8 @@ void run_agent_launcher(const std::function<void()>& run_agent);
 // a request does, and the agent causes such requests. It is a process because a thread that waits for its own
 // process could be neither stopped nor killed.
 //
-// The calls fail with EBADF if the kernel has no inode for a node id, with EPERM if that has no path and the
-// daemon lacks CAP_DAC_READ_SEARCH, and with ENODEV if no path leads into the mount, even through /proc.
+// The calls fail with EBADF if the kernel has no inode for a node id, and with ENODEV if no path in the
+// daemon's mount namespace leads to the root of the mount.
 class KernelAgent {
  public:
   KernelAgent(const Environment& environment, AgentLauncher& launcher)

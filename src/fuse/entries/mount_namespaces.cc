@@ -2,10 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
-#include <linux/capability.h>
 #include <linux/nsfs.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -87,23 +85,10 @@ MountRecords read_mount_records(uint64_t namespace_id) {
   }
 }
 
-// Without CAP_SYS_ADMIN in the initial user namespace, the listing skips namespaces without an error.
-bool has_global_admin_capability() {
-  // PROC_USER_INIT_INO.
-  constexpr ino_t kInitialUserNamespaceInode = 0xEFFFFFFD;
-  struct stat status{};
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-  return syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/user", &status, 0) == 0 &&
-         status.st_ino == kInitialUserNamespaceInode &&
-         syscall(SYS_capget, &header, capabilities.data()) == 0 &&
-         (capabilities[0].effective >> CAP_SYS_ADMIN & 1) != 0;
-}
-
 }  // namespace
 
 MountNamespaces read_mount_namespaces() {
-  MountNamespaces namespaces{.is_complete = has_global_admin_capability()};
+  MountNamespaces namespaces{.is_complete = true};
   for (const auto command : kAdjacentNamespaceCommands) {
     int descriptor = open_raw("/proc/self/ns/mnt", O_RDONLY);
     namespaces.is_complete &= descriptor >= 0;

@@ -27,7 +27,7 @@ struct MountNamespaces {
 };
 
 // Returns the mounts of each other mount namespace, also if it has no process. The result is empty before
-// Linux 6.12, and without CAP_SYS_ADMIN. Blocks.
+// Linux 6.12. Blocks.
 MountNamespaces read_mount_namespaces();
 
 }  // namespace gyrefs::fuse

@@ -10,7 +10,7 @@
 #include <set>
 #include <sstream>
 
-#include "fuse/channel/mount_point.h"
+#include "fuse/channel/mount_table.h"
 #include "fuse/entries/mount_namespaces.h"
 #include "runtime/linux/descriptor_table.h"
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import (MIB, get_error_message, list_mount_points, make_command, run_concurrently, run_gyrefs,
                      wait_until)
+from system_calls import open_on_failing_node
 
 SMALL_CLUSTER = {"nodes": 2, "block_servers": 3, "managers": 1, "lease_duration": "4s"}
 
@@ -116,15 +117,13 @@ def test_down_of_a_copied_directory_spares_the_original_cluster(make_cluster, tm
     assert {process["state"] for process in cluster.get_status().values()} == {"running"}
 
 
-def test_up_fails_while_a_lazily_unmounted_node_has_an_open_file(make_cluster):
+def test_up_replaces_a_lazily_unmounted_node_that_has_an_open_file(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER)
     mount = cluster.mounts[0]
-    with (mount / "file").open("w"):
+    with open_on_failing_node(mount / "file"):
         subprocess.run(["umount", "--lazy", mount], check=True)
-        assert f"{mount} is not mounted" in get_error_message("cluster", "up", cluster.directory)
-    wait_until(lambda: cluster.get_status()["node-0"]["pid"] is None)
-    cluster.up()
-    assert os.listdir(mount) == ["file"]
+        cluster.up()
+        assert os.listdir(mount) == ["file"]
 
 
 def test_clusters_start_at_the_same_time(make_cluster):

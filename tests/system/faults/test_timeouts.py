@@ -219,4 +219,4 @@ def test_kernel_shows_a_write_that_timed_out_in_the_log(make_cluster):
 
 
 def test_splices_from_one_pipe_share_a_timeout(make_cluster):
-    check_timeout_of_splices_from_one_pipe(make_cluster, is_traceable=True)
+    check_timeout_of_splices_from_one_pipe(make_cluster)

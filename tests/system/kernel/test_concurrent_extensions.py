@@ -1,4 +1,4 @@
-"""Another node extends a file during a write of a caller outside the daemon's PID namespace."""
+"""Another node extends a file during a write."""
 
 import ctypes
 import functools
@@ -6,16 +6,42 @@ import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
-import foreign_truncation_support
 import pytest
-from concurrent_extensions_support import RECORD_SIZE, check_after_concurrent_extensions, overwrite_record
-from fuse_lifecycle_support import MAX_PAGES_LIMIT
-from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from system_calls import LIBC, open_on_failing_node
 
-paths = foreign_truncation_support.paths
+RECORD_SIZE = 4 * KIB
+# After this time, an extension returns without waiting for the agent of the other node.
+INODE_LOCK_TIMEOUT_SECONDS = 1
+
+
+def overwrite_record(descriptor, record_index):
+    """Unlike os.pwrite, does not repeat a call that fails with EINTR."""
+    record, offset = b"n" * RECORD_SIZE, record_index * RECORD_SIZE
+    assert LIBC.pwrite(descriptor, record, ctypes.c_size_t(RECORD_SIZE), ctypes.c_long(offset)) == RECORD_SIZE
+    assert os.pread(descriptor, RECORD_SIZE, offset) == record
+
+
+def check_after_concurrent_extensions(file_paths, check_call):
+    """Calls `check_call` with the local descriptor, the index of the first of two records, and their path."""
+    checked_count = 0
+    for file_index in range(100):
+        local, remote = (path.with_name(str(file_index)) for path in file_paths)
+        with open_descriptor(local) as descriptor, open_descriptor(remote) as extender:
+            start_time = time.monotonic()
+            run_concurrently([functools.partial(os.pwrite, descriptor, b"l" * RECORD_SIZE, 0),
+                              functools.partial(os.pwrite, extender, b"r" * 2 * RECORD_SIZE, RECORD_SIZE)])
+            if time.monotonic() - start_time < INODE_LOCK_TIMEOUT_SECONDS:
+                check_call(descriptor, 1, remote)
+                checked_count += 1
+    assert checked_count >= 10
+
+
+@pytest.fixture
+def paths(make_cluster):
+    """One file through two nodes."""
+    return make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB").get_paths("file")
 
 
 def test_overwrite_succeeds_after_a_concurrent_extension(paths):
@@ -47,20 +73,9 @@ def test_split_append_keeps_a_remote_record_at_the_end_of_its_first_request(path
             assert os.pread(extender, RECORD_SIZE, offset) == record
 
 
-def test_overwrite_at_the_end_of_a_write_that_cannot_fill_a_request_succeeds(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="32MiB")
-    limit_path = Path(MAX_PAGES_LIMIT)
-    if not limit_path.exists() or int(limit_path.read_text()) <= RECORD_SIZE:
-        pytest.skip("fs.fuse.max_pages_limit is so low that the buffers of one record can fill a request")
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        check_after_concurrent_extensions(
-            (local / "file", cluster.mounts[0] / "file"),
-            lambda descriptor, record_index, remote: overwrite_record(descriptor, record_index))
-
-
 def is_disjoint_overwrite_blocked(cluster, local):
     """Returns whether a write at offset 0 of `local` waits for the paused node-1, which wrote at 16 MiB."""
-    extender_path, paused_path = cluster.get_paths(local.name)
+    extender_path, paused_path, _ = cluster.get_paths(local.name)
     with (open_on_failing_node(extender_path, os.O_WRONLY | os.O_CREAT) as extender,
           open_on_failing_node(local, os.O_RDWR) as descriptor,
           open_on_failing_node(paused_path, os.O_WRONLY) as paused_descriptor,
@@ -84,8 +99,13 @@ def is_disjoint_overwrite_blocked(cluster, local):
             cluster.resume("node-1")
 
 
-def test_disjoint_overwrite_does_not_wait_for_a_paused_node_after_a_remote_extension(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="10s")
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        for index in range(4):
-            assert not is_disjoint_overwrite_blocked(cluster, local / f"file-{index}")
+def test_disjoint_overwrite_does_not_wait_for_a_paused_node_after_a_remote_extension(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1, lease_duration="10s")
+    local = cluster.mounts[-1]
+    for index in range(4):
+        assert not is_disjoint_overwrite_blocked(cluster, local / f"file-{index}")
+
+
+def test_overwrite_at_the_end_of_the_last_write_succeeds(paths):
+    check_after_concurrent_extensions(
+        paths, lambda descriptor, record_index, remote: overwrite_record(descriptor, record_index))

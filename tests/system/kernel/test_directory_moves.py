@@ -10,14 +10,10 @@ import subprocess
 import time
 
 import pytest
-from directory_moves_support import (get_cached_path, restart_without_capabilities,
-                                     verify_equal_renames_are_exclusive)
+from directory_moves_support import get_cached_path, verify_equal_renames_are_exclusive
 from fault_support import SHORT_LEASE
-from file_handles_support import get_handle
-from harness import (find_agent_launcher_of, list_agents_of, list_children, mount_in_pid_namespace,
-                     open_descriptor, run_concurrently, wait_until)
-from node_id_modes import stop_agents
-from system_calls import RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_error, rename_with_flags
+from harness import find_agent_launcher_of, list_agents_of, open_descriptor, run_concurrently, wait_until
+from system_calls import RENAME_EXCHANGE, expect_error, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
 
@@ -203,33 +199,11 @@ def test_concurrent_removals_reach_every_node_before_they_return(cluster):
     assert all(cluster.get_stats(index)["expulsion_count"] == 0 for index in range(3))
 
 
-def test_moves_by_threads_without_an_id_are_exact_or_have_no_effect(cluster, tmp_path):
-    """The daemon cannot let the retry of such a thread wait for the permit."""
-    for index in range(2):
-        (cluster.mounts[0] / "0" / str(index)).mkdir(parents=True)
-    (cluster.mounts[0] / "1").mkdir()
-
-    def move_and_check(root, index, descriptors):
-        for step in range(40):
-            source, target = f"{step % 2}/{index}", f"{1 - step % 2}/{index}"
-            wait_until(lambda: try_to_rename(root / source, root / target))
-            for mount, descriptor in descriptors.items():
-                assert get_cached_path(descriptor) == str(mount / target)
-
-    with contextlib.ExitStack() as stack:
-        mounts = [stack.enter_context(mount_in_pid_namespace(cluster, tmp_path / name)) for name in "ab"]
-        run_concurrently([
-            functools.partial(move_and_check, root, index, {
-                mount: stack.enter_context(open_descriptor(mount / f"0/{index}", os.O_PATH))
-                for mount in mounts})
-            for index, root in enumerate(mounts)])
-
-
-def test_entry_follows_a_rename_while_a_thread_without_an_id_polls_the_new_name(cluster, tmp_path):
+def test_entry_follows_a_rename_while_the_new_name_is_polled(cluster):
     remote = cluster.mounts[0]
     (remote / "0/job/output").mkdir(parents=True)
-    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
-          open_descriptor(local / "0/job/output", os.O_PATH) as descriptor):
+    local = cluster.mounts[-1]
+    with open_descriptor(local / "0/job/output", os.O_PATH) as descriptor:
         for index in range(1, 30):
             source, target = f"{index - 1}/job", f"{index}/job"
             (local / target).parent.mkdir()
@@ -238,21 +212,21 @@ def test_entry_follows_a_rename_while_a_thread_without_an_id_polls_the_new_name(
             assert get_cached_path(descriptor) == str(local / target / "output")
 
 
-def test_entry_of_a_thread_without_an_id_follows_the_second_rename_of_a_created_directory(cluster, tmp_path):
+def test_entry_follows_the_second_rename_of_a_created_directory(cluster):
     remote = cluster.mounts[0]
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        (local / "created").mkdir()
-        (remote / "created").rename(remote / "running")
-        with open_descriptor(local / "running", os.O_PATH) as descriptor:
-            (remote / "running").rename(remote / "finished")
-            assert get_cached_path(descriptor) == str(local / "finished")
+    local = cluster.mounts[-1]
+    (local / "created").mkdir()
+    (remote / "created").rename(remote / "running")
+    with open_descriptor(local / "running", os.O_PATH) as descriptor:
+        (remote / "running").rename(remote / "finished")
+        assert get_cached_path(descriptor) == str(local / "finished")
 
 
 @pytest.mark.parametrize("create_entry", [os.mkdir, os.mkfifo])
-def test_one_of_equal_renames_by_threads_without_an_id_succeeds(cluster, tmp_path, create_entry):
+def test_one_of_equal_renames_on_two_nodes_succeeds(cluster, create_entry):
     create_entry(cluster.mounts[0] / "0")
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        verify_equal_renames_are_exclusive(local, cluster.mounts[0])
+    local = cluster.mounts[-1]
+    verify_equal_renames_are_exclusive(local, cluster.mounts[0])
 
 
 def commit_rename(source, target):
@@ -268,33 +242,7 @@ def commit_rename(source, target):
     wait_until(is_committed)
 
 
-def test_thread_without_an_id_gets_different_node_ids_for_the_names_of_a_rename(make_cluster, tmp_path):
-    """With one node id, an equal rename whose lookups enclose the remote one would succeed too."""
-    cluster = make_cluster(nodes=1, operation_timeout="3s", lease_duration="20s")
-    [remote] = cluster.mounts
-    (remote / "created").mkdir()
-    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
-          open_descriptor(local / "created", os.O_PATH)):
-        # Starts the agent.
-        commit_rename(remote / "created", remote / "renamed")
-        [launcher_pid] = list_children(os.getpid(), "unshare")
-        [daemon_pid] = list_children(launcher_pid, "")
-        for first, second, third in ("abc", "def"):
-            (remote / first).mkdir()
-            with open_descriptor(local / first, os.O_PATH) as descriptor:
-                with stop_agents(daemon_pid):
-                    commit_rename(remote / first, remote / second)
-                    assert not (local / first).exists()
-                wait_until(lambda: get_cached_path(descriptor) == str(local / second))
-                # After that failed lookup, the daemon repeats the update 200 ms after the agent's reply.
-                time.sleep(0.05)
-                with stop_agents(daemon_pid):
-                    source_handle = get_handle(local / second).raw
-                    commit_rename(remote / second, remote / third)
-                    assert get_handle(local / third).raw != source_handle
-
-
-def test_concurrent_moves_by_threads_without_an_id_do_not_deadlock(cluster, tmp_path):
+def test_concurrent_moves_by_many_threads_of_one_node_do_not_deadlock(cluster):
     names = ["a", "b", "c", "a/a", "a/b", "b/a", "b/b", "c/a"]
     exchange_entries = functools.partial(rename_with_flags, flags=RENAME_EXCHANGE)
     calls = [(os.rename, 2), (exchange_entries, 2), (os.mkdir, 1), (os.stat, 1)]
@@ -308,9 +256,9 @@ def test_concurrent_moves_by_threads_without_an_id_do_not_deadlock(cluster, tmp_
             except OSError as error:
                 assert error.errno != errno.EIO
 
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as local:
-        roots = [local] * 6 + cluster.mounts
-        run_concurrently([functools.partial(make_random_calls, root) for root in roots])
+    local = cluster.mounts[-1]
+    roots = [local] * 6 + cluster.mounts
+    run_concurrently([functools.partial(make_random_calls, root) for root in roots])
 
 
 def test_entry_follows_a_local_rename_that_times_out_after_its_commit(make_cluster):
@@ -467,42 +415,6 @@ def test_killed_agent_is_replaced(cluster):
             if index == 1:
                 os.kill(find_agent_launcher_of(cluster.pids["node-0"]), signal.SIGKILL)
             os.kill(agent, signal.SIGKILL)
-
-
-def test_entries_follow_remote_changes_without_the_capability_for_handles(cluster):
-    restart_without_capabilities(cluster, ["node-0"])
-    local, remote, _ = cluster.mounts
-    (remote / "first/run/output").mkdir(parents=True)
-    (remote / "new/unknown").mkdir(parents=True)
-    with contextlib.chdir(local / "first/run/output"):
-        for source, target in [("first/run", "first/renamed"), ("first/renamed", "new/unknown/moved")]:
-            (remote / source).rename(remote / target)
-            (remote / source / "output").mkdir(parents=True)
-            assert os.getcwd() == str(local / target / "output")
-        (remote / "new/unknown/moved/output").rmdir()
-        with expect_error(errno.ENOENT):
-            os.getcwd()
-    assert "directory_update_failure_count" not in cluster.get_stats(0)
-
-
-def test_concurrent_removals_need_no_capability_for_handles(cluster):
-    restart_without_capabilities(cluster, ["node-0", "node-1", "node-2"])
-    test_concurrent_removals_reach_every_node_before_they_return(cluster)
-
-
-def test_entry_stays_if_the_daemon_may_not_search_the_new_parent(cluster):
-    """A known limit: the kernel moves an entry only for a lookup in its new parent."""
-    restart_without_capabilities(cluster, ["node-0"], ["dac_read_search", "dac_override"])
-    local, remote, _ = cluster.mounts
-    (remote / "run").mkdir()
-    (remote / "private").mkdir(0o700)
-    os.chown(remote / "private", UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-    with open_descriptor(local / "run", os.O_PATH) as descriptor:
-        (remote / "run").rename(remote / "private/run")
-        assert get_cached_path(descriptor) == str(local / "run")
-        assert cluster.get_stats(0)["directory_update_failure_count"] == 1
-        os.stat(local / "private/run")
-        assert get_cached_path(descriptor) == str(local / "private/run")
 
 
 def test_entries_follow_remote_renames_in_a_bind_mount_of_a_covered_mount(cluster, tmp_path):

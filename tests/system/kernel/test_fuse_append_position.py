@@ -37,18 +37,15 @@ def test_position_is_exact_after_seek_end(cluster):
         assert get_position(descriptor) == len(b"remotelocal")
 
 
-@pytest.mark.parametrize("mode", ["inspected", "uninspected", "congested"])
+@pytest.mark.parametrize("mode", ["inspected", "congested"])
 def test_second_append_after_a_remote_append_has_an_exact_position(make_cluster, mode):
     relay_threshold = 1 if mode == "congested" else 64
     cluster = make_cluster(nodes=2, disk_size="128MiB", fuse_request_size="128KiB",
                            append_relay_threshold=relay_threshold)
-    is_inspected = mode != "uninspected"
-    if not is_inspected:
-        cluster.restart_without_tracing("node-0")
     local, remote = cluster.get_paths("log")
     with open_descriptor(local, APPEND_FLAGS) as descriptor, open_descriptor(remote, APPEND_FLAGS) as other:
         size = 0
-        for length in (10, 300 * KIB if is_inspected else 30 * KIB):
+        for length in (10, 300 * KIB):
             size += os.write(other, b"b" * 100) + os.write(descriptor, b"a" * length)
             for append in (os.write, append_with_flag, os.write):
                 size += append(descriptor, b"a" * length)

@@ -29,20 +29,18 @@ def get_error_number(function, *arguments):
     return error.value.errno
 
 
-def make_command_with_replaced_file(tmp_path, target, content, mode, *arguments):
-    """Returns a command that sees a file with `content` and a binding `mode` at `target`."""
+def make_command_with_replaced_file(tmp_path, target, content, *arguments):
+    """Returns a command that sees a read-only file with `content` at `target`."""
     replacement = tmp_path / "replacement"
     replacement.write_text(content)
-    replacement.chmod(mode)
-    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh",
-            replacement, target, "setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override",
-            *make_command(*arguments)]
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind --read-only "$1" "$2" && shift 2 && exec "$@"',
+            "sh", replacement, target, *make_command(*arguments)]
 
 
 def test_mount_works_if_the_page_limit_cannot_be_raised(cluster, tmp_path):
     mount_point = tmp_path / "mount"
     mount_point.mkdir()
-    command = make_command_with_replaced_file(tmp_path, MAX_PAGES_LIMIT, "256\n", 0o444,
+    command = make_command_with_replaced_file(tmp_path, MAX_PAGES_LIMIT, "256\n",
                                               "mount", cluster.config_path, mount_point)
     data = os.urandom(3 * MIB)
     with subprocess.Popen(command) as node:
@@ -57,10 +55,10 @@ def test_mount_works_if_the_page_limit_cannot_be_raised(cluster, tmp_path):
 
 
 def test_inaccessible_device_is_named(cluster, tmp_path):
-    command = make_command_with_replaced_file(tmp_path, "/dev/fuse", "", 0,
+    command = make_command_with_replaced_file(tmp_path, "/dev/fuse", "",
                                               "mount", cluster.config_path, tmp_path)
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert result.returncode == 1 and "/dev/fuse" in result.stderr and "0600" in result.stderr
+    assert result.returncode == 1 and "/dev/fuse" in result.stderr and "modprobe" in result.stderr
 
 
 def test_mount_point_in_use_is_refused(cluster):

@@ -21,15 +21,6 @@ def cluster(make_cluster):
     return make_cluster(nodes=2, disk_size="128MiB")
 
 
-@pytest.fixture(params=["traceable", "untraceable"])
-def tracing_cluster(request, cluster):
-    """With "untraceable", node-0 may not read /proc/TID/syscall of the test."""
-    if request.param == "untraceable":
-        cluster.restart_without_tracing("node-0")
-    yield cluster
-    assert ("caller_inspection_failure_count" in cluster.get_stats(0)) == (request.param == "untraceable")
-
-
 def check_refused_truncation(cluster):
     """The kernel function that has the offset defect also sends the truncation."""
     if cluster.has_ring_offset_defect():
@@ -37,13 +28,13 @@ def check_refused_truncation(cluster):
 
 
 @each_asynchronous_interface
-def test_asynchronous_write_from_bad_address_does_not_truncate(tracing_cluster, submit):
-    local, remote = tracing_cluster.get_paths("file")
+def test_asynchronous_write_from_bad_address_does_not_truncate(cluster, submit):
+    local, remote = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:
         remote.write_bytes(REMOTE_DATA)
         assert submit(True, descriptor, None, 4 * KIB, MIB) == -errno.EFAULT
     assert remote.read_bytes() == REMOTE_DATA
-    check_refused_truncation(tracing_cluster)
+    check_refused_truncation(cluster)
 
 
 def fill_file_system(path):
@@ -63,8 +54,8 @@ def test_asynchronous_write_without_space_does_not_truncate(cluster, submit):
     check_refused_truncation(cluster)
 
 
-def test_requested_truncation_to_the_cached_size_is_obeyed(tracing_cluster):
-    local, remote = tracing_cluster.get_paths("file")
+def test_requested_truncation_to_the_cached_size_is_obeyed(cluster):
+    local, remote = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:
         remote.write_bytes(REMOTE_DATA)
         assert submit_libaio(True, descriptor, None, 4 * KIB, MIB) == -errno.EFAULT
@@ -75,8 +66,8 @@ def test_requested_truncation_to_the_cached_size_is_obeyed(tracing_cluster):
         assert remote.read_bytes() == REMOTE_DATA[:6]
 
 
-def test_truncation_after_fallocate_is_obeyed(tracing_cluster):
-    local, remote = tracing_cluster.get_paths("file")
+def test_truncation_after_fallocate_is_obeyed(cluster):
+    local, remote = cluster.get_paths("file")
     with open_descriptor(local) as descriptor:
         os.posix_fallocate(descriptor, 0, MIB)
         os.ftruncate(descriptor, 10)

@@ -192,17 +192,6 @@ def test_write_from_a_private_mapping_of_the_mount(cluster):
     assert (cluster.mounts[1] / "target").read_bytes() == data
 
 
-def test_untraceable_caller_transfers_all_bytes(cluster):
-    cluster.restart_without_tracing("node-0")
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local) as descriptor:
-        for seed in range(2):
-            data = random.Random(seed).randbytes(MIB)
-            assert os.pwrite(descriptor, data, 0) == MIB
-            assert remote.read_bytes() == data
-            assert os.pread(descriptor, MIB, 0) == data
-
-
 def test_read_through_overlayfs_is_one_call(cluster, tmp_path):
     """With xino, the inode number of a lower layer has additional high bits."""
     data = random.Random(1).randbytes(MIB)

@@ -9,9 +9,8 @@ import sys
 import time
 
 import pytest
-from directory_moves_support import restart_without_capabilities
 from harness import MIB, open_descriptor, run_concurrently, wait_until
-from limited_appends_support import APPEND_FLAGS, append_under_limit, check_append_without_capabilities
+from limited_appends_support import APPEND_FLAGS, append_under_limit
 from system_calls import get_cached_size, open_on_failing_node
 
 # Appends to argv[1] under a limit of 1 MiB, and truncates argv[2] whenever the file is almost that long.
@@ -51,16 +50,7 @@ def test_append_of_an_idle_writer_after_a_remote_o_trunc_is_not_cut(cluster):
     assert other_path.read_bytes() == b"record"
 
 
-def test_append_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search(cluster):
-    check_append_without_capabilities(cluster, os.O_WRONLY, ["dac_read_search"])
-
-
-def test_append_of_a_reader_after_a_remote_truncation_is_not_cut_without_cap_dac_read_search(cluster):
-    check_append_without_capabilities(cluster, os.O_RDWR, ["dac_read_search"])
-
-
-def test_append_beside_a_second_appender_is_not_cut_without_the_agent(cluster):
-    restart_without_capabilities(cluster, ["node-0"], ["dac_read_search"])
+def test_append_beside_a_second_appender_is_not_cut(cluster):
     local, remote = cluster.get_paths("log")
 
     def check_appends():
@@ -127,3 +117,14 @@ def test_concurrent_truncations_do_not_wait_for_the_inode_lock_of_each_other(clu
     run_concurrently([functools.partial(append_and_truncate, path) for path in cluster.get_paths("log")])
     # A loaded machine can cause a few timeouts.
     assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) < round_count / 20
+
+
+def test_append_beside_a_page_reader_is_not_cut(cluster):
+    local, remote = cluster.get_paths("log")
+    with (open_descriptor(local, os.O_RDWR | os.O_APPEND | os.O_CREAT) as descriptor,
+          open(os.memfd_create("output"), "wb") as output):
+        os.ftruncate(descriptor, MIB - 1)
+        os.sendfile(output.fileno(), descriptor, 0, 1)
+        os.truncate(remote, 0)
+        append_under_limit(descriptor)
+    assert remote.read_bytes() == b"record"

@@ -4,7 +4,7 @@ import os
 import time
 
 import pytest
-from harness import KIB, MIB, mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import KIB, MIB, open_descriptor, run_concurrently
 from mapped_file_changes_support import poll_mapping
 from sparse_files_support import PUNCH_MODE
 from system_calls import FALLOC_FL_ZERO_RANGE, allocate_range
@@ -25,10 +25,10 @@ def test_mapping_outlasts_hole_punch_that_races_with_a_remote_write(make_cluster
                          background=[lambda: os.pwrite(remote, b"x" * 100, 100)])
 
 
-def test_mapping_outlasts_copy_into_a_hole_from_another_pid_namespace(make_cluster):
+def test_mapping_outlasts_copy_into_a_hole(make_cluster):
     cluster = make_cluster(nodes=1, **SMALL_CLUSTER)
-    with (mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount,
-          open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target):
+    mount = cluster.mounts[0]
+    with (open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target):
         for descriptor in (source, target):
             os.write(descriptor, b"x" * 8 * KIB)
         with poll_mapping(mount / "target"):

@@ -14,12 +14,13 @@ from pathlib import Path
 import nested_mounts_support
 import pytest
 from delayed_processes import run_process
-from directory_moves_support import restart_without_capabilities
 from fault_support import SHORT_LEASE
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import Cluster, open_descriptor, run_concurrently, wait_until
 from nested_mounts_support import (MOUNTED_DATA, RENAME_COUNT, bind_file_in_unused_namespace,
                                    collect_lookup_errors, mount_in_chroot, mount_tmpfs, read_in_namespace,
                                    rename_repeatedly, verify_lookups_during_renames)
+from node_id_modes import look_up_changed_file, stop_agents
+from old_kernel import OldKernelCluster
 from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, UNPRIVILEGED_ID, drop_privileges,
                           rename_with_flags)
 
@@ -29,6 +30,8 @@ pytestmark = pytest.mark.sanitizer
 NS_MNT_GET_PREV = 0x8010B70C
 # Long enough for a call to send the request that a paused node stalls.
 REQUEST_DELAY = 0.5
+for_both_mount_searches = pytest.mark.parametrize("cluster_type", [Cluster, OldKernelCluster],
+                                                  ids=["listmount", "proc"])
 FILE_CHANGES = {"chmod": lambda path: path.chmod(0o600),
                 "chown": lambda path: os.chown(path, UNPRIVILEGED_ID, UNPRIVILEGED_ID),
                 "truncate": lambda path: os.truncate(path, 3)}
@@ -52,14 +55,12 @@ def stall_lookups(cluster, name):
         cluster.resume("node-2")
 
 
-@pytest.mark.parametrize("has_agent", [True, False], ids=["agent", "no_agent"])
+@pytest.mark.parametrize("has_agent", [True, False], ids=["agent", "stopped_agent"])
 def test_file_mount_outlasts_remote_changes(make_cluster, bind_file, has_agent):
     cluster = make_cluster(nodes=2)
-    if not has_agent:
-        restart_without_capabilities(cluster, ["node-0"])
     for name, change_file in FILE_CHANGES.items():
         local, remote = cluster.get_paths(name)
-        with bind_file(local):
+        with bind_file(local), contextlib.nullcontext() if has_agent else stop_agents(cluster.pids["node-0"]):
             change_file(remote)
             assert [local.read_bytes() for _ in range(2)] == [MOUNTED_DATA] * 2, name
         assert (get_attributes(local), local.read_bytes()) == (get_attributes(remote), remote.read_bytes())
@@ -68,14 +69,13 @@ def test_file_mount_outlasts_remote_changes(make_cluster, bind_file, has_agent):
 @pytest.mark.parametrize("extra_link_count", [0, 70])
 def test_file_mount_outlasts_new_node_id_of_its_hard_link(make_cluster, bind_file, extra_link_count):
     cluster = make_cluster(nodes=2)
-    # Without the agent, each remote chmod requires a new id.
-    restart_without_capabilities(cluster, ["node-0"])
     local, remote = cluster.mounts
     with bind_file(local / "file"):
         for name in ["link", *(f"link-{index}" for index in range(extra_link_count))]:
             os.link(remote / "file", remote / name)
             assert (local / name).read_bytes() == b"covered"
         (remote / "file").chmod(0o600)
+        look_up_changed_file(cluster, 0, "link", adds_node_id=True)
         assert get_attributes(local / "link") == get_attributes(remote / "link")
         assert (local / "file").read_bytes() == MOUNTED_DATA
 
@@ -91,9 +91,10 @@ def test_descriptor_keeps_its_path_after_remote_changes(make_cluster):
             assert os.readlink(f"/proc/self/fd/{descriptor}") == str(local)
 
 
-def test_file_mount_outlasts_lookup_of_hard_link_from_other_pid_namespace(make_cluster, bind_file):
-    cluster = make_cluster(nodes=1)
-    with mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount, bind_file(mount / "file"):
+def test_file_mount_outlasts_lookup_of_its_hard_link(make_cluster, bind_file):
+    cluster = make_cluster(nodes=2)
+    mount = cluster.mounts[-1]
+    with bind_file(mount / "file"):
         os.link(cluster.mounts[0] / "file", cluster.mounts[0] / "link")
         assert (mount / "link").read_bytes() == b"covered"
         assert (mount / "file").read_bytes() == MOUNTED_DATA
@@ -123,18 +124,18 @@ def test_mount_outlasts_lookup_that_times_out(make_cluster, bind_file, name):
         assert path.read_bytes() == MOUNTED_DATA
 
 
-def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_cluster, tmp_path, request):
+def test_file_mount_in_namespace_without_process_outlasts_remote_chmod(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2)
-    restart_without_capabilities(cluster, ["node-0"])
     local, remote = cluster.get_paths("covered")
     with bind_file_in_unused_namespace(tmp_path / "source", local) as namespace:
         try:
             os.close(fcntl.ioctl(namespace, NS_MNT_GET_PREV, bytearray(16)))
         except OSError as error:
-            request.applymarker(pytest.mark.xfail(error.errno != errno.ENOENT, raises=AssertionError,
-                                                  reason="the kernel lists no mount namespace", strict=False))
+            if error.errno != errno.ENOENT:
+                pytest.skip("the kernel lists no mount namespace")
         remote.chmod(0o600)
-        assert local.read_bytes() == b"covered"
+        with stop_agents(cluster.pids["node-0"]):
+            assert local.read_bytes() == b"covered"
         assert read_in_namespace(namespace, local) == MOUNTED_DATA
 
 
@@ -156,39 +157,29 @@ def test_lookup_during_a_rename_ignores_unrelated_mounts(make_cluster, bind_file
 
 
 def test_lookup_during_a_rename_ignores_a_chroot_in_another_file_system(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=1)
-    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
-          mount_in_chroot(tmp_path / "root/chroot-staging")):
+    """Without listmount, the daemon reads the mount table of each process."""
+    cluster = make_cluster(nodes=2, cluster_type=OldKernelCluster)
+    local = cluster.mounts[-1]
+    with mount_in_chroot(tmp_path / "root/chroot-staging"):
         verify_lookups_during_renames(local, cluster.mounts[0], "chroot-staging")
 
 
-def test_mount_in_a_chroot_follows_a_rename_during_lookups(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=1)
+def test_mount_in_a_chroot_follows_a_rename_during_lookups(make_cluster):
+    cluster = make_cluster(nodes=2, cluster_type=OldKernelCluster)
     paths = [cluster.mounts[0] / "root" / name for name in ("chroot-source", "chroot-target")]
-    with (mount_in_pid_namespace(cluster, tmp_path / "mount") as local,
-          mount_in_chroot(local / "root/chroot-source") as process_directory):
+    local = cluster.mounts[-1]
+    with mount_in_chroot(local / "root/chroot-source") as process_directory:
         rename_directory = functools.partial(rename_repeatedly, *paths, 10)
         collect_lookup_errors(rename_directory, [local / "root/chroot-source"])
         assert " /chroot-source " in (process_directory / "mountinfo").read_text()
 
 
-@contextlib.contextmanager
-def mount_with_daemon(cluster, daemon_type):
-    """Yields the mount point of a node other than node-1."""
-    if daemon_type == "pid_namespace":
-        with mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount:
-            yield mount
-        return
-    if daemon_type == "no_capabilities":
-        restart_without_capabilities(cluster, ["node-0"])
-    yield cluster.mounts[0]
-
-
-@pytest.mark.parametrize("daemon_type", ["default", "pid_namespace", "no_capabilities"])
+@for_both_mount_searches
 @pytest.mark.parametrize("is_remote", [True, False], ids=["remote", "local"])
-def test_mount_follows_a_rename_during_lookups_of_the_old_name(make_cluster, bind_file, daemon_type,
+def test_mount_follows_a_rename_during_lookups_of_the_old_name(make_cluster, bind_file, cluster_type,
                                                                is_remote):
-    cluster = make_cluster(nodes=2)
+    cluster = make_cluster(nodes=2, cluster_type=cluster_type)
+    local = cluster.mounts[0]
     names = ["running", "finished", "archive/finished"]
 
     def rename_directory():
@@ -198,17 +189,16 @@ def test_mount_follows_a_rename_during_lookups_of_the_old_name(make_cluster, bin
             assert not (local / source).exists()
             assert (local / target / "file").read_bytes() == MOUNTED_DATA
 
-    with mount_with_daemon(cluster, daemon_type) as local, bind_file(local / "running/file"):
+    with bind_file(local / "running/file"):
         (local / "archive").mkdir()
         collect_lookup_errors(rename_directory, [local / name for name in names])
 
 
-@pytest.mark.parametrize("daemon_type", ["default", "pid_namespace", "no_capabilities"])
+@for_both_mount_searches
 @pytest.mark.parametrize("has_lookups", [False, True], ids=["idle", "lookups"])
-def test_mounts_follow_a_remote_exchange_of_their_directories(make_cluster, bind_file, daemon_type,
+def test_mounts_follow_a_remote_exchange_of_their_directories(make_cluster, bind_file, cluster_type,
                                                               has_lookups):
-    cluster = make_cluster(nodes=2)
-    remote = cluster.mounts[1]
+    local, remote = make_cluster(nodes=2, cluster_type=cluster_type).mounts
     (remote / "parent/unmounted").mkdir(parents=True)
 
     def exchange_directories():
@@ -219,7 +209,7 @@ def test_mounts_follow_a_remote_exchange_of_their_directories(make_cluster, bind
                 if other != "parent/unmounted":
                     assert (local / other_name / "other").read_bytes() == MOUNTED_DATA
 
-    with (mount_with_daemon(cluster, daemon_type) as local, bind_file(local / "first/file"),
+    with (bind_file(local / "first/file"),
           bind_file(local / "second/other"), bind_file(local / "parent/third/other")):
         (local / "parent/unmounted").stat()
         names = ["first", "second", "parent/third", "parent/unmounted"] if has_lookups else []

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import errno
 import fcntl
 import functools
 import os
@@ -10,9 +9,9 @@ import shutil
 import subprocess
 
 import pytest
-from harness import KIB, make_command, open_descriptor, run_concurrently, wait_until
+from harness import KIB, open_descriptor, run_concurrently, wait_until
 from node_id_modes import for_one_and_two_node_ids, look_up_changed_file
-from system_calls import RENAME_NOREPLACE, drop_privileges, expect_error, rename_with_flags
+from system_calls import RENAME_NOREPLACE, drop_privileges, rename_with_flags
 
 pytestmark = pytest.mark.sanitizer
 
@@ -64,22 +63,6 @@ def test_open_descriptor_follows_remote_truncation(cluster):
             os.ftruncate(writer, 5000 + index)
             assert copy_descriptor(reader) == b"x" * (5000 + index)
             assert os.lseek(reader, 0, os.SEEK_END) == 5000 + index
-
-
-def test_descriptor_fails_at_truncated_end_without_the_agent(cluster):
-    cluster.terminate("node-0")
-    subprocess.run(["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search",
-                    *make_command("cluster", "start", cluster.directory, "node-0")], check=True)
-    cluster.run_command("status")
-    local, remote = cluster.get_paths("file")
-    local.write_bytes(b"x" * 256 * KIB)
-    with open_descriptor(local) as reader:
-        os.truncate(remote, 5000)
-        with expect_error(errno.EIO):
-            copy_descriptor(reader)
-        assert os.pread(reader, 256 * KIB, 0) == b"x" * 5000
-        with open_descriptor(local) as later_reader:
-            assert copy_descriptor(later_reader) == b"x" * 5000
 
 
 @pytest.mark.parametrize("is_directory", [False, True], ids=["file", "directory"])

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from denied_paths import restart_with_denied_paths
 from harness import KIB, MIB, list_agents_of, open_descriptor, run_benchmark, wait_until
 from old_kernel import OldKernelCluster
 from system_calls import expect_error
@@ -40,21 +41,13 @@ def test_requests_have_32_pages(cluster):
     assert remote.read_bytes() == b"x" * 32 + b"y" * 33 + data
 
 
-def test_large_append_of_an_untraceable_caller_fails_without_effect(cluster):
-    cluster.restart_without_tracing("node-0")
-    local, remote = cluster.get_paths("file")
-    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
-        with expect_error(errno.EMSGSIZE):
-            os.write(descriptor, bytes(MIB))
-    assert remote.read_bytes() == b""
-
-
 def test_execution_is_not_inspected(cluster):
     """An inspection would deadlock on a real Linux 4.18. Here it would fail."""
     local, remote = cluster.get_paths("program")
     shutil.copy(shutil.which("true"), remote)
-    cluster.restart_without_tracing("node-0")
-    subprocess.run([local], check=True)
+    with subprocess.Popen(["sh", "-c", 'read line; exec "$0"', local], stdin=subprocess.PIPE) as shell:
+        restart_with_denied_paths(cluster, "node-0", f"*/{shell.pid}/syscall")
+    assert shell.returncode == 0
     assert "caller_inspection_failure_count" not in cluster.get_stats(0)
 
 

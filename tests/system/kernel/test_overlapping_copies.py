@@ -3,17 +3,19 @@
 import errno
 import os
 
-import foreign_truncation_support
 import pytest
-from directory_moves_support import restart_without_capabilities
 from harness import MIB, open_descriptor
+from node_id_modes import look_up_changed_file
 from system_calls import expect_error
 
-foreign_paths = foreign_truncation_support.paths
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1)
 
 
-def test_copy_between_hard_links_refuses_only_overlapping_ranges(foreign_paths):
-    local, remote = foreign_paths
+def test_copy_between_hard_links_refuses_only_overlapping_ranges(cluster):
+    local, remote = cluster.get_paths("file")
     remote.write_bytes(b"01234567")
     os.link(remote, remote.with_name("link"))
     with open_descriptor(local) as source, open_descriptor(local.with_name("link")) as target:
@@ -28,9 +30,7 @@ def test_copy_between_hard_links_refuses_only_overlapping_ranges(foreign_paths):
 
 
 @pytest.mark.parametrize("has_two_node_ids", [False, True], ids=["one_node_id", "two_node_ids"])
-def test_copy_of_several_chunks_stops_at_the_old_end_of_the_file(make_cluster, has_two_node_ids):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1)
-    restart_without_capabilities(cluster, ["node-0"])
+def test_copy_of_several_chunks_stops_at_the_old_end_of_the_file(cluster, has_two_node_ids):
     local, remote = cluster.get_paths("file")
     data = os.urandom(9 * MIB)
     target_offset = len(data) if has_two_node_ids else 20 * MIB
@@ -39,8 +39,17 @@ def test_copy_of_several_chunks_stops_at_the_old_end_of_the_file(make_cluster, h
     with open_descriptor(local) as source:
         if has_two_node_ids:
             remote.chmod(0o600)
+            look_up_changed_file(cluster, 0, "file", adds_node_id=True)
         os.truncate(remote, len(data))
         with open_descriptor(local) as second_descriptor:
             target = second_descriptor if has_two_node_ids else source
             assert os.copy_file_range(source, target, 16 * MIB, 0, target_offset) == len(data)
     assert remote.read_bytes() == data.ljust(target_offset, b"\0") + data
+
+
+def test_copy_within_a_file_succeeds_after_a_remote_truncation(cluster):
+    local, remote = cluster.get_paths("file")
+    remote.write_bytes(b"x" * 1000)
+    with open_descriptor(local) as descriptor:
+        os.truncate(remote, 100)
+        assert os.copy_file_range(descriptor, descriptor, 1000, 0, 200) == 100

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from delayed_processes import occupy_processor
+from denied_paths import restart_without_kernel_stacks
 from harness import MIB, open_descriptor, run_concurrently, wait_until
 from page_readers import PageReader
 from splice_barrier_support import SPINNER, get_cpu_time, run_spinner, splice_page, start_barrier_check
@@ -171,8 +172,7 @@ def test_size_marker_waits_for_each_runnable_holder_of_the_file(make_cluster):
 
 def test_calls_fail_while_a_holder_of_the_file_gets_no_processor(make_cluster):
     cluster = make_cluster(nodes=2, block_servers=3, managers=1, operation_timeout="6s")
-    # This daemon cannot read the kernel stack of the holder, which may therefore be in splice.
-    cluster.restart_without_tracing("node-0")
+    restart_without_kernel_stacks(cluster, "node-0")
     local_path, remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"x")
 

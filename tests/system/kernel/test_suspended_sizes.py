@@ -16,6 +16,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from containers import Program
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from size_publication_support import (read_asynchronously, read_through_pipe, read_with_copy_file_range,
                                       read_with_sendfile)
@@ -156,14 +157,6 @@ def test_append_at_the_marker_has_the_true_offset_and_position(make_marked_file)
     os.pwritev(file.descriptor, [b"new"], -1, os.RWF_APPEND)
     os.write(file.descriptor, b"er")
     assert read_with_sendfile(file.descriptor, file.size - 1) == b"rnewer"
-
-
-def test_untraceable_writer_prevents_the_marker(cluster):
-    cluster.restart_without_tracing("node-1")
-    with contextlib.closing(SharedFile(cluster, "file")) as file:
-        for _ in range(50):
-            file.extend_file()
-            assert get_cached_size(file.descriptor) == file.size
 
 
 def test_lock_relative_to_the_end_covers_the_true_range(make_marked_file):
@@ -330,3 +323,12 @@ def test_slow_reader_has_the_marker_until_it_recovers(make_cluster):
         assert get_cached_size(file.descriptor) == file.size
         file.extend_file()
         assert get_cached_size(file.descriptor) == file.size
+
+
+def test_writer_of_another_user_without_a_file_size_limit_permits_the_marker(cluster):
+    """The daemon may lack CAP_SYS_RESOURCE, which prlimit needs for such a process."""
+    with contextlib.closing(SharedFile(cluster, "file")) as file, Program() as program:
+        file.path.chmod(0o666)
+        program.run_statement(f"os.chdir('{file.path.parent}'); os.setuid(65534)")
+        program.run_statement("descriptor = os.open('file', os.O_RDWR)")
+        file.extend_until_unwatched()

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from delayed_processes import occupy_processor, run_delayed_process
-from harness import KIB, mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import KIB, open_descriptor, run_concurrently
 from mapped_file_changes_support import count_zeroing_timeouts
 from system_calls import LIBC, allocate_range
 
@@ -61,12 +61,6 @@ def test_fallocate_zeroes_no_later_write_in_the_page_cache(make_cluster, mode):
     run_rounds(*make_cluster(nodes=2, managers=1, block_servers=3).mounts, mode)
 
 
-def test_fallocate_from_another_pid_namespace_zeroes_no_later_write(make_cluster):
-    cluster = make_cluster(nodes=1, managers=1, block_servers=3)
-    with mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount:
-        run_rounds(mount, cluster.mounts[0], PUNCH_HOLE_MODE)
-
-
 def send_file_once(descriptor):
     """Returns the result of one sendfile call. Unlike os.sendfile, it is not repeated after EINTR."""
     with open(os.memfd_create("copy"), "rb") as target:
@@ -99,10 +93,10 @@ def test_finished_fallocate_fails_no_page_read(make_cluster, writer_index):
             check_page_during_other_truncations(local, writer, other.fileno())
 
 
-def test_write_after_fallocate_from_another_pid_namespace_fails_no_page_read(make_cluster):
+def test_write_directly_after_fallocate_fails_no_page_read(make_cluster):
     cluster = make_cluster(nodes=1, managers=1, block_servers=3)
-    with mount_in_pid_namespace(cluster, cluster.directory / "isolated") as mount, \
-            open_descriptor(mount / "file") as descriptor:
+    mount = cluster.mounts[0]
+    with open_descriptor(mount / "file") as descriptor:
         os.write(descriptor, b"a" * FILE_SIZE)
 
         def zero_and_write_range():
@@ -126,8 +120,8 @@ def test_stalled_write_delays_no_read_of_another_file(make_cluster):
                                for _ in range(2))
     block_servers = [name for name in cluster.pids if name.startswith("block-server")]
     punch_count = 4
-    with (mount_in_pid_namespace(cluster, cluster.directory / "container") as mount,
-          open_descriptor(mount / "stalled") as writer, open_descriptor(mount / "other") as reader,
+    mount = cluster.mounts[0]
+    with (open_descriptor(mount / "stalled") as writer, open_descriptor(mount / "other") as reader,
           open_descriptor(buffer_cluster.mounts[0] / "buffer") as source, contextlib.ExitStack() as stack):
         for descriptor in (writer, reader, source):
             os.write(descriptor, b"x" * 20 * KIB)

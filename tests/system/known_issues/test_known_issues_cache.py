@@ -4,16 +4,13 @@ import contextlib
 import os
 import select
 import signal
-import subprocess
-from pathlib import Path
 
 import pytest
 from delayed_processes import occupy_processor
-from directory_moves_support import restart_without_capabilities
 from fault_support import SHORT_LEASE
-from foreign_truncation_support import check_asynchronous_reads_during_attribute_changes
-from harness import (list_children, make_command, mount_in_pid_namespace, open_descriptor, run_concurrently,
-                     wait_until)
+from containers import run_node_in_pid_namespace
+from denied_paths import restart_without_kernel_stacks
+from harness import open_descriptor, run_concurrently, wait_until
 from known_issue_cache_support import SMALL_CLUSTER, is_successful
 from mapped_file_changes_support import poll_mapping
 from page_readers import PageReader
@@ -80,21 +77,6 @@ def test_mapping_shows_no_old_page_while_daemon_and_supervisor_are_stopped(short
     assert result != "old"
 
 
-@mark_known_issue("the kernel keeps the pages of an aborted connection")
-def test_sendfile_returns_no_old_page_after_the_death_of_daemon_and_supervisor(short_lease_cluster):
-    local_path, remote_path = short_lease_cluster.get_paths("file")
-    remote_path.write_bytes(b"old")
-    supervisor = short_lease_cluster.find_supervisor("node-0")
-    with PageReader(local_path) as reader:
-        reader.run("sendfile", 0)
-        short_lease_cluster.pause("node-0")
-        os.kill(supervisor, signal.SIGKILL)
-        short_lease_cluster.kill("node-0")
-        os.waitpid(supervisor, 0)
-        overwrite_file(remote_path)
-        assert reader.run("sendfile", 0) != "old"
-
-
 @mark_known_issue("statx with AT_STATX_DONT_SYNC returns the cached size without a request")
 def test_cached_size_is_one_of_the_file_while_the_lease_is_late(short_lease_cluster):
     local_path, remote_path = short_lease_cluster.get_paths("file")
@@ -106,11 +88,8 @@ def test_cached_size_is_one_of_the_file_while_the_lease_is_late(short_lease_clus
 
 
 @mark_known_issue("a raise can overtake the truncating thread, and the READ then fails")
-@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
-def test_mapping_outlasts_truncation_and_growth(make_cluster, is_traceable):
+def test_mapping_outlasts_truncation_and_growth(make_cluster):
     cluster = make_cluster(nodes=4, **SMALL_CLUSTER)
-    if not is_traceable:
-        cluster.restart_without_tracing("node-0")
     paths = cluster.get_paths("file")
     paths[0].write_bytes(b"x" * 200)
     with (poll_mapping(paths[0]), poll_mapping(paths[1]), open_descriptor(paths[2], os.O_WRONLY) as truncator,
@@ -119,51 +98,29 @@ def test_mapping_outlasts_truncation_and_growth(make_cluster, is_traceable):
                          background=[lambda: os.pwrite(writer, b"x" * 100, 100)])
 
 
-@contextlib.contextmanager
-def mount_with_private_proc(cluster):
-    """Yields the path of a mount whose daemon sees no other process in /proc."""
-    mount_point = cluster.directory / "isolated"
-    mount_point.mkdir()
-    command = ["unshare", "--pid", "--kill-child", "--mount-proc",
-               *make_command("mount", cluster.config_path, mount_point)]
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until(lambda: list_children(process.pid, command[4]))
-            [pid] = list_children(process.pid, command[4])
-            wait_until(lambda: f" {mount_point} " in Path(f"/proc/{pid}/mounts").read_text())
-            path = Path(f"/proc/{pid}/root{mount_point}")
-            wait_until(lambda: is_successful(os.listdir, path))
-            yield path
-        finally:
-            for pid in list_children(process.pid, ""):
-                os.kill(pid, signal.SIGTERM)
-
-
-@mark_known_issue("the splice barrier finds threads in the daemon's /proc")
+@mark_known_issue("the splice barrier finds only the threads in the daemon's /proc")
 def test_append_waits_for_a_holder_outside_the_pid_namespace(cluster):
+    """The holder has received its descriptor from that namespace, and can splice cached pages."""
     remote_path = cluster.mounts[0] / "file"
     remote_path.write_bytes(b"x")
-    with (mount_with_private_proc(cluster) as mount, open_descriptor(mount / "file", os.O_RDONLY) as reader,
-          open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
-          run_spinner(reader, "inherited") as pid):
-        for _ in range(5):
-            splice_page(reader)
-            assert_barrier_has_waited = start_barrier_check(pid)
-            os.write(writer, b"x")
-            assert_barrier_has_waited()
-
-
-@mark_known_issue("without the agent, the daemon cannot observe when a thread without an id applies a reply")
-def test_asynchronous_read_sees_a_remote_append_during_attribute_changes_without_the_agent(cluster):
-    prefix = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search"]
-    with mount_in_pid_namespace(cluster, cluster.directory / "container", prefix) as mount:
-        check_asynchronous_reads_during_attribute_changes((mount / "file", cluster.mounts[0] / "file"))
+    with (run_node_in_pid_namespace(cluster, "--mount-proc") as (mount, program),
+          contextlib.ExitStack() as stack):
+        program.run_statement(f"descriptor = os.open('{mount}/file', os.O_RDONLY)")
+        reader = program.copy_descriptor("descriptor")
+        stack.callback(os.close, reader)
+        with (open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
+              run_spinner(reader, "inherited") as pid):
+            for _ in range(5):
+                program.run_statement("os.splice(descriptor, os.pipe()[1], 4096, offset_src=0)")
+                assert_barrier_has_waited = start_barrier_check(pid)
+                os.write(writer, b"x")
+                assert_barrier_has_waited()
 
 
 @mark_known_issue("the size may not rise under a thread that could be preempted in splice")
 def test_starved_reader_fails_no_remote_append(make_cluster):
     cluster = make_cluster(nodes=2, operation_timeout="2s", **SMALL_CLUSTER)
-    cluster.restart_without_tracing("node-0")
+    restart_without_kernel_stacks(cluster, "node-0")
     local_path, remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"x")
     with (open_descriptor(local_path, os.O_RDONLY) as reader,
@@ -186,33 +143,6 @@ def test_new_owner_changes_the_mode_through_a_path_descriptor(cluster):
         os.chown(remote_path, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
         with drop_privileges():
             assert is_successful(os.chmod, f"/proc/self/fd/{descriptor}", 0o600)
-
-
-@contextlib.contextmanager
-def open_two_node_ids_without_agent(cluster):
-    """Yields the descriptors of one file from before and after a remote chmod."""
-    restart_without_capabilities(cluster, ["node-0"])
-    local_path, remote_path = cluster.get_paths("file")
-    local_path.write_bytes(b"x" * 10000)
-    with open_descriptor(local_path) as old_descriptor:
-        remote_path.chmod(0o666)
-        with open_descriptor(local_path) as new_descriptor:
-            yield old_descriptor, new_descriptor
-
-
-@mark_known_issue("only the agent lowers the cached size of another node id")
-def test_older_descriptor_is_spliced_after_a_truncation_without_the_agent(cluster):
-    with open_two_node_ids_without_agent(cluster) as (old_descriptor, new_descriptor):
-        os.ftruncate(new_descriptor, 100)
-        assert is_successful(splice_page, old_descriptor)
-
-
-@mark_known_issue("only the agent replaces the cached owner of another node id")
-def test_new_owner_changes_the_mode_through_an_older_descriptor_without_the_agent(cluster):
-    with open_two_node_ids_without_agent(cluster) as (old_descriptor, new_descriptor):
-        os.fchown(new_descriptor, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-        with drop_privileges():
-            assert is_successful(os.fchmod, old_descriptor, 0o600)
 
 
 @mark_known_issue("FUSE reports no watch, and no notification raises an event")

@@ -15,7 +15,7 @@ from itertools import product
 import pytest
 from authorization_support import (GROUP_ID, MEMBER, OTHER_USER_ID, USER_ID, create_inode,
                                    verify_group_member_is_not_refused)
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
+from harness import open_descriptor, run_concurrently
 from inode_locks import hold_inode_lock
 from node_id_modes import for_one_and_two_node_ids, look_up_changed_file
 from old_kernel import for_default_and_old_kernel
@@ -40,17 +40,9 @@ def roots(cluster):
         yield [stack.enter_context(open_descriptor(mount, os.O_PATH)) for mount in cluster.mounts]
 
 
-@pytest.fixture
-def isolated_mount(cluster, tmp_path):
-    with mount_in_pid_namespace(cluster, tmp_path) as mount:
-        yield mount
-
-
-@pytest.fixture(params=["user", "user_namespace", "pid_namespace"])
+@pytest.fixture(params=["user", "user_namespace"])
 def caller(request, cluster):
     """A mount other than the first, and a command prefix that acts there as a member of GROUP_ID."""
-    if request.param == "pid_namespace":
-        return request.getfixturevalue("isolated_mount"), AS_MEMBER
     return cluster.mounts[1], AS_NAMESPACE_ROOT if request.param == "user_namespace" else AS_MEMBER
 
 
@@ -153,15 +145,6 @@ def test_root_of_a_user_namespace_has_capabilities_for_mapped_ids(cluster):
     os.stat(local)
     remote.chmod(0)
     subprocess.run([*AS_NAMESPACE_ROOT, "touch", "file"], cwd=local, check=True)
-
-
-def test_root_outside_the_pid_namespace_keeps_its_capabilities(cluster, isolated_mount):
-    path = cluster.mounts[0] / "file"
-    create_inode(path, stat.S_IFREG | 0o644, USER_ID)
-    with open_descriptor(isolated_mount / "file") as descriptor:
-        os.chown(path, OTHER_USER_ID, -1)
-        os.fchmod(descriptor, 0o600)
-    assert get_permissions(path) == (0o600, OTHER_USER_ID, 0)
 
 
 def test_overlay_copies_a_file_with_the_credentials_of_its_mounter(cluster, tmp_path):
@@ -281,22 +264,18 @@ def test_stalled_unlink_obeys_a_revoked_directory_permission(cluster):
     verify_stalled_unlink_is_refused(cluster, cluster.mounts[0])
 
 
-def test_stalled_unlink_outside_the_pid_namespace_obeys_a_revoked_permission(cluster, isolated_mount):
-    verify_stalled_unlink_is_refused(cluster, isolated_mount)
-
-
-def test_supplementary_group_outside_the_pid_namespace_works_after_a_remote_chmod(cluster, isolated_mount):
+def test_supplementary_group_works_after_a_remote_chmod(cluster):
     directory = cluster.mounts[0] / "directory"
     create_inode(directory, stat.S_IFDIR | 0o770, OTHER_USER_ID, GROUP_ID)
     commands = ["touch file", "ln file link", "mv link new", "rm new", "mkdir empty", "rmdir empty"]
     for index, command in enumerate(commands):
         directory.chmod(0o771 + index)
-        subprocess.run([*AS_MEMBER, *command.split()], cwd=isolated_mount / "directory", check=True)
+        subprocess.run([*AS_MEMBER, *command.split()], cwd=cluster.mounts[1] / "directory", check=True)
     assert os.listdir(directory) == ["file"]
 
 
-def test_supplementary_group_outside_the_pid_namespace_works_during_a_remote_chmod(cluster, isolated_mount):
-    verify_group_member_is_not_refused(isolated_mount, cluster.mounts[0], [0o770, 0o775])
+def test_supplementary_group_works_during_a_remote_chmod(cluster):
+    verify_group_member_is_not_refused(cluster.mounts[1], cluster.mounts[0], [0o770, 0o775])
 
 
 def test_rename_is_not_refused_for_a_target_that_was_its_source(cluster, roots):
@@ -361,3 +340,13 @@ def test_set_id_bits_from_another_node_are_cleared_as_on_a_local_disk(cluster, t
             yield user, oct(mode), function, arguments, get_permissions(remote)
 
     assert list(get_results(*cluster.get_paths("file")[:2])) == list(get_results(*[tmp_path / "file"] * 2))
+
+
+def test_write_of_a_supplementary_group_member_keeps_the_set_group_id_bit(cluster):
+    local, remote, *_ = cluster.get_paths("file")
+    remote.touch()
+    os.chown(remote, OTHER_USER_ID, GROUP_ID)
+    remote.chmod(0o2660)
+    with open_descriptor(local) as descriptor, impersonate(MEMBER):
+        os.write(descriptor, b"data")
+    assert stat.S_IMODE(remote.stat().st_mode) == 0o2660

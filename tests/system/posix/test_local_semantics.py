@@ -8,7 +8,7 @@ import stat
 import time
 
 import pytest
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently, wait_until
+from harness import open_descriptor, run_concurrently, wait_until
 from local_semantics_support import DELETION_SECONDS
 from system_calls import expect_error, is_stale
 
@@ -90,8 +90,9 @@ def test_locally_removed_working_directory_exists_until_its_last_reference_ends(
         wait_until(lambda: is_stale(observer))
 
 
-def test_directory_that_is_removed_during_lookups_from_outside_the_pid_namespace_exists(cluster, tmp_path):
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount, contextlib.ExitStack() as stack:
+def test_directory_that_is_removed_during_other_lookups_exists(cluster):
+    mount = cluster.mounts[-1]
+    with contextlib.ExitStack() as stack:
         unrelated_file = mount / "unrelated"
         unrelated_file.touch()
         descriptors = []
@@ -129,14 +130,14 @@ def test_locally_removed_fifo_can_be_changed(cluster):
         assert os.fstat(descriptor).st_mode == stat.S_IFIFO | 0o600
 
 
-def test_hard_links_of_a_fifo_share_a_pipe_outside_the_pid_namespace(cluster, tmp_path):
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
-        os.mkfifo(mount / "fifo")
-        os.link(mount / "fifo", mount / "link")
-        with (open_descriptor(mount / "fifo", os.O_RDWR | os.O_NONBLOCK) as reader,
-              open_descriptor(mount / "link", os.O_RDWR) as writer):
-            os.write(writer, b"record")
-            assert os.read(reader, 10) == b"record"
+def test_hard_links_of_a_fifo_share_a_pipe(cluster):
+    mount = cluster.mounts[-1]
+    os.mkfifo(mount / "fifo")
+    os.link(mount / "fifo", mount / "link")
+    with (open_descriptor(mount / "fifo", os.O_RDWR | os.O_NONBLOCK) as reader,
+          open_descriptor(mount / "link", os.O_RDWR) as writer):
+        os.write(writer, b"record")
+        assert os.read(reader, 10) == b"record"
 
 
 def test_list_of_extended_attributes_is_limited_only_by_its_size(cluster):

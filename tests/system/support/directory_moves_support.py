@@ -4,20 +4,9 @@ import errno
 import functools
 import os
 import random
-import subprocess
 import time
 
-from harness import make_command, run_concurrently
-
-
-def restart_without_capabilities(cluster, names, capabilities=("dac_read_search",)):
-    """Without CAP_DAC_READ_SEARCH, the agent of a node cannot open a node id."""
-    removals = ",".join(f"-{capability}" for capability in capabilities)
-    for name in names:
-        cluster.terminate(name)
-        subprocess.run(["setpriv", f"--bounding-set={removals}", f"--inh-caps={removals}",
-                        *make_command("cluster", "start", cluster.directory, name)], check=True)
-    cluster.run_command("status")
+from harness import run_concurrently
 
 
 def get_cached_path(descriptor):

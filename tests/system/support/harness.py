@@ -2,12 +2,14 @@
 
 import contextlib
 import ctypes
+import fcntl
 import json
 import mmap
 import os
 import queue
 import re
 import signal
+import struct
 import subprocess
 import threading
 import time
@@ -21,6 +23,7 @@ GIB = 1024 * MIB
 BINARY = Path(os.environ.get("GYREFS_BINARY", Path(__file__).parents[3] / "build/release/gyrefs")).resolve()
 SANITIZER_REPORT = re.compile(r"\w+Sanitizer|runtime error:")
 PR_SET_CHILD_SUBREAPER = 36
+FS_IOC_GETFLAGS, FS_IOC_SETFLAGS, FS_IMMUTABLE_FL = 0x80086601, 0x40086602, 0x10
 
 
 def become_subreaper():
@@ -160,6 +163,20 @@ def list_mount_points(directory):
         for line in Path("/proc/self/mounts").read_text(errors="surrogateescape").splitlines()
     )
     return sorted(path for path in paths if path.is_relative_to(directory))
+
+
+def clear_immutable_flags(directory):
+    """Allows the removal of the mount points that stopped daemons have left below `directory`."""
+    mount_points = list_mount_points(directory)
+    if directory in mount_points:
+        return
+    for path, names, _ in os.walk(directory):
+        names[:] = [name for name in names if Path(path, name) not in mount_points]
+        # The file system may have no flags.
+        with contextlib.suppress(OSError), open_descriptor(path, os.O_RDONLY) as descriptor:
+            [flags] = struct.unpack("i", fcntl.ioctl(descriptor, FS_IOC_GETFLAGS, bytes(4)))
+            if flags & FS_IMMUTABLE_FL:
+                fcntl.ioctl(descriptor, FS_IOC_SETFLAGS, struct.pack("i", flags & ~FS_IMMUTABLE_FL))
 
 
 @contextlib.contextmanager

@@ -3,8 +3,7 @@
 import os
 import resource
 
-from directory_moves_support import restart_without_capabilities
-from harness import MIB, open_descriptor
+from harness import MIB
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
@@ -18,14 +17,3 @@ def append_under_limit(descriptor):
         finally:
             os._exit(0)
     os.waitpid(writer_pid, 0)
-
-
-def check_append_without_capabilities(cluster, access_mode, capabilities):
-    restart_without_capabilities(cluster, ["node-0"], capabilities)
-    path, other_path = cluster.get_paths("log")
-    with open_descriptor(path, access_mode | os.O_APPEND | os.O_CREAT) as descriptor:
-        for new_size in (5000, 0):
-            os.ftruncate(descriptor, MIB - 1)
-            os.truncate(other_path, new_size)
-            append_under_limit(descriptor)
-            assert other_path.read_bytes() == bytes(new_size) + b"record"

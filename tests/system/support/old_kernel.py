@@ -21,16 +21,10 @@ class OldKernelCluster(Cluster):
         super().__init__(directory)
         self.library_path = compile_library(directory.with_name("old_kernel.so"))
 
-    def restart_without_tracing(self, name):
-        with self._preload_library():
-            super().restart_without_tracing(name)
-
     def run_command(self, subcommand, *arguments, check=True):
-        with self._preload_library():
+        libraries = f"{self.library_path} {os.environ.get('LD_PRELOAD', '')}"
+        with mock.patch.dict(os.environ, LD_PRELOAD=libraries):
             return super().run_command(subcommand, *arguments, check=check)
-
-    def _preload_library(self):
-        return mock.patch.dict(os.environ, LD_PRELOAD=str(self.library_path))
 
 
 # Parameters of the `cluster` fixture.

@@ -39,12 +39,10 @@ def run_with_alternating_stalls(cluster, function):
         raise result
 
 
-def check_timeout_of_splices_from_one_pipe(make_cluster, is_traceable):
+def check_timeout_of_splices_from_one_pipe(make_cluster):
     timeout_seconds, thread_count = 3, 4
     cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout=f"{timeout_seconds}s",
                            lease_duration="60s")
-    if not is_traceable:
-        cluster.restart_without_tracing("node-0")
     block_servers = [name for name in cluster.pids if name.startswith("block-server")]
     reader, writer = os.pipe()
     os.write(writer, bytes(thread_count))

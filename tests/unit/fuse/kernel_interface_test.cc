@@ -7,7 +7,7 @@
 #include "base/types.h"
 #include "fuse/caller/caller_thread.h"
 #include "fuse/channel/kernel_features.h"
-#include "fuse/channel/mount_point.h"
+#include "fuse/channel/mount_table.h"
 
 namespace gyrefs::fuse {
 namespace {

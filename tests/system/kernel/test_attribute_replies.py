@@ -1,6 +1,7 @@
-"""Callers outside the daemon's PID namespace share one thread id.
+"""Truncations and other attribute changes that race with the size changes of another node.
 
-Their ftruncate has the same request as the kernel's own truncation after a failed asynchronous write.
+The kernel applies the size in each reply to SETATTR, and sends its own SETATTR after a failed asynchronous
+write.
 """
 
 import contextlib
@@ -10,14 +11,17 @@ import functools
 import json
 import os
 
-import foreign_truncation_support
 import pytest
-from foreign_truncation_support import check_asynchronous_reads_during_attribute_changes
-from harness import KIB, mount_in_pid_namespace, open_descriptor, run_concurrently, run_gyrefs
+from delayed_processes import occupy_processor, run_process
+from harness import KIB, open_descriptor, run_concurrently, run_gyrefs
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, allocate_range, raise_if_failed,
                           submit_libaio)
 
-paths = foreign_truncation_support.paths
+
+@pytest.fixture
+def paths(make_cluster):
+    """One file through two nodes."""
+    return make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB").get_paths("file")
 
 
 def truncate_once(descriptor, size):
@@ -25,11 +29,8 @@ def truncate_once(descriptor, size):
     raise_if_failed(LIBC.ftruncate(descriptor, ctypes.c_long(size)))
 
 
-@pytest.mark.parametrize("is_readable", [True, False], ids=["EMSGSIZE", "EFAULT"])
-def test_failed_asynchronous_write_removes_no_remote_record(paths, is_readable):
+def test_failed_asynchronous_write_removes_no_remote_record(paths):
     local, remote = paths
-    size = 256 * KIB
-    buffer = ctypes.create_string_buffer(size) if is_readable else None
     records = [b"%07d\n" % index for index in range(600)]
     with (open_descriptor(remote, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as appender,
           open_descriptor(local, os.O_WRONLY | os.O_APPEND | os.O_DIRECT) as descriptor):
@@ -39,7 +40,7 @@ def test_failed_asynchronous_write_removes_no_remote_record(paths, is_readable):
                 os.write(appender, record)
 
         def submit_failing_write():
-            assert submit_libaio(True, descriptor, buffer, size, 0) in (-errno.EMSGSIZE, -errno.EFAULT)
+            assert submit_libaio(True, descriptor, None, 256 * KIB, 0) == -errno.EFAULT
 
         def read_capabilities():
             with contextlib.suppress(OSError):
@@ -63,11 +64,27 @@ def test_failed_asynchronous_write_does_not_extend_a_truncated_file(paths):
 
 
 def test_asynchronous_read_sees_a_remote_append_during_attribute_changes(paths):
-    check_asynchronous_reads_during_attribute_changes(paths)
+    """The kernel applies the size in the reply to futimens, even after a later raise."""
+    local, remote = paths
+    record = b"0123456789"
+    buffer = ctypes.create_string_buffer(len(record))
+    with (open_descriptor(remote, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as appender,
+          open_descriptor(local, os.O_RDONLY) as reader, occupy_processor() as processor):
+
+        def set_times_repeatedly():
+            # With this policy, the woken thread does not preempt the busy loop.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+            while True:
+                os.utime(reader)
+
+        with run_process(processor, set_times_repeatedly):
+            for index in range(400):
+                os.write(appender, record)
+                assert submit_libaio(False, reader, buffer, len(record), index * len(record)) == len(record)
 
 
 def race_call_after_attribute_change_with_appends(make_cluster, function):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, lease_duration="10s")
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="10s")
 
     def set_times_and_call():
         os.utime(reader)
@@ -77,15 +94,15 @@ def race_call_after_attribute_change_with_appends(make_cluster, function):
         for _ in range(40):
             os.write(appender, b"record")
 
-    with mount_in_pid_namespace(cluster, cluster.directory / "container") as mount:
-        for name in map(str, range(10)):
-            with (open_descriptor(mount / name) as reader,
-                  open_descriptor(cluster.mounts[0] / name, os.O_RDWR | os.O_APPEND) as appender):
-                os.write(reader, b"x" * 20000)
-                run_concurrently([append_records], [set_times_and_call])
-            # Only this timeout ends a deadlock. A thread without a processor can cause it too.
-            stats = json.loads(run_gyrefs("stats", mount, "--json").stdout)
-            assert stats.get("foreign_reply_timeout_count", 0) <= 2
+    mount = cluster.mounts[-1]
+    for name in map(str, range(10)):
+        with (open_descriptor(mount / name) as reader,
+              open_descriptor(cluster.mounts[0] / name, os.O_RDWR | os.O_APPEND) as appender):
+            os.write(reader, b"x" * 20000)
+            run_concurrently([append_records], [set_times_and_call])
+    # Only timeouts end a deadlock.
+    for statistics in map(cluster.get_stats, range(2)):
+        assert "cache_correction_timeout_count" not in statistics and statistics["expulsion_count"] == 0
 
 
 @pytest.mark.parametrize("whence", [os.SEEK_END, os.SEEK_DATA], ids=["SEEK_END", "SEEK_DATA"])

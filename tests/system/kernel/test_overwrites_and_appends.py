@@ -1,7 +1,5 @@
-"""Calls whose requests equal those of other calls, if the daemon may not trace the caller."""
+"""Calls whose requests equal those of other calls, so that only an inspection distinguishes them."""
 
-import ctypes
-import errno
 import fcntl
 import functools
 import os
@@ -10,10 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import mount_in_pid_namespace, open_descriptor, run_concurrently
-from known_issue_support import is_successful
+from harness import open_descriptor, run_concurrently
 from records import count_records, make_record
-from system_calls import RWF_NOAPPEND, expect_error, submit_io_uring
+from system_calls import RWF_NOAPPEND
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 
@@ -25,8 +22,6 @@ def cluster(make_cluster):
 
 @pytest.fixture
 def paths(cluster):
-    """One file through a node that cannot trace the test, and through another node."""
-    cluster.restart_without_tracing("node-0")
     return cluster.get_paths("file")
 
 
@@ -76,18 +71,6 @@ def test_append_with_a_flag_follows_a_remote_extension(paths):
     assert remote.read_bytes() == b"\0\0\0\0a"
 
 
-@pytest.mark.parametrize("offset", [0, 2, 100])
-@pytest.mark.parametrize("is_written_locally", [False, True])
-def test_write_with_rwf_noappend_is_not_appended(paths, is_written_locally, offset):
-    local, remote = paths
-    with open_descriptor(local, APPEND_FLAGS) as descriptor, open_descriptor(remote) as remote_descriptor:
-        os.write(descriptor if is_written_locally else remote_descriptor, b"aaaa")
-        with expect_error(errno.EOPNOTSUPP):
-            os.pwritev(descriptor, [b"b"], offset, RWF_NOAPPEND)
-        os.write(descriptor, b"c")
-    assert remote.read_bytes() == b"aaaac"
-
-
 def append_during_size_changes(paths):
     def append_vectors():
         with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
@@ -109,25 +92,10 @@ def test_appends_are_not_refused_during_size_changes(cluster, paths):
     assert "RWF_NOAPPEND" not in cluster.read_logs()["node-0"]
 
 
-def test_appends_outside_the_pid_namespace_are_not_refused_during_size_changes(cluster):
-    with mount_in_pid_namespace(cluster, cluster.directory / "container") as mount:
-        append_during_size_changes([mount / "file", cluster.mounts[1] / "file"])
-
-
 def test_vector_with_many_buffers_is_stored_whole(paths):
     with open_descriptor(paths[0]) as descriptor:
         assert os.writev(descriptor, [bytearray(b"x") for _ in range(1000)]) == 1000
     assert paths[1].read_bytes() == b"x" * 1000
-
-
-@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT])
-def test_probe_predicts_the_position_after_an_io_uring_write(cluster, paths, open_flags):
-    """The offset -1 is not in the request, so the kernel's own behaviour shows."""
-    assert "cannot probe the kernel" not in cluster.read_logs()["node-0"]
-    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | open_flags) as descriptor:
-        assert submit_io_uring(True, descriptor, ctypes.create_string_buffer(b"data"), 4, -1) == 4
-        position = os.lseek(descriptor, 0, os.SEEK_CUR)
-    assert position == (0 if cluster.has_ring_offset_defect(open_flags) else 4)
 
 
 @pytest.mark.parametrize("truncating_node_index", [0, 1], ids=["local", "remote"])
@@ -136,6 +104,15 @@ def test_write_with_rwf_noappend_beyond_a_truncated_end_is_not_appended(paths, t
     remote.write_bytes(b"aaaa")
     with open_descriptor(local, APPEND_FLAGS) as descriptor:
         os.truncate(paths[truncating_node_index], 1)
-        is_written = is_successful(os.pwritev, descriptor, [b"b"], 4, RWF_NOAPPEND)
+        os.pwritev(descriptor, [b"b"], 4, RWF_NOAPPEND)
         os.write(descriptor, b"c")
-    assert remote.read_bytes() == (b"a\0\0\0bc" if is_written else b"ac")
+    assert remote.read_bytes() == b"a\0\0\0bc"
+
+
+def test_append_with_a_flag_follows_a_remote_truncation(paths):
+    local, remote = paths
+    with open_descriptor(local) as descriptor:
+        os.write(descriptor, b"a" * 5000)
+        os.truncate(remote, 2000)
+        os.pwritev(descriptor, [b"record"], 0, os.RWF_APPEND)
+    assert remote.read_bytes() == b"a" * 2000 + b"record"

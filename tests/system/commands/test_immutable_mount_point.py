@@ -1,0 +1,112 @@
+"""The directory below a mount refuses writes, until an administrator unmounts it."""
+
+import errno
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import list_mount_points, make_command, wait_until
+from system_calls import expect_error
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=2, block_servers=3, managers=1)
+
+
+def assert_immutable(directory):
+    assert list_mount_points(directory) == []
+    with expect_error(errno.EPERM):
+        (directory / "file").write_bytes(b"record")
+
+
+def mount_and_terminate(cluster, mount_point):
+    """Returns the log of a daemon that has served `mount_point` until SIGTERM."""
+    with subprocess.Popen(make_command("mount", cluster.config_path, mount_point), stderr=subprocess.PIPE,
+                          text=True) as node:
+        try:
+            wait_until(lambda: os.path.exists(mount_point / "shared"))
+        finally:
+            node.terminate()
+        log = node.stderr.read()
+    assert node.returncode == 0
+    return log
+
+
+def test_write_below_the_mount_point_of_a_stopped_node_fails(cluster):
+    cluster.terminate("node-0")
+    assert_immutable(cluster.mounts[0])
+    cluster.start("node-0")
+    (cluster.mounts[0] / "file").write_bytes(b"record")
+    assert (cluster.mounts[1] / "file").read_bytes() == b"record"
+
+
+def test_write_below_the_mount_point_fails_after_the_unmount_of_a_killed_node(cluster):
+    cluster.kill("node-0")
+    subprocess.run(["umount", "--lazy", "--no-canonicalize", cluster.mounts[0]], check=True)
+    assert_immutable(cluster.mounts[0])
+
+
+def test_write_below_the_mount_point_of_a_refused_node_fails(cluster, tmp_path):
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    config_path = shutil.copy(cluster.config_path, tmp_path)
+    [key_path] = cluster.directory.glob("*.key")
+    (tmp_path / key_path.name).touch(0o600)
+    (tmp_path / key_path.name).write_text("0" * 64)
+    result = subprocess.run(make_command("mount", config_path, mount_point, "--startup-timeout=60s"),
+                            capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "different cluster keys" in result.stderr
+    assert_immutable(mount_point)
+
+
+@pytest.mark.parametrize("options", [[], ["--lazy"]], ids=["plain", "lazy"])
+def test_mount_point_can_be_removed_after_an_unmount(cluster, options):
+    # This daemon finds the flag already set.
+    cluster.restart("node-0")
+    cluster.unmount(0, *options)
+    cluster.mounts[0].rmdir()
+
+
+def test_mount_points_can_be_removed_after_cluster_down(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1)
+    cluster.kill("node-0")
+    cluster.terminate("node-1")
+    cluster.down()
+    for mount_point in cluster.mounts:
+        mount_point.rmdir()
+
+
+@pytest.mark.parametrize("upgrade_argument, removal_argument", [("upgrade", "remove"), ("1", "0")],
+                         ids=["dpkg", "rpm"])
+def test_only_the_removal_of_the_package_clears_the_flag(cluster, tmp_path, upgrade_argument,
+                                                         removal_argument):
+    script_path = Path(__file__).parents[3] / "packaging/clear-mount-points.sh"
+    (tmp_path / "fstab").write_text("".join(f"local {path} gyrefs _netdev 0 0\n" for path in cluster.mounts))
+    environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab")}
+    cluster.terminate("node-0")
+    subprocess.run([script_path, upgrade_argument], env=environment, check=True)
+    assert_immutable(cluster.mounts[0])
+    # In this mount namespace, the script finds none of the machine's own units.
+    subprocess.run(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs test /etc/systemd; exec "$@"', "sh",
+                    script_path, removal_argument], env=environment, check=True)
+    cluster.mounts[0].rmdir()
+
+
+def test_directory_with_entries_stays_writable(cluster, tmp_path):
+    (cluster.mounts[0] / "shared").touch()
+    (tmp_path / "local").touch()
+    assert "would go to the local disk: it is not empty" in mount_and_terminate(cluster, tmp_path)
+    (tmp_path / "local").unlink()
+
+
+def test_file_system_without_the_flag_causes_a_warning(cluster, tmp_path):
+    (cluster.mounts[0] / "shared").touch()
+    subprocess.run(["mount", "--types", "ramfs", "test", tmp_path], check=True)
+    try:
+        (tmp_path / "mount").mkdir()
+        assert "its file system has no immutable flag" in mount_and_terminate(cluster, tmp_path / "mount")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
