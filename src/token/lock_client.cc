@@ -1,5 +1,6 @@
 #include "token/lock_client.h"
 
+#include "runtime/combinators.h"
 #include "token/deadlock_detector.h"
 #include "token/mode_ranges.h"
 #include "token/pending_calls.h"
@@ -42,6 +43,9 @@ class LockClient::Implementation : ShardClient::Handler {
 
   Task<Status> set_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
     if (lock.range.is_empty()) co_return make_error(EINVAL, "the range of a lock is empty");
+    // The server may defer a reclaim, which would then undo a later release.
+    while (GYREFS_GUARD(reclaim_order) && reclaiming_owners_.contains(get_owner_key(lock)))
+      co_await reclaim_finished_.wait();
     if (lock.mode != TokenMode::kNone && !is_held(lock) && lock.family == LockFamily::kFlock) {
       if (lock.handle_removal) lock.handle_removal();
       co_await lower_mode(lock, TokenMode::kNone);
@@ -60,6 +64,33 @@ class LockClient::Implementation : ShardClient::Handler {
     if (lock.handle_change) lock.handle_change();
     if (lock.mode != TokenMode::kWrite) co_await lower_mode(lock, lock.mode);
     co_return Status();
+  }
+
+  Task<Status> reclaim_locks(FileLock lock, ModeRanges ranges, std::set<Incarnation> incarnations) {
+    const OwnerKey key = get_owner_key(lock);
+    std::vector<Task<Status>> requests;
+    TokenMessage request = make_message(MessageType::kAcquire, lock);
+    request.policy = AcquirePolicy::kReclaim;
+    request.holders = std::move(incarnations);
+    ranges.visit_ranges([&](Range range, TokenMode mode) {
+      request.range = range;
+      request.mode = mode;
+      requests.push_back(send_request(request, nullptr));
+    });
+    if (requests.empty()) co_return Status();
+    Owner& owner = owners_[key];
+    owner.request_count += requests.size();
+    owner.process_key = lock.process_key;
+    owner.is_description_lock = request.is_description_lock;
+    owner.is_closed = lock.is_closed;
+    reclaiming_owners_.insert(key);
+    const std::vector<Status> results = co_await collect_all(environment_.runtime, std::move(requests));
+    const bool is_complete = std::ranges::all_of(results, &Status::ok);
+    lock.range = kWholeRange;
+    if (!is_complete) co_await lower_mode(lock, TokenMode::kNone);
+    reclaiming_owners_.erase(key);
+    reclaim_finished_.notify_all();
+    co_return is_complete ? Status() : make_error(ENOLCK, "the lock server has not kept the lock");
   }
 
   Task<std::optional<FileLock>> find_conflict(FileLock lock) {
@@ -228,6 +259,8 @@ class LockClient::Implementation : ShardClient::Handler {
   ShardClient shards_;
   PendingCalls calls_;
   std::map<OwnerKey, Owner> owners_;
+  std::set<OwnerKey> reclaiming_owners_;
+  Condition reclaim_finished_;
   DeadlockDetector deadlocks_;
   std::function<Task<>()> receive_closes_;
   TaskGroup tasks_;
@@ -245,6 +278,11 @@ void LockClient::set_close_receiver(std::function<Task<>()> receive_closes) {
 
 Task<Status> LockClient::set_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
   return implementation_->set_lock(lock, cancellation, deadline);
+}
+
+Task<Status> LockClient::reclaim_locks(FileLock lock, const ModeRanges& ranges,
+                                       std::set<Incarnation> incarnations) {
+  return implementation_->reclaim_locks(std::move(lock), ranges, std::move(incarnations));
 }
 
 Task<std::optional<FileLock>> LockClient::find_conflict(FileLock lock) {

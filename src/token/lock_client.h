@@ -2,12 +2,15 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/range.h"
 #include "cluster/membership.h"
 #include "token/token.h"
 
 namespace gyrefs::token {
+
+class ModeRanges;
 
 struct FileLock {
   InodeId inode = 0;
@@ -48,6 +51,10 @@ class LockClient {
   // effect. A request without an answer at `deadline` (EIO), or kCancellationTimeout after its cancellation
   // (EINTR), is withdrawn: the owner keeps only what it held before.
   Task<Status> set_lock(FileLock lock, Event* cancellation = nullptr, TimePoint deadline = TimePoint::max());
+  // Takes over `ranges`, which the owner of `lock` has held in one of this node's earlier `incarnations`.
+  // Fails with ENOLCK, and then holds none of them, unless the server knows that no other owner has got or
+  // tested one since. It must precede the owner's other requests in this incarnation, which wait for it.
+  Task<Status> reclaim_locks(FileLock lock, const ModeRanges& ranges, std::set<Incarnation> incarnations);
   // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
   Task<std::optional<FileLock>> find_conflict(FileLock lock);
   // True if the owner holds or has requested any lock on the inode. Lets close skip the message.

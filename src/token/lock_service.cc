@@ -68,6 +68,10 @@ void LockService::handle_message(Incarnation client, const TokenMessage& message
     if (files_.contains(key)) forward_deadlock_probe(files_.at(key), client, message);
     return;
   }
+  if (message.type == MessageType::kAcquire && message.policy == AcquirePolicy::kReclaim) {
+    if (!try_to_answer_reclaim(client, message)) deferred_reclaims_.emplace_back(client, message);
+    return;
+  }
   File& file = files_[key];
   const auto is_cancelled = [&](const auto& waiter) {
     return waiter.client == client && waiter.request.request_id == message.request_id;
@@ -113,11 +117,33 @@ void LockService::handle_view_change() {
     auto& [key, file] = *entry++;
     std::erase_if(file.waiters, [&](const Waiter& waiter) { return !shards_.is_active(waiter.client); });
     for (auto id = file.owner_ids.begin(); id != file.owner_ids.end();) {
-      const OwnerKey owner = (id++)->first;
-      if (shards_.is_released(owner.first, {})) file.release_lock(owner, kWholeRange, TokenMode::kNone);
+      const auto [owner, holder] = *id++;
+      if (!shards_.is_released(owner.first, {})) continue;
+      revocable_locks_.add_owner(key, owner, file.table, holder);
+      file.release_lock(owner, kWholeRange, TokenMode::kNone);
     }
     serve_waiters(key);
   }
+  // The waiters come first, so that an expulsion frees each lock that another node requests.
+  std::erase_if(deferred_reclaims_, [this](const auto& reclaim) {
+    return !shards_.is_active(reclaim.first) || try_to_answer_reclaim(reclaim.first, reclaim.second);
+  });
+}
+
+// A node can rejoin before its old incarnation is recovered, whose locks stay held until then (I12).
+bool LockService::try_to_answer_reclaim(Incarnation client, const TokenMessage& request) {
+  const auto file = files_.find({request.inode, request.family});
+  const auto is_held = [&](Incarnation holder) {
+    return file != files_.end() && file->second.owner_ids.contains({holder, request.owner});
+  };
+  if (GYREFS_GUARD(reclaim_wait) && std::ranges::any_of(request.holders, is_held)) return false;
+  if (revocable_locks_.take_range(request)) {
+    environment_.count_event("probe_lock_reclaim");
+    grant_request(files_[{request.inode, request.family}], client, request);
+  } else {
+    shards_.send(client, request.make_reply(MessageType::kDeny));
+  }
+  return true;
 }
 
 // As POSIX specifies, a request that does not wait fails only because of a lock, never because of a waiter.
@@ -184,6 +210,7 @@ void LockService::forward_deadlock_probe(const File& file, Incarnation client, c
 }
 
 void LockService::grant_request(File& file, Incarnation client, const TokenMessage& request) {
+  if (GYREFS_GUARD(lock_revocation)) revocable_locks_.revoke_conflicts(request);
   file.add_lock(client, request);
   shards_.send_grant(client, request, request.range);
 }
@@ -196,6 +223,9 @@ void LockService::send_conflict(const File& file, Incarnation client, const Toke
     reply.range = conflict->range;
     reply.owner = owner.key.second;
     reply.process_id = owner.key.first == client ? owner.process_id : 0;
+  } else if (GYREFS_GUARD(lock_query_revocation)) {
+    // The client may act on the answer that nobody holds the range.
+    revocable_locks_.revoke_conflicts(request);
   }
   shards_.send(client, std::move(reply));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "token/range_table.h"
+#include "token/revocable_locks.h"
 #include "token/shard_server.h"
 
 namespace gyrefs::token {
@@ -14,8 +15,10 @@ class LockService : ShardServer::Handler {
   std::vector<WaiterDescription> list_waiters() const;
 
  private:
-  using FileKey = std::pair<InodeId, LockFamily>;
-  using OwnerKey = std::pair<Incarnation, uint64_t>;
+  using FileKey = RevocableLocks::FileKey;
+  using OwnerKey = RevocableLocks::OwnerKey;
+
+  static constexpr size_t kMaxRevocableRangeCount = 100'000;
 
   struct Owner {
     OwnerKey key;
@@ -63,6 +66,8 @@ class LockService : ShardServer::Handler {
   // Answers a kFindConflict, or a kAcquire that does not wait. `checked_holder` is known to be open.
   void answer_request(File& file, Incarnation client, const TokenMessage& request,
                       std::optional<OwnerKey> checked_holder = {});
+  // Answers a kAcquire with kReclaim. Returns false if one of its holders is not recovered yet.
+  bool try_to_answer_reclaim(Incarnation client, const TokenMessage& request);
   void finish_close_check(uint64_t check_id);
   Task<> expire_close_checks();
   void forward_deadlock_probe(const File& file, Incarnation client, const TokenMessage& message);
@@ -75,6 +80,8 @@ class LockService : ShardServer::Handler {
   Environment environment_;
   ShardServer shards_;
   std::map<FileKey, File> files_;
+  RevocableLocks revocable_locks_{kMaxRevocableRangeCount};
+  std::list<std::pair<Incarnation, TokenMessage>> deferred_reclaims_;
   std::map<uint64_t, CloseCheck> close_checks_;
   uint64_t next_check_id_ = 1;
   bool has_check_timer_ = false;

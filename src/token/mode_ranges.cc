@@ -17,15 +17,20 @@ void ModeRanges::merge(const ModeRanges& other, Range window) {
   for (const Range& range : other.writable_.get_ranges(window)) writable_.insert(range);
 }
 
+void ModeRanges::visit_ranges(absl::FunctionRef<void(Range, TokenMode)> visit) const {
+  for (const Range range : writable_.get_ranges()) visit(range, TokenMode::kWrite);
+  for (const Range range : readable_.get_ranges()) {
+    for (const Range part : writable_.get_gaps(range)) visit(part, TokenMode::kRead);
+  }
+}
+
 void ModeRanges::send_claims(ShardClient& shards, TokenMessage claim) const {
   claim.type = MessageType::kClaim;
-  for (const TokenMode mode : {TokenMode::kWrite, TokenMode::kRead}) {
+  visit_ranges([&](Range range, TokenMode mode) {
+    claim.range = range;
     claim.mode = mode;
-    for (const Range& range : get_ranges(mode).get_ranges()) {
-      claim.range = range;
-      if (mode == TokenMode::kWrite || !writable_.contains(range)) shards.send(claim);
-    }
-  }
+    shards.send(claim);
+  });
 }
 
 ModeRanges ReleaseLog::apply_to_grant(const Environment& environment, const TokenMessage& grant) {

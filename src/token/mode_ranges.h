@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "base/range_set.h"
@@ -26,6 +28,9 @@ class ModeRanges {
   const RangeSet& get_ranges_above(TokenMode mode) const {
     return mode == TokenMode::kNone ? readable_ : writable_;
   }
+
+  // Calls `visit` for each maximal range of one mode, the write ranges first.
+  void visit_ranges(absl::FunctionRef<void(Range, TokenMode)> visit) const;
 
   // Sends a kClaim for each range. `claim` identifies the token or the lock owner.
   void send_claims(ShardClient& shards, TokenMessage claim) const;

@@ -63,7 +63,7 @@ Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
   if (!decode_enum(encoded.type(), MessageType::kDeadlockProbe, message.type) ||
       !decode_enum(encoded.kind(), TokenKind::kMetanode, message.kind) ||
       !decode_enum(encoded.mode(), TokenMode::kWrite, message.mode) ||
-      !decode_enum(encoded.policy(), AcquirePolicy::kLocate, message.policy) ||
+      !decode_enum(encoded.policy(), AcquirePolicy::kReclaim, message.policy) ||
       !decode_enum(encoded.family(), LockFamily::kFlock, message.family)) {
     return make_error(EINVAL, "token message has an unknown type, kind, mode, policy or family");
   }

@@ -40,8 +40,9 @@ enum class MessageType : uint8_t {
   kDeadlockProbe,  // From a client: `owner` waits for this lock. From a server: a request waits for `owner`.
 };
 
-// What kAcquire does about conflicts. Locks use kWait and kIfUncontended.
-enum class AcquirePolicy : uint8_t { kWait, kIfUncontended, kIfUnpinned, kLocate };
+// What kAcquire does about conflicts. Locks use kWait, kIfUncontended and kReclaim, which is granted only
+// from a revocable lock of `owner` in one of the expelled incarnations `holders`.
+enum class AcquirePolicy : uint8_t { kWait, kIfUncontended, kIfUnpinned, kLocate, kReclaim };
 
 // See DeadlockDetector.
 struct DeadlockProbe {

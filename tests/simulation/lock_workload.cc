@@ -1,9 +1,13 @@
 #include <sys/stat.h>
 
 #include "simulation/workload.h"
+#include "token/mode_ranges.h"
 
 namespace gyrefs {
 namespace {
+
+// A node that is shutting down fails each attempt at once.
+constexpr int kMaxReclaimAttemptCount = 4;
 
 class LockWorkload final : public Workload {
  public:
@@ -21,13 +25,17 @@ class LockWorkload final : public Workload {
     Event* blocking = client.get_random_below(2) == 0 ? &unset_cancellation_ : nullptr;
     const auto set_lock = [&](fs::FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
     const Status status = co_await client.call(set_lock);
-    if (status.ok()) co_await hold_lock(client, file, lock);
-    lock.mode = token::TokenMode::kNone;
+    if (status.ok()) co_await hold_lock(client, file.incarnation, lock);
+    token::FileLock unlock = lock;
+    unlock.mode = token::TokenMode::kNone;
+    const Incarnation incarnation = file.incarnation;
     // A call that fails with EIO may have acquired the lock.
-    if (!has_error(status, EAGAIN) && file.incarnation == client.current_incarnation)
-      (co_await client.node.run([=](fs::FileSystem& fs) { return fs.set_lock(file, lock, nullptr); },
-                                TimePoint::max()))
+    if (!has_error(status, EAGAIN) && incarnation == client.current_incarnation)
+      (co_await client.node.call(TimePoint::max(), &fs::FileSystem::set_lock, file, unlock, nullptr))
           .IgnoreError();
+    if (status.ok() && incarnation != client.current_incarnation)
+      co_await reclaim_lock(client, incarnation, lock);
+    grants_.erase(lock.owner);
   }
 
   void observe_view(const cluster::ClusterView& view) override {
@@ -35,17 +43,48 @@ class LockWorkload final : public Workload {
   }
 
  private:
-  Task<> hold_lock(Client& client, fs::FileHandle file, token::FileLock lock) {
-    for (const auto& [owner, holder] : holders_) {
-      const auto& [incarnation, held] = holder;
-      if (is_active(incarnation) && is_active(file.incarnation) && held.range.overlaps(lock.range) &&
-          (lock.mode == token::TokenMode::kWrite || held.mode == token::TokenMode::kWrite)) {
-        client.report_violation(fmt::format("a lock conflicts with one of incarnation {}", incarnation));
-      }
+  struct Grant {
+    token::FileLock lock;
+    // kNoIncarnation once the unlock has started.
+    Incarnation incarnation = kNoIncarnation;
+    bool has_later_conflict = false;
+  };
+
+  Task<> hold_lock(Client& client, Incarnation incarnation, token::FileLock lock) {
+    grants_.erase(lock.owner);
+    for (auto& [owner, grant] : grants_) {
+      if (!is_active(incarnation) || !grant.lock.range.overlaps(lock.range) ||
+          !token::are_conflicting(grant.lock.mode, lock.mode))
+        continue;
+      grant.has_later_conflict = true;
+      if (grant.incarnation != kNoIncarnation && is_active(grant.incarnation))
+        client.report_violation(
+            fmt::format("a lock conflicts with one of incarnation {}", grant.incarnation));
     }
-    holders_[lock.owner] = {file.incarnation, lock};
+    grants_[lock.owner] = {lock, incarnation};
     co_await client.runtime.sleep_for(1ms * client.get_random_below(100));
-    holders_.erase(lock.owner);
+    grants_.at(lock.owner).incarnation = kNoIncarnation;
+  }
+
+  // Acts like a holder that has not unlocked, also if its unlock may have reached the server.
+  Task<> reclaim_lock(Client& client, Incarnation incarnation, token::FileLock lock) {
+    lock.inode = inode_;
+    token::ModeRanges ranges;
+    ranges.raise_mode(lock.range, lock.mode);
+    std::set<Incarnation> incarnations{incarnation};
+    const auto reclaim = [&](fs::FileSystem& file_system) {
+      const std::set<Incarnation> previous_incarnations = incarnations;
+      incarnations.insert(incarnation = client.node.get_incarnation());
+      return file_system.reclaim_locks(lock, ranges, previous_incarnations);
+    };
+    Status status = co_await client.node.run(reclaim, TimePoint::max());
+    for (int attempt = 1; attempt < kMaxReclaimAttemptCount && has_error(status, EIO); ++attempt)
+      status = co_await client.node.run(reclaim, TimePoint::max());
+    if (!status.ok()) co_return;
+    if (grants_.at(lock.owner).has_later_conflict && is_active(incarnation))
+      client.report_violation("a lock was reclaimed after the grant of a conflicting one");
+    co_await hold_lock(client, incarnation, lock);
+    (co_await client.node.call(TimePoint::max(), &fs::FileSystem::release_lock, lock)).IgnoreError();
   }
 
   bool is_active(Incarnation incarnation) const {
@@ -55,7 +94,8 @@ class LockWorkload final : public Workload {
   InodeId inode_ = 0;
   Event unset_cancellation_;
   uint64_t owner_count_ = 0;
-  std::map<uint64_t, std::pair<Incarnation, token::FileLock>> holders_;
+  // By owner.
+  std::map<uint64_t, Grant> grants_;
   cluster::ClusterView newest_view_;
 };
 

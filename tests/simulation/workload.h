@@ -128,7 +128,7 @@ std::unique_ptr<Workload> make_namespace_workload();
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
 // Small writes with gaps and large extended attributes, which fill a small metadata area.
 std::unique_ptr<Workload> make_metadata_workload(std::string name);
-// Byte-range locks, checked for mutual exclusion.
+// Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion.
 std::unique_ptr<Workload> make_lock_workload();
 
 }  // namespace gyrefs
