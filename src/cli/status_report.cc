@@ -125,6 +125,7 @@ class StatusCollector {
   void add_lease(const std::string& description, const cluster::LeaseStatus& lease, Json& entry) {
     entry["silence_seconds"] = encode_seconds(lease.silence);
     entry["lease_seconds"] = encode_seconds(lease.remaining_time);
+    if (!lease.problem.empty()) add_problem(fmt::format("{}: {}", description, lease.problem));
     if (!lease.expulsion_reason.empty()) {
       entry["state"] = "expelling";
       add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));

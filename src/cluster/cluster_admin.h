@@ -15,6 +15,8 @@ struct LeaseStatus {
   Duration remaining_time{};
   // Set if the member will be expelled at the end of its lease.
   std::string expulsion_reason;
+  // See Membership::set_problem.
+  std::string problem;
 };
 
 struct MembershipStatus {

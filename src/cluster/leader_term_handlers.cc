@@ -51,6 +51,7 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   const Duration duration =
       leases_.renew_member(incarnation, request.view_epoch(), committer_.get_lease_end());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
+  leases_.record_problem(incarnation, request.problem());
   if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
   if (leases_.is_fencing()) committer_.request_commit();
@@ -131,6 +132,7 @@ Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::Fetch
     entry.set_silence(lease.silence.count());
     entry.set_remaining_time((std::max(lease.end, now) - now).count());
     entry.set_expulsion_reason(lease.expulsion_reason);
+    entry.set_problem(lease.problem);
   }
   for (DiskId disk = 0; disk < view_.disks.size(); ++disk)
     reply.add_disk_latencies(leases_.get_disks().get_latency(disk).count());

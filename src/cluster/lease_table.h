@@ -33,6 +33,8 @@ struct MemberLease : LeaseState {
   bool is_superseded = false;
   // Once this is set, renewals are refused, and the member is expelled at the end of its lease.
   std::string expulsion_reason;
+  // That of its last renewal. See Membership::set_problem.
+  std::string problem;
 };
 
 // The leases of the active members and of the block servers during one term, and the progress of fencing.
@@ -46,6 +48,10 @@ class LeaseTable {
   Epoch get_fence_epoch() const { return fence_epoch_; }
   bool is_fencing() const { return !fences_.empty(); }
   const std::map<Incarnation, MemberLease>& get_members() const { return members_; }
+  void record_problem(Incarnation incarnation, const std::string& problem) {
+    if (const auto entry = members_.find(incarnation); entry != members_.end())
+      entry->second.problem = problem;
+  }
   const DiskMonitor& get_disks() const { return disks_; }
   // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
   bool is_renewing(Incarnation incarnation) const;

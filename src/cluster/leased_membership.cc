@@ -140,6 +140,7 @@ class LeasedMembership final : public Membership {
     request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
     for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);
+    request.set_problem(get_problem());
     request.set_is_waiting_for_kernel(
         has_kernel_wait_since(environment_.runtime.get_time() - period_.renewal_interval / 2));
     return request;

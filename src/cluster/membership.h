@@ -66,6 +66,8 @@ class Membership {
     wait.start_time = runtime_.get_time();
     kernel_waits_.push_back(wait);
   }
+  // Each renewal carries `problem` to the cluster manager, for `gyrefs status`. Empty if there is none.
+  void set_problem(std::string problem) { problem_ = std::move(problem); }
   // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
   // timeout.
   virtual Task<> leave() = 0;
@@ -88,6 +90,7 @@ class Membership {
 
   // Ends the calls whose target is no longer active. Called after each change of the view.
   void interrupt_member_calls();
+  const std::string& get_problem() const { return problem_; }
   bool has_kernel_wait_since(TimePoint time) const {
     return !kernel_waits_.empty() && kernel_waits_.front().start_time <= time;
   }
@@ -103,6 +106,7 @@ class Membership {
   IntrusiveList<MemberCall> member_calls_;
   // Oldest first.
   IntrusiveList<KernelWait> kernel_waits_;
+  std::string problem_;
 };
 
 template <typename Reply, typename Request>

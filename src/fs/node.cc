@@ -60,6 +60,11 @@ void Node::set_abort_check(std::function<bool()> check) {
   if (instance_ != nullptr) instance_->get_context().request_leases.set_abort_check(abort_check_);
 }
 
+void Node::set_problem(std::string problem) {
+  problem_ = std::move(problem);
+  if (instance_ != nullptr) instance_->get_context().membership.set_problem(problem_);
+}
+
 Incarnation Node::get_incarnation() const {
   return instance_ == nullptr ? kNoIncarnation : instance_->get_context().membership.get_incarnation();
 }
@@ -103,6 +108,7 @@ Task<> Node::run_incarnations() {
       set_kernel_cache_listener(listener_);
       set_lease_listener(lease_listener_);
       set_abort_check(abort_check_);
+      set_problem(problem_);
       instance_changed_.notify_all();
       if (service_) tasks.spawn(service_(*instance));
       co_await membership->wait_until_expelled();

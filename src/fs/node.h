@@ -29,6 +29,8 @@ class Node {
   // `check` returns true once the callers of `run` may have been told of a failure, as after a forced
   // unmount. No change begins to take effect from then on (I14).
   void set_abort_check(std::function<bool()> check);
+  // As in Membership, for this incarnation and all later ones.
+  void set_problem(std::string problem);
   // Returns kNoIncarnation while the node is no member.
   Incarnation get_incarnation() const;
   // Returns Member::join_id of that incarnation, or 0.
@@ -89,6 +91,7 @@ class Node {
   KernelCacheListener* listener_ = nullptr;
   cluster::LeaseListener* lease_listener_ = nullptr;
   std::function<bool()> abort_check_;
+  std::string problem_;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
   // The expelled incarnations that had dirty writes, and are not known to be recovered.
